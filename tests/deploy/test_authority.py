@@ -15,7 +15,7 @@ from riverbend.deploy.authority import (
     load_signing_request,
 )
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
-from riverbend.transport.identity import load_certificate
+from riverbend.transport.identity import ISSUE_LIMITS_OID, load_certificate
 
 
 @pytest.fixture
@@ -31,7 +31,11 @@ def load_revocations(authority):
     revocations = x509.load_pem_x509_crl(authority.revocation_list_path.read_bytes())
     assert revocations.is_signature_valid(load_certificate(authority.certificate_path).public_key())
     number = revocations.extensions.get_extension_for_class(x509.CRLNumber).value.crl_number
-    return number, {entry.serial_number for entry in revocations}
+    return number, {
+        entry.serial_number
+        for entry in revocations
+        if all(extension.oid != ISSUE_LIMITS_OID for extension in entry.extensions)
+    }
 
 
 def test_signed_request_names_the_subject_and_keys_are_private(authority, tmp_path):
@@ -66,8 +70,9 @@ def test_revocation_covers_renewals_and_increments_the_list_number(authority, tm
     assert renewed.not_valid_after_utc > original.not_valid_after_utc
     assert load_revocations(authority) == (0, set())
     assert authority.revoke_certificates("rika") == 2
-    assert authority.revoke_certificates("rika") == 0
     assert load_revocations(authority) == (1, {original.serial_number, renewed.serial_number})
+    assert authority.revoke_certificates("rika") == 0
+    assert load_revocations(authority) == (2, {original.serial_number, renewed.serial_number})
     with pytest.raises(ConflictError, match="revoked"):
         authority.renew_certificate(renewed)
     with pytest.raises(ConflictError, match="revoked"):

@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import sys
+import time
 
 import msgspec
 import pytest
@@ -10,7 +11,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.system.errors import ConflictError, PermissionDeniedError, RiverbendError
-from riverbend.transport.identity import Credentials, RevocationList, read_identity
+from riverbend.transport.identity import Credentials, RevocationList, Verifier, read_identity
 from tests.deploy.test_authority import create_request, load_revocations
 from tests.deploy.waiting import wait_until
 
@@ -74,7 +75,9 @@ def test_a_member_keeps_the_union_of_diverged_lists(authority, tmp_path):
         pem = source.revocation_list_path.read_bytes()
         user.adopt_revocations(user.verifier.load_revocation_list(pem))
     stored = Credentials(files["rika"]).revocations
-    assert (stored.number, stored.serial_numbers) == (3, serial_numbers)
+    assert stored.serial_numbers > serial_numbers
+    assert set(stored.issue_limits) == {f"CN={name}" for name in names[1:]}
+    assert stored.number == 6
     assert stored.encoded.count(b"BEGIN X509 CRL") == 2
 
 
@@ -138,12 +141,51 @@ def test_an_ambiguous_record_of_release_0_2_has_no_newest_key(authority, tmp_pat
         authority.revoke_certificates("rika", keep_newest_key=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record of the key is left")
-def test_a_restored_authority_revokes_a_key_that_it_signed_after_its_backup(authority, tmp_path):
-    user = Credentials(authority.issue_identity("admin", "admin", "", tmp_path))
+def merge_lists(authority, *contents):
+    verifier = Verifier(authority.certificate_path.read_bytes())
+    return verifier.load_revocation_list(b"".join(contents))
+
+
+@pytest.mark.parametrize("was_revoked", [False, True])
+def test_a_restored_authority_revokes_a_key_that_it_signed_after_its_backup(
+    authority, tmp_path, was_revoked
+):
     authority.sign_request(create_request(tmp_path / "old"))
     lost = copy_authority(authority, tmp_path / "lost")
+    if was_revoked:
+        lost.revoke_certificates("rika")
     certificate = lost.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
+    published = lost.revocation_list_path.read_bytes()
+    assert not merge_lists(authority, published).is_revoked(read_identity(certificate))
     authority.revoke_certificates("rika")
-    revocations = user.verifier.load_revocation_list(authority.revocation_list_path.read_bytes())
-    assert revocations.is_revoked(read_identity(certificate))
+    with pytest.raises(ConflictError, match="is revoked"):
+        authority.renew_certificate(certificate)
+    replacement = authority.sign_request(create_request(tmp_path / "third"), allow_new_key=True)
+    merged = merge_lists(authority, published, authority.revocation_list_path.read_bytes())
+    for revocations in (merged, merge_lists(authority, merged.encoded)):
+        assert revocations.is_revoked(read_identity(certificate))
+        assert not revocations.is_revoked(read_identity(replacement))
+
+
+def test_revoking_a_group_covers_members_without_a_record(authority, tmp_path):
+    authority.issue_identity("node-1", "owner", "hospital-01", tmp_path)
+    lost = copy_authority(authority, tmp_path / "lost")
+    member = Credentials(lost.issue_identity("node-2", "owner", "hospital-01", tmp_path))
+    other = Credentials(lost.issue_identity("node-3", "owner", "hospital-02", tmp_path))
+    command = [sys.executable, "-m", "riverbend", "certificate", "revoke", "--group", "hospital-01"]
+    subprocess.run([*command, "--authority", authority.directory], check=True)
+    revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
+    assert revocations.is_revoked(member.identity)
+    assert not revocations.is_revoked(other.identity)
+
+
+def test_a_clock_that_was_ahead_at_a_revocation_spares_the_next_key(
+    authority, tmp_path, monkeypatch
+):
+    authority.sign_request(create_request(tmp_path / "old"))
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time_ns", lambda: 2**63)
+        authority.revoke_certificates("rika")
+    certificate = authority.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
+    revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
+    assert not revocations.is_revoked(read_identity(certificate))

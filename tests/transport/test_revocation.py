@@ -258,7 +258,7 @@ def test_a_revoked_key_signs_no_later_result_and_earlier_results_stay_readable(c
     with cluster.connect("rika") as rika:
         assert rika.wait_for_result(earlier.run.id).partials == earlier.partials
         assert len(earlier.partials) == 2
-        assert len(rika.asynchronous.credentials.revocations.serial_numbers) == 4
+        assert len(rika.asynchronous.credentials.revocations.public_keys) == 4
         call_hub = rika.asynchronous.call_hub
 
         async def forge_partial(call, *arguments):

@@ -43,7 +43,7 @@ def test_results_stay_readable_despite_skewed_clocks(create_cluster):
     publish_list(cluster)
     cluster.stop("hub-1")
     with cluster.connect("rika") as rika:
-        assert len(rika.asynchronous.credentials.revocations.serial_numbers) == 3
+        assert len(rika.asynchronous.credentials.revocations.public_keys) == 3
         for result in results:
             assert rika.wait_for_result(result.run.id).rows == result.rows
 

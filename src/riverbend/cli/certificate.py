@@ -21,7 +21,7 @@ from riverbend.deploy.authority import (
     load_signing_request,
     write_certificate,
 )
-from riverbend.system.errors import InvalidRequestError, NotFoundError
+from riverbend.system.errors import InvalidRequestError
 from riverbend.transport.identity import Role, load_certificate
 
 command = CommandGroup()
@@ -155,12 +155,7 @@ def revoke_certificates(
     if bool(names) == bool(group):
         raise InvalidRequestError("give either members' names or --group")
     authority = CertificateAuthority(directory)
-    if not names:
-        subjects = [get_subject(certificate) for certificate, _ in authority.list_members()]
-        names = [subject.name for subject in subjects if subject.group == group]
-    if not names:
-        raise NotFoundError(f"no certificate was issued to a member of {group!r}")
-    count = authority.revoke_certificates(*names, keep_newest_key=keep_newest_key)
+    count = authority.revoke_certificates(*names, group=group, keep_newest_key=keep_newest_key)
     print_text(
         f"Revoked {count} certificate(s). This takes effect when an admin runs:\n"
         f"  riverbend certificate publish {directory / authority.revocation_list_path.name}"

@@ -12,6 +12,8 @@ import datetime
 import fcntl
 import functools
 import re
+import secrets
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Concatenate, ParamSpec, Self, TypeVar
@@ -19,6 +21,7 @@ from typing import Concatenate, ParamSpec, Self, TypeVar
 import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat import asn1
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -28,7 +31,16 @@ from riverbend.deploy.files import write_private_file
 from riverbend.system.configuration import HUB_GROUP, IdentityFiles
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.system.files import read_file, replace_file, sync_path
-from riverbend.transport.identity import ROLES, load_certificate, read_identity
+from riverbend.transport.identity import (
+    ISSUE_LIMITS_OID,
+    ROLES,
+    SERIAL_RANDOM_BIT_COUNT,
+    RevocationList,
+    load_certificate,
+    read_identity,
+    read_issue_time,
+    read_revocation_block,
+)
 
 CONSORTIUM_GROUP = "consortium"
 NODE_ROLES = ("hub", "owner")
@@ -184,6 +196,7 @@ class CertificateAuthority:
         subject_name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
         certificate = (
             _start_certificate(subject_name, subject_name, private_key.public_key(), _ROOT_VALIDITY)
+            .serial_number(x509.random_serial_number())
             .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
             .add_extension(_create_key_usage(is_authority=True), critical=True)
             .sign(private_key, None)
@@ -250,32 +263,53 @@ class CertificateAuthority:
         check_issuer(certificate, self._certificate)
         subject, public_key = get_subject(certificate), certificate.public_key()
         assert isinstance(public_key, Ed25519PublicKey)
+        if self._read_revocations().is_revoked(read_identity(certificate)):
+            raise _build_revoked_key_error(subject.name)
         self._check_key_is_not_revoked(subject.name, public_key)
         return self._issue_certificate(subject, public_key, validity_days)
 
     @_hold_lock
-    def revoke_certificates(self, *names: str, keep_newest_key: bool = False) -> int:
-        """Revoke the members' certificates, renewals included, and return how many were added.
+    def revoke_certificates(
+        self, *names: str, group: str | None = None, keep_newest_key: bool = False
+    ) -> int:
+        """Revoke the certificates of names and of group's members, and return how many were added.
 
+        That includes renewals, and those that a restored directory has no record of.
         keep_newest_key spares the certificates of the newest key, to complete a key rotation.
         """
         revocation_list = self._load_revocation_list()
-        additions = []
+        subjects = [f"CN={name}" for name in names]
+        if group:
+            members = (get_subject(certificate) for certificate, _ in self.list_members())
+            if not (member_names := [item.name for item in members if item.group == group]):
+                raise NotFoundError(f"no certificate was issued to a member of {group!r}")
+            names, subjects = (*names, *member_names), [*subjects, f"O={group}"]
+        additions, issue_limit = [], time.time_ns()
         for name in dict.fromkeys(names):
             issued = self.list_certificates(name)
             if not issued:
                 raise NotFoundError(f"no certificate was issued to {name!r}")
+            issue_limit = max(issue_limit, *(read_issue_time(c.serial_number) + 1 for c in issued))
             kept_key = _get_newest_key(name, issued) if keep_newest_key else None
             additions += [
-                _create_entry(certificate)
+                _start_entry(certificate)
                 for certificate in issued
                 if not _is_revoked(certificate, revocation_list)
                 and read_identity(certificate).public_key != kept_key
             ]
+        certificate_count = len(additions)
+        if subjects and not keep_newest_key:
+            limits = msgspec.json.encode(dict.fromkeys(subjects, issue_limit)).decode()
+            extension = x509.UnrecognizedExtension(ISSUE_LIMITS_OID, asn1.encode_der(limits))
+            # Lists are compared by their serial numbers, so this entry needs one of its own.
+            now = datetime.datetime.now(datetime.UTC)
+            entry = x509.RevokedCertificateBuilder(_create_serial_number(issue_limit), now)
+            additions.append(entry.add_extension(extension, critical=False))
         if additions:
             number = revocation_list.extensions.get_extension_for_class(x509.CRLNumber).value
-            self._write_revocation_list(number.crl_number + 1, [*revocation_list, *additions])
-        return len(additions)
+            entries = [*revocation_list, *(entry.build() for entry in additions)]
+            self._write_revocation_list(number.crl_number + 1, entries)
+        return certificate_count
 
     def list_certificates(self, name: str) -> list[x509.Certificate]:
         """Return every certificate issued to name, oldest key first."""
@@ -300,7 +334,7 @@ class CertificateAuthority:
         revocation_list = self._load_revocation_list()
         for certificate in self.list_certificates(name):
             if certificate.public_key() == public_key and _is_revoked(certificate, revocation_list):
-                raise ConflictError(f"this key of {name!r} is revoked; request a new one")
+                raise _build_revoked_key_error(name)
 
     def _issue_certificate(
         self, subject: Subject, public_key: Ed25519PublicKey, validity_days: int
@@ -313,10 +347,14 @@ class CertificateAuthority:
         if subject.role in NODE_ROLES:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         validity = datetime.timedelta(days=validity_days)
+        # A clock that was set back must not issue a certificate that is already revoked.
+        revocations = self._read_revocations()
+        issue_time = max(time.time_ns(), revocations.get_issue_limit(subject.name, subject.group))
         certificate = (
             _start_certificate(
                 _encode_subject(subject), self._certificate.subject, public_key, validity
             )
+            .serial_number(_create_serial_number(issue_time))
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(_create_key_usage(is_authority=False), critical=True)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
@@ -331,6 +369,9 @@ class CertificateAuthority:
         record = b"".join(item.public_bytes(_PEM) for item in issued)
         replace_file(self._get_record_path(subject.name), record)
         return certificate
+
+    def _read_revocations(self) -> RevocationList:
+        return read_revocation_block(read_file(self.revocation_list_path))
 
     def _load_revocation_list(self) -> x509.CertificateRevocationList:
         return x509.load_pem_x509_crl(read_file(self.revocation_list_path))
@@ -360,12 +401,20 @@ def _get_newest_key(name: str, issued: list[x509.Certificate]) -> bytes:
     return keys[-1]
 
 
-def _create_entry(certificate: x509.Certificate) -> x509.RevokedCertificate:
+def _build_revoked_key_error(name: str) -> ConflictError:
+    return ConflictError(f"this key of {name!r} is revoked; request a new one")
+
+
+def _create_serial_number(issue_time: int) -> int:
+    return issue_time << SERIAL_RANDOM_BIT_COUNT | secrets.randbits(SERIAL_RANDOM_BIT_COUNT)
+
+
+def _start_entry(certificate: x509.Certificate) -> x509.RevokedCertificateBuilder:
     """The key also revokes the renewals that a restored directory lacks, or makes later."""
     now = datetime.datetime.now(datetime.UTC)
     key = x509.SubjectKeyIdentifier(read_identity(certificate).public_key)
     builder = x509.RevokedCertificateBuilder(certificate.serial_number, now)
-    return builder.add_extension(key, critical=False).build()
+    return builder.add_extension(key, critical=False)
 
 
 def _is_revoked(
@@ -415,7 +464,6 @@ def _start_certificate(
         .subject_name(subject)
         .issuer_name(issuer)
         .public_key(public_key)
-        .serial_number(x509.random_serial_number())
         .not_valid_before(now - _BACKDATING)
         .not_valid_after(now + validity)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)

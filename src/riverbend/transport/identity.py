@@ -16,6 +16,7 @@ from typing import Literal, get_args
 import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat import asn1
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.x509.oid import NameOID
@@ -53,6 +54,10 @@ _CERTIFICATE_ERRORS = (
     x509.InvalidVersion,
 )
 _LIST_PATTERN = re.compile(rb"-----BEGIN X509 CRL-----[^-]*-----END X509 CRL-----")
+# An entry's extension with the issue_limits of RevocationList, as a JSON object in a UTF8String.
+ISSUE_LIMITS_OID = x509.ObjectIdentifier("2.25.135856554613058141225500881787702901457")
+# A serial number is the issue time in nanoseconds, and then this many random bits.
+SERIAL_RANDOM_BIT_COUNT = 64
 _logger = logging.getLogger(__name__)
 
 
@@ -95,7 +100,7 @@ def read_identity(certificate: x509.Certificate) -> Identity:
 class RevocationList(msgspec.Struct, frozen=True):
     """The union of verified certificate revocation lists, whose PEM blocks are in encoded.
 
-    number counts the revoked certificates, so it grows with every revocation. The authority's own
+    number counts the entries, so it grows with every revocation. The authority's own
     CRL number, which format_version 1 has there, repeats after its directory is restored.
     """
 
@@ -105,11 +110,20 @@ class RevocationList(msgspec.Struct, frozen=True):
     format_version: int = 1
     # The keys of the revoked certificates. Release 0.2 recorded none.
     public_keys: frozenset[bytes] = frozenset()
+    # For "CN=name" and "O=group", the time before which all their certificates are revoked.
+    issue_limits: dict[str, int] = {}
 
     def is_revoked(self, identity: Identity) -> bool:
-        """Tell whether the identity's certificate, or another one of its key, is revoked."""
+        """Tell whether the identity's certificate, its key, its member or its group is revoked."""
+        limit = self.get_issue_limit(identity.name, identity.group)
+        if limit and read_issue_time(int(identity.serial_number, 16)) < limit:
+            return True
         has_revoked_key = identity.public_key in self.public_keys
         return has_revoked_key or identity.serial_number in self.serial_numbers
+
+    def get_issue_limit(self, name: str, group: str) -> int:
+        """Return the earliest issue time that is not revoked for a member."""
+        return max(self.issue_limits.get(f"CN={name}", 0), self.issue_limits.get(f"O={group}", 0))
 
     def merge(self, other: "RevocationList") -> "RevocationList":
         """Return the revocations of both, without the blocks that other makes redundant."""
@@ -123,7 +137,8 @@ class RevocationList(msgspec.Struct, frozen=True):
             ]
             encoded = b"\n".join([*blocks, other.encoded])
         public_keys = self.public_keys | other.public_keys
-        return RevocationList(len(serial_numbers), serial_numbers, encoded, 2, public_keys)
+        limits = _merge_issue_limits([self.issue_limits, other.issue_limits])
+        return RevocationList(len(serial_numbers), serial_numbers, encoded, 2, public_keys, limits)
 
     def check_identity(self, identity: Identity) -> None:
         """Raise PermissionDeniedError if the identity's certificate is revoked or has expired."""
@@ -136,6 +151,32 @@ class RevocationList(msgspec.Struct, frozen=True):
         """Return the serial numbers in the order of their revocation."""
         blocks = _LIST_PATTERN.findall(self.encoded)
         return list(dict.fromkeys(item for block in blocks for item in _read_serial_numbers(block)))
+
+
+def read_issue_time(serial_number: int) -> int:
+    """Return the time in a serial number, or 0 for the 159 random bits of release 0.1 or 0.2."""
+    issue_time = serial_number >> SERIAL_RANDOM_BIT_COUNT
+    return 0 if issue_time >> 64 else issue_time
+
+
+def read_revocation_block(pem: bytes) -> RevocationList:
+    """Return the revocations in one PEM list whose signature the caller trusts."""
+    public_keys, issue_limits = set(), []
+    for entry in x509.load_pem_x509_crl(pem):
+        for extension in entry.extensions:
+            if extension.oid == x509.SubjectKeyIdentifier.oid:
+                public_keys.add(asn1.decode_der(bytes, extension.value.public_bytes()))
+            elif extension.oid == ISSUE_LIMITS_OID:
+                text = asn1.decode_der(str, extension.value.public_bytes())
+                issue_limits.append(msgspec.json.decode(text, type=dict[str, int]))
+    serial_numbers, keys = frozenset(_read_serial_numbers(pem)), frozenset(public_keys)
+    limits = _merge_issue_limits(issue_limits)
+    return RevocationList(len(serial_numbers), serial_numbers, pem + b"\n", 2, keys, limits)
+
+
+def _merge_issue_limits(issue_limits: list[dict[str, int]]) -> dict[str, int]:
+    """Return the latest time of each subject, which is the last in sorted order."""
+    return dict(sorted(item for limits in issue_limits for item in limits.items()))
 
 
 def _read_serial_numbers(pem: bytes) -> list[str]:
@@ -193,15 +234,7 @@ class Verifier:
             raise InvalidRequestError(f"malformed revocation list: {error}") from None
         if not isinstance(ca_key, Ed25519PublicKey) or not crl.is_signature_valid(ca_key):
             raise PermissionDeniedError("the consortium CA did not sign the revocation list")
-        # An entry's key identifier is a DER octet string of the raw key.
-        public_keys = frozenset(
-            extension.value.public_bytes()[2:]
-            for entry in crl
-            for extension in entry.extensions
-            if extension.oid == x509.SubjectKeyIdentifier.oid
-        )
-        serial_numbers = frozenset(_read_serial_numbers(pem))
-        return RevocationList(len(serial_numbers), serial_numbers, pem + b"\n", 2, public_keys)
+        return read_revocation_block(pem)
 
 
 class Credentials:
