@@ -29,7 +29,7 @@ class SimulatedConnection:
     @property
     def peer(self):
         name = self._server.name
-        return SimpleNamespace(name=name, serial_number=name, public_key=name.encode())
+        return SimpleNamespace(name=name, group="", serial_number=name, public_key=name.encode())
 
     def get_call_count(self):
         return len(self._futures)
