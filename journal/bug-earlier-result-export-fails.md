@@ -8,4 +8,4 @@ Found by an independent model tester of the operator's tools.
 the signatures and values must still match. A different interval is named in a note,
 and the report has the recomputed one. Keeping each release's aggregator would certify intervals that are known to be wrong.
 
-**Test.** `test_an_earlier_result_verifies_with_a_note_on_its_intervals` in `tests/audit/test_exports.py`.
+**Test.** `test_an_earlier_result_verifies_with_a_note_on_its_intervals` in `tests/audit/test_earlier_intervals.py`.

@@ -1,7 +1,9 @@
-"""Edited intervals in the result exports of releases 0.1 and 0.2."""
+"""Intervals in the result exports of releases 0.1 and 0.2."""
 
 import json
+import shutil
 import tarfile
+from pathlib import Path
 
 import pytest
 
@@ -9,21 +11,51 @@ from riverbend.audit.lines import VerificationError
 from riverbend.audit.verify import verify_export
 from tests.formats.fixture import ARCHIVE_DIRECTORY
 
+# Release 0.2 wrote this export of a count and a standard deviation.
+EXPORT_DIRECTORY = Path(__file__).parent / "export_0_2"
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="the earlier interval methods are not kept, so a mismatch gives only a note",
-)
+
+def verify_edited_export(directory, field, column, value):
+    path = directory / "result.jsonl"
+    *lines, last_line = path.read_text().splitlines()
+    row = json.loads(last_line)
+    row[field][column] = value
+    path.write_text("\n".join([*lines, json.dumps(row), ""]))
+    return verify_export(path, next(directory.rglob("ca.pem")))
+
+
+def test_an_earlier_result_verifies_with_a_note_on_its_intervals():
+    report = verify_export(EXPORT_DIRECTORY / "result.jsonl", EXPORT_DIRECTORY / "ca.pem")
+    assert report.intervals[0]["visit_count"] == (8, 12)
+    assert report.intervals[0]["age_deviation"] != (0.0, 17.478545777142205)
+    assert "The values are verified, but the intervals of 3 rows" in report.notes[-1]
+
+
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
 def test_edited_interval_of_an_earlier_request_fails_verification(tmp_path, release):
     with tarfile.open(ARCHIVE_DIRECTORY / f"{release}.tar.xz") as archive:
         for name in ("./result.jsonl", "./authority/ca.pem"):
             archive.extract(name, tmp_path, filter="data")
-    path = tmp_path / "result.jsonl"
-    *lines, last_line = path.read_text().splitlines()
-    row = json.loads(last_line)
-    row["intervals"]["visit_count"] = [-1.5, 1.5]
-    path.write_text("\n".join([*lines, json.dumps(row), ""]))
-    with pytest.raises(VerificationError):
-        verify_export(path, tmp_path / "authority" / "ca.pem")
+    with pytest.raises(VerificationError, match="row 3"):
+        verify_edited_export(tmp_path, "intervals", "visit_count", [-1.5, 1.5])
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        ("values", "age_deviation", 21.5),
+        ("intervals", "visit_count", [175, 177]),
+        pytest.param(
+            ("intervals", "age_deviation", [21.8, 21.9]),
+            id="simulated interval",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="the earlier simulations are not kept, so a mismatch gives only a note",
+            ),
+        ),
+    ],
+)
+def test_edited_row_with_a_simulated_interval_fails_verification(tmp_path, edit):
+    with pytest.raises(VerificationError, match="row 3"):
+        verify_edited_export(shutil.copytree(EXPORT_DIRECTORY, tmp_path / "export"), *edit)

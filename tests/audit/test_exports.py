@@ -2,7 +2,6 @@
 
 import copy
 import json
-import tarfile
 from decimal import Decimal
 
 import pytest
@@ -18,7 +17,6 @@ from riverbend.protocol.owner_calls import ReadLedger
 from riverbend.system.errors import ConflictError, InvalidRequestError, PermissionDeniedError
 from riverbend.transport.identity import Verifier
 from tests.console.studies import approve_study, restore_hospital_afterward, run_study, submit_study
-from tests.formats.fixture import ARCHIVE_DIRECTORY
 
 
 def read_lines(path):
@@ -206,26 +204,6 @@ def test_result_export_is_recombined(history, find_failure):
             failure = find_failure(change_leaf(lines, index, path))
             assert failure.line_number == index + 1, (path, failure)
     assert "added" in str(find_failure([*lines, lines[-1]]))
-
-
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
-def test_an_earlier_result_verifies_with_a_note_on_its_intervals(tmp_path, release):
-    path, ca_path = tmp_path / "result.jsonl", tmp_path / "ca.pem"
-    with tarfile.open(ARCHIVE_DIRECTORY / f"{release}.tar.xz") as archive:
-        path.write_bytes(archive.extractfile("./result.jsonl").read())
-        ca_path.write_bytes(archive.extractfile("./authority/ca.pem").read())
-    expected, lines = verify_export(path, ca_path), read_lines(path)
-
-    def verify_lines(lines):
-        path.write_text("".join(json.dumps(line) + "\n" for line in lines))
-        return verify_export(path, ca_path)
-
-    lines[-1]["intervals"]["visit_count"] = [-1.5, 1.5]
-    report = verify_lines(lines)
-    assert report.intervals == expected.intervals
-    assert "The values are verified, but the intervals" in report.notes[-1]
-    with pytest.raises(VerificationError):
-        verify_lines(change_leaf(lines, len(lines) - 1, ("values", "visit_count")))
 
 
 def test_an_edited_version_excuses_no_interval_of_a_new_request(history, find_failure):

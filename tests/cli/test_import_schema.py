@@ -1,3 +1,6 @@
+from riverbend.deploy.backup import create_backup, restore_backup
+
+
 def test_import_keeps_the_schema_of_a_dataset_that_the_hub_does_not_list(
     cli, create_cluster, tmp_path
 ):
@@ -13,3 +16,20 @@ def test_import_keeps_the_schema_of_a_dataset_that_the_hub_does_not_list(
     assert cli.read_json(*command) == report | {"notes": []}
     assert cli.read_json(*command, "--dataset", "hospital-01/visits") == report | {"notes": []}
     assert "schema of hospital-01/visits changed" in report["notes"][0]
+
+
+def test_import_requires_a_schema_until_a_restored_hospital_has_recovered(
+    cli, create_cluster, tmp_path
+):
+    cluster = create_cluster(hospital_count=1)
+    names = cluster.get_node_names("hospital-01")
+    for name in names:
+        create_backup(cluster.load_node_config(name), tmp_path / f"{name}.tar")
+    cluster.stop_cluster()
+    for name in names:
+        restore_backup(cluster.load_node_config(name), tmp_path / f"{name}.tar")
+        cluster.start(name)
+    (tmp_path / "rows.csv").write_text("person\n1\n")
+    command = ("dataset", "import", tmp_path / "rows.csv", "--dataset", "hospital-01/visits")
+    operator = cluster.get_profile_path("hospital-01-operator")
+    assert "pass --schema" in cli.read_error(7, *command, "--profile", operator)

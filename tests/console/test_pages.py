@@ -69,3 +69,9 @@ def test_debit_of_a_request_that_nobody_has_is_still_listed(cluster, monkeypatch
     monkeypatch.setattr(AsyncClient, "list_debits", list_debits)
     pages = fetch_pages(cluster, "hospital-01-owner-1", ["ledger", f"ledger/{debit.position}"])
     assert all("whose text was lost in a restore" in page for page in pages)
+
+
+def test_a_hub_operator_is_told_that_the_role_sees_no_requests(cluster, open_console, check_page):
+    page = open_console(cluster.get_profile_path("hub-operator"))
+    page.goto("requests")
+    check_page(page, "hub-operator-requests", "Your role sees no requests")

@@ -26,6 +26,8 @@ from riverbend.audit.lines import (
 from riverbend.audit.reports import ResultReport
 from riverbend.client.result import Result
 from riverbend.model.epsilon import to_decimal
+from riverbend.model.relations import Project, Scan
+from riverbend.model.release import ReleaseSpec
 from riverbend.protocol.documents import (
     RequestDocument,
     RunDocument,
@@ -94,6 +96,19 @@ def _is_close(value: Any, expected: Any) -> bool:
     return bool(value == expected)
 
 
+def _list_total_columns(release: ReleaseSpec) -> list[str]:
+    """Return the unfiltered counts and sums, whose intervals are the same in every release."""
+    scan = release.output
+    while isinstance(scan, Project):
+        scan = scan.input
+    if not isinstance(scan, Scan):
+        return []
+    measures = release.tables[scan.table_index].measures
+    totals = {measure.name for measure in measures if measure.function in ("count", "sum")}
+    sources = {column.name: name for column, name in zip(scan.columns, scan.sources, strict=True)}
+    return [column.name for column in release.columns if sources.get(column.source.name) in totals]
+
+
 class ResultVerification:
     """One pass over the lines after the header."""
 
@@ -147,7 +162,7 @@ class ResultVerification:
         counts = combine_cutoff_counts(request.release, values, run.epsilon)
         for count in counts:
             check_rendering(self._read_line("a cut-off count", "cutoff"), _write_cutoff(count))
-        interval_notes = self._verify_rows(table, request.draft.statistic.is_before_version_3)
+        interval_notes = self._verify_rows(table, request)
         notices = list_cutoff_notices(counts, request.draft.statistic.is_version_1)
         notices = [*notices, *interval_notes]
         note = "Exclusions are not signed: only a hospital's own ledger shows that it sent nothing."
@@ -184,15 +199,17 @@ class ResultVerification:
             check_rendering(line, _write_partial(self._codec, signed, plaintext))
         return partials, excluded
 
-    def _verify_rows(self, table: CombinedTable, is_earlier_request: bool) -> list[str]:
+    def _verify_rows(self, table: CombinedTable, request: RequestDocument) -> list[str]:
         """Return a note if the export has intervals that an earlier release computed otherwise."""
         outdated_count = 0
+        stable_names = _list_total_columns(request.release)
         for number, expected in enumerate(map(_write_row, table.rows, table.intervals), 1):
             line = self._read_line(f"row {number}", "row")
             # The header is not signed, but the request is.
-            if is_earlier_request and self._version < FORMAT_VERSION:
+            if request.draft.statistic.is_before_version_3 and self._version < FORMAT_VERSION:
                 outdated_count += not _is_close(line["intervals"], expected["intervals"])
-                line["intervals"] = expected["intervals"]
+                stable_intervals = {name: line["intervals"][name] for name in stable_names}
+                line["intervals"] = expected["intervals"] | stable_intervals
             require_condition(
                 _is_close(line, expected),
                 f"row {number} is not what the signed partials combine to",
