@@ -179,6 +179,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A paused hub replica undid an acknowledged removal or admission](bug-delayed-membership-change.md)
 - [Keys with a step of 0.2 dropped whole bins](bug-double-key-step.md)
 - [An honest result export of 0.1 failed `audit verify`](bug-earlier-result-export-fails.md)
+- [An edited interval in an export of 0.1 or 0.2 passed verification](bug-edited-interval-of-earlier-export.md)
 - [`escrow_voided` overflowed, and no replica of the hospital started again](bug-escrow-voided-overflow.md)
 - [What restores and strict release can still lose](bug-exceptions-of-strict-release-and-restores.md)
 - [Accepted SQL hung the compiler or a worker](bug-exponential-sql.md)
@@ -195,6 +196,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [After a hub restore, results, reasons, decisions and `max_runs` changed](bug-hub-restore-changes-results.md)
 - [A restored hub forgot hospital removals and certificate revocations](bug-hub-restore-forgets-removals.md)
 - [One hub restore suspended 11 checker rules for a whole history](bug-hub-restore-suspends-checker.md)
+- [A constant local 22:00 moved the dates of one season](bug-import-constant-time-in-both-seasons.md)
 - [A date in `null_values` missed the same date in a timestamp](bug-import-date-marker.md)
 - [Imported dates were a day, months or a century off](bug-import-dates.md)
 - [An import without --schema could switch to the default schema](bug-import-default-schema.md)
@@ -203,12 +205,15 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A CSV float that had lost digits became another code](bug-import-float-digits.md)
 - [A float with `,0` or `.000000` became another code](bug-import-float-fraction.md)
 - [Identifiers that two tables read differently split patients or emptied joins](bug-import-identifier-spellings.md)
+- [Open text with 1000.0, 100.0 and 2.5 was refused](bug-import-laboratory-results-refused.md)
 - [Rows were lost with exit code 0](bug-import-lost-rows.md)
 - [Mapping options were ignored or erased data](bug-import-mapping-options.md)
+- [A frequent placeholder hid local midnights stored as UTC](bug-import-placeholder-hides-midnights.md)
 - [One repeated timestamp moved the dates of other rows](bug-import-repeated-timestamp.md)
 - [An import stranded the runs that were still queued when the old snapshot was deleted](bug-import-strands-runs.md)
 - [The synthea schema refused Synthea's own exports](bug-import-synthea-amounts.md)
 - [An unclosed quote merged two patients' rows, and valid values of several lines were refused](bug-import-unclosed-quote.md)
+- [Three values were stored in one of two readings](bug-import-unproven-readings.md)
 - [The date marker `00000000` made every number 0 NULL](bug-import-zero-marker.md)
 - [DATE 'infinity' was NULL, which emptied a cohort](bug-infinite-literal.md)
 - [One ordinary burst inflated a statistic's padding for the year](bug-inflated-padding.md)
@@ -238,6 +243,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [After a hub power loss, an absent hospital that was not in a run kept it open](bug-outside-witness-stalls-run.md)
 - [An overflow in BETWEEN and other implicit casts silently gave NULL](bug-overflow-in-implicit-casts.md)
 - [Overlapping `certificate revoke` commands lost confirmed revocations](bug-overlapping-certificate-revocations.md)
+- [A scan of under a second was padded to 29 s, and padding never recovered](bug-parts-multiply-setup-time.md)
 - [A patient's mean of 6.4, 6.4 and 6.4 was less than 6.4](bug-patient-mean-of-decimals.md)
 - [With the hub down, the revocation of a pending request recorded nothing](bug-pending-revocation-needs-hub.md)
 - [A query on a full disk rolled back the applied state](bug-query-rolls-back-state.md)
@@ -261,6 +267,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Clock skew and a revocation made earlier results unreadable](bug-revocation-clock-skew.md)
 - [A list from a restored authority had no effect, or undid a revocation](bug-revocation-list-replaced.md)
 - [After a hub restore, a revocation failed with `NotFoundError` and had taken effect](bug-revocation-of-lost-request-not-found.md)
+- [A restored authority's revocation spared a key that it had no record of](bug-revocation-spares-unrecorded-key.md)
 - [Queued runs of a revoked request kept executing](bug-revoked-runs-execute.md)
 - [With the hub down, revoking several requests left some releasing](bug-revoking-several-without-hub.md)
 - [A rolling restart failed a lone costly run](bug-rolling-restart-long-job.md)

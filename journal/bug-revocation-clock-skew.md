@@ -17,3 +17,8 @@ the list when the run was signed is no longer caught if the client learns the li
 for longer. With a chosen key it is still not caught at all.
 
 **Test.** `tests/transport/test_revocation_clocks.py`.
+
+**Why a chosen key stays open.** Only the researcher's signature could tell a later client what was revoked when the run started. With
+a chosen key the signed document must be the same on every repetition, because hospitals derive the noise from it: a repetition after a
+restore, with a newer list, would get a second value. So the document is the same whether the run came before or after the revocation,
+and all else that the client sees comes from the hub. Refusing every revoked signer would make earlier results unreadable.
