@@ -240,14 +240,15 @@ class GroupClient:
 
     async def _connect(self, timeout_seconds: float) -> None:
         """Make a responsive endpoint the current one. Concurrent calls share their dials."""
-        if len(self.endpoints) > 1 and not self._has_responsive_endpoint():
+        if len(self.endpoints) > 1 and not self.has_responsive_endpoint():
             if not self._connecting or self._connecting.done():
                 self._connecting = asyncio.create_task(self._race_dials(timeout_seconds))
             await asyncio.wait([self._connecting], timeout=timeout_seconds)
         if not self._current.is_responsive:
             self._current = next(item for item in self._rank_endpoints() if item in self.endpoints)
 
-    def _has_responsive_endpoint(self) -> bool:
+    def has_responsive_endpoint(self) -> bool:
+        """Return whether a replica is connected and answers pings."""
         return any(item.is_responsive for item in self.endpoints)
 
     async def _race_dials(self, timeout_seconds: float) -> None:
@@ -264,7 +265,7 @@ class GroupClient:
                 first = endpoint
             return endpoint is not first and not self._keeps_standby
 
-        while loop.time() < deadline and not self._has_responsive_endpoint():
+        while loop.time() < deadline and not self.has_responsive_endpoint():
             dials = {task: e for task, e in dials.items() if not task.done() or e.has_declined}
             while undialed and len(dials) < 2:
                 endpoint = undialed.pop(0)
