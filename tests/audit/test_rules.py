@@ -121,15 +121,18 @@ def test_each_broken_rule_is_named(forgery):
         assert failure.value.position == len(entries), cause
 
 
-def test_refund_frees_the_budget_but_not_the_escrow_allowance(forgery):
+def test_a_refused_envelope_reserves_the_budget_and_the_escrow_allowance(forgery):
     debit, cost = forgery.debit, forgery.debit.cost
-    entries = [*forgery.prefix, forgery.build_policy(budget=cost, escrow_allowance=cost), debit]
+    entries = [*forgery.prefix, forgery.build_policy(budget=2 * cost, escrow_allowance=cost), debit]
     entries.append(ledger.SettlementEntry([], [debit.run_id]))
     strict_debit = forgery.change_debit(run_id="second", is_escrow=False)
     report = forgery.verify_entries([*entries, strict_debit], valueless=[debit])
     assert (report.voided_count, report.held_count, report.budgets[0].remaining) == (1, 1, 0)
     with pytest.raises(VerificationError, match="escrow allowance"):
         forgery.verify_entries([*entries, replace(strict_debit, is_escrow=True)], valueless=[debit])
+    entries += [strict_debit, replace(strict_debit, run_id="third")]
+    with pytest.raises(VerificationError, match="exceeds the budget"):
+        forgery.verify_entries(entries, valueless=[debit])
 
 
 def test_next_year_has_its_own_budget(forgery):

@@ -224,7 +224,6 @@ def test_ledger_after_a_restore(create_cluster, open_console, check_page, tmp_pa
         ("ledger", "Lost in a restore"),
         (f"ledger/{position}", "stays charged"),
         ("budget", "999.9"),
-        ("budget", "The escrow allowance of hospital-01/visits is low"),
     ):
         owner.goto(path)
         check_page(owner, f"restored-{path.replace('/', '-')}", request.title, text)

@@ -7,7 +7,6 @@ import pytest
 from riverbend.model.epsilon import parse_epsilon
 from tests.faults.injector import wait_until
 from tests.faults.scenario import run_scenario
-from tests.faults.test_owner_pauses import cut_off_a_claim
 
 HOSPITAL, DATASET = "hospital-01", "hospital-01/visits"
 
@@ -71,7 +70,16 @@ async def test_an_envelope_that_left_uses_the_allowance_and_causes_a_warning(tmp
         assert (await faults.get_status(await faults.find_leader(HOSPITAL))).warnings == []
 
         async def lose_envelope():
-            await cut_off_a_claim(scenario, request_id, HOSPITAL)
+            """Cut the hospital off while the hub syncs the receipt that precedes an envelope."""
+            await scenario.complete_runs(request_id, 1)
+            for name in faults.list_nodes("hub"):
+                faults.set_disk_faults(name, sync_delay_seconds=0.3)
+            run = scenario.workload.plan_run(request_id, deadline_seconds=5)
+            result = asyncio.ensure_future(scenario.workload.execute_run(run))
+            await scenario.wait_for_claims(HOSPITAL)
+            faults.cut_links(faults.list_nodes(HOSPITAL), faults.list_nodes("hub"), is_one_way=True)
+            await result
+            await faults.repair_all()
             return (await read_settled_budget(scenario)).escrow_used
 
         assert await wait_until(lose_envelope, "refused envelope") == epsilon

@@ -60,6 +60,7 @@ def test_a_higher_zcdp_budget_reopens_no_cap_and_no_allowance(accountant):
 def test_the_refund_of_a_settled_debit_buys_no_rho_under_a_lowered_budget():
     harness = create_harness()
     owner = harness.owner
+    owner.set_policy(escrow_allowance=0)
     owner.hold("strict", 2 * UNIT)
     harness.answer_claim("strict", Outcome.ACCEPTED)
     owner.set_policy(accountant="zcdp")
@@ -76,11 +77,13 @@ def test_voided_escrow_at_the_largest_amounts_leaves_a_state_that_opens(is_upgra
     requests[key] = requests[key]._replace(epsilon=1900 * UNIT)
     owner.set_policy(budget=10**7 * UNIT, accountant="zcdp", escrow_allowance=10**9 * UNIT)
     for index in range(8):
-        assert owner.hold(f"run-{index}", 1900 * UNIT) == "held"
+        expected = "budget_exhausted" if is_upgraded and index else "held"
+        assert owner.hold(f"run-{index}", 1900 * UNIT) == expected
         owner.answer_claims(Outcome.REFUSED)
     owner = owner.copy()
     owner.apply(commands.UpgradeRules)
-    assert 10**7 < build_budget(owner.copy().get_budget()).escrow_used < 10**8
+    amount = build_budget(owner.copy().get_budget()).escrow_used
+    assert 10**7 < amount * (8 if is_upgraded else 1) < 10**8
 
 
 @pytest.mark.parametrize("accountant", ["basic", "zcdp"])
@@ -137,6 +140,8 @@ def test_random_histories_agree_with_a_model_of_the_privacy_loss(seed):
     owner = harness.owner
     # (accountant, epsilon, researcher, the increase of spent that the debit caused), by run id.
     debits = {}
+    # The same for the voided debits whose envelopes left.
+    reserved = []
     for step in range(120):
         budget, outbox = read_spending(owner).budget, list(owner.state.debits.outbox.values())
         if rng.random() < 0.25:
@@ -145,11 +150,12 @@ def test_random_histories_agree_with_a_model_of_the_privacy_loss(seed):
             changes["accountant"] = rng.choice(["basic", "zcdp"])
             owner.set_policy(**dict(rng.sample(sorted(changes.items()), rng.choice([1, 2]))))
         elif outbox and rng.random() < 0.5:
-            run_id = rng.choice(outbox).entry.run_id
-            outcome = rng.choice([Outcome.ACCEPTED, Outcome.REFUSED])
-            harness.answer_claim(run_id, outcome, is_unsent=rng.random() < 0.7)
-            if owner.state.debits.find_state(run_id) == "voided":
-                del debits[run_id]
+            entry = rng.choice(outbox).entry
+            outcome, is_unsent = rng.choice([Outcome.ACCEPTED, Outcome.REFUSED]), rng.random() < 0.7
+            harness.answer_claim(entry.run_id, outcome, is_unsent=is_unsent)
+            if owner.state.debits.find_state(entry.run_id) == "voided":
+                debit = debits.pop(entry.run_id)
+                reserved += [debit] if entry.is_escrow and not is_unsent else []
         else:
             epsilon, name = rng.choice([0.1, 0.25, 0.5, 1, 2]), rng.choice("ab")
             result = owner.hold(str(step), int(epsilon * UNIT), researcher=name)
@@ -158,8 +164,11 @@ def test_random_histories_agree_with_a_model_of_the_privacy_loss(seed):
                 after = read_spending(owner)
                 charge = after.budget.spent - budget.spent
                 assert charge == budget.compute_charge(epsilon) > 0
-                assert after.by_researcher[name] <= (budget.researcher_cap or math.inf)
+                total = after.by_researcher[name] + sum(d[3] for d in reserved if d[2] == name)
+                assert total <= (budget.researcher_cap or math.inf)
                 debits[str(step)] = (budget.accountant, epsilon, name, charge)
+                loss = compute_loss([item[:2] for item in (*debits.values(), *reserved)])
+                assert loss <= budget.limit + Decimal("1e-9")
         spending = read_spending(owner)
         assert compute_loss(
             [item[:2] for item in debits.values()]

@@ -83,13 +83,20 @@ def test_an_earlier_run_stays_bound_to_its_inputs_after_a_further_restore(owner)
     assert restored.hold("run") == "held"
 
 
-def test_an_unreceipted_debit_under_other_inputs_is_declined(owner):
+@pytest.mark.parametrize(("is_upgraded", "expected"), [(False, "restored"), (True, "")])
+def test_only_release_0_2_may_have_sent_another_value_of_an_unreceipted_debit(
+    is_upgraded, expected
+):
+    owner = OwnerHarness(is_upgraded=is_upgraded)
+    owner.integrate()
     position = hold_debit(owner)
+    owner.apply(commands.UpgradeRules)
     owner.apply(commands.ConfirmLedger, 1, EarlierRunsEntry(["run"], ["other"]), position - 1)
-    assert owner.list_claims()[position].decline_reason == "restored"
+    assert owner.list_claims()[position].decline_reason == expected
 
 
 def test_recovered_debits_that_were_voided_exhaust_no_budget(owner):
+    owner.set_policy(escrow_allowance=0)
     restored, position = owner.copy(), owner.state.ledger.position
     restored.request_id = owner.request_id
     for index in range(3):
@@ -108,7 +115,7 @@ def test_recovered_debits_that_were_voided_exhaust_no_budget(owner):
 
 
 def test_a_voided_debit_from_the_backup_shows_no_total_above_the_cap(owner):
-    owner.set_policy(budget=6 * UNIT)
+    owner.set_policy(budget=6 * UNIT, escrow_allowance=0)
     assert owner.hold("voided", 4 * UNIT) == "held"
     restored, position = owner.copy(), owner.state.ledger.position
     owner.answer_claims(Outcome.REFUSED)
@@ -129,10 +136,10 @@ def test_a_recovery_counts_a_voided_envelope_once(owner):
     owner.hold("run", UNIT // 2)
     recover_ledger(restored, list_records(owner, position), position)
     restored.answer_claims(Outcome.REFUSED)
-    assert restored.get_budget().escrow_voided == UNIT
+    assert restored.get_budget().escrow_voided == UNIT // 2
 
 
-def test_a_refund_from_the_backup_does_not_reduce_the_forfeited_allowance(owner):
+def test_a_refund_from_the_backup_does_not_reduce_the_reserve(owner):
     position = hold_debit(owner)
     owner.answer_claims(Outcome.REFUSED)
     restored, resume_position = owner.copy(), owner.state.ledger.position

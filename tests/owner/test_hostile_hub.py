@@ -115,9 +115,10 @@ class Scenario:
 
         async def apply_report(_, report):
             for answer in report.answers:
-                if answer.run_id == run_id and not answered.done():
+                if answer.run_id == run_id and not (answer.is_query or answered.done()):
                     answered.set_result(answer)
-            return [hub_calls.Outcome.ACCEPTED] * len(report.answers)
+            outcomes = hub_calls.Outcome
+            return [outcomes.OPEN if a.is_query else outcomes.ACCEPTED for a in report.answers]
 
         def accept(connection):
             connections.append(connection)

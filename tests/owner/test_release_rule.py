@@ -82,7 +82,25 @@ def test_strict_release_sends_the_partial_only_after_settlement(owner):
     assert list_debits(owner) == [("run", "settled", b"plaintext-p")]
 
 
+@pytest.mark.parametrize("accountant", ["basic", "zcdp"])
+@pytest.mark.parametrize("limit", ["budget", "request_cap", "researcher_cap"])
+def test_a_hub_gets_no_more_envelopes_by_refusing_them(accountant, limit):
+    counts = []
+    for outcome in (Outcome.ACCEPTED, Outcome.REFUSED):
+        owner, count = OwnerHarness(), 0
+        owner.integrate()
+        owner.set_policy(accountant=accountant, **{limit: 5 * UNIT})
+        while owner.hold(str(count), UNIT // 4) == "held":
+            assert all(claim.partial for claim in owner.list_claims().values())
+            owner.answer_claims(outcome)
+            count += 1
+        counts.append(count)
+    assert 1 < counts[0] == counts[1] < 25
+    assert owner.get_budget().spent == 0
+
+
 def test_voided_escrow_stays_in_the_allowance(owner):
+    owner.set_policy(escrow_allowance=UNIT)
     assert owner.hold("first", 6 * UNIT // 10, allows_strict=False) == "held"
     assert owner.hold("second", 6 * UNIT // 10, allows_strict=False) == "escrow_full"
     owner.answer_claims(Outcome.REFUSED)
@@ -100,7 +118,7 @@ def test_only_a_settled_value_is_readable(owner):
 
 
 def test_caps_apply_per_researcher_and_request(owner):
-    owner.set_policy(researcher_cap=UNIT, request_cap=2 * UNIT)
+    owner.set_policy(researcher_cap=UNIT, request_cap=2 * UNIT, escrow_allowance=0)
     results = [
         owner.hold(f"run-{index}", UNIT, researcher=name) for index, name in enumerate("aabc")
     ]

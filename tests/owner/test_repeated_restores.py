@@ -169,10 +169,24 @@ def test_no_amount_is_left_in_the_units_of_the_backup(harness, accountants, back
         check_audit(harness.owner)
 
 
-def test_lost_zcdp_envelopes_fix_the_accountant(harness):
+@pytest.mark.parametrize("accountant", ["basic", "zcdp"])
+def test_what_a_recovery_of_release_0_2_forfeited_stays_reserved(accountant):
+    harness = RestoreHarness(is_upgraded=False)
+    backup = harness.owner.copy()
+    harness.owner.set_policy(accountant=accountant)
+    check_restore(harness, backup)
+    harness.owner.apply(commands.UpgradeRules)
+    assert float(build_budget(harness.owner.get_budget()).remaining) == pytest.approx(9)
+    assert harness.owner.hold("run") == "held"
+    check_audit(harness.owner)
+
+
+def test_lost_zcdp_envelopes_of_release_0_2_fix_the_accountant():
+    harness = RestoreHarness(is_upgraded=False)
     backup = harness.owner.copy()
     harness.owner.set_policy(accountant="zcdp")
     check_restore(harness, backup)
+    harness.owner.apply(commands.UpgradeRules)
     assert isinstance(harness.owner.set_policy(accountant="basic"), ConflictError)
 
 

@@ -47,7 +47,7 @@ async def open_stream(window_size):
     state = SimpleNamespace(debits=SimpleNamespace(outbox={}), outcome_fence=0)
     needs_report = asyncio.Event()
     queue = mock.Mock(needs_report=needs_report, resume_work=needs_report.set)
-    receipts = mock.Mock(position=0, changes_allowance=False)
+    receipts = mock.Mock(position=0, is_awaited=False)
     receipts.build_report = lambda session, number: Report(
         session, number=number, verdicts={"run": True}
     )

@@ -128,29 +128,6 @@ def test_a_receipt_after_a_recovery_does_not_cover_a_backup_from_before_it(owner
     assert restored.state.restoration.find_resume_position(receipt) == receipt.position
 
 
-def test_a_new_allowance_is_receipted_before_any_debit_under_it(owner):
-    position = owner.state.ledger.position
-    owner.set_policy(escrow_allowance=5 * UNIT)
-    owner.hold("run")
-    owner.apply(commands.OpenYear, 2028)
-    owner.hold("next year")
-    assert [len(receipt.records) for receipt in send_receipts(owner, position)] == [2, 2, 1]
-
-
-def test_a_recovery_uses_up_the_escrow_allowance_until_it_is_raised(owner):
-    restored, position = copy_owner(owner), owner.state.ledger.position
-    owner.hold("receipted")
-    restored.set_policy(escrow_allowance=0)
-    recover_ledger(restored, list_records(owner, position), position)
-    restored.answer_claims()
-    for allowance, is_escrow in ((UNIT, False), (2 * UNIT, True)):
-        restored.set_policy(escrow_allowance=allowance)
-        assert restored.hold(f"run-{allowance}") == "held"
-        assert (
-            restored.state.ledger.read_entry(restored.state.ledger.position).is_escrow == is_escrow
-        )
-
-
 def test_named_caps_from_before_and_after_a_restore_both_stand(owner):
     restored, position = copy_owner(owner), owner.state.ledger.position
     owner.set_policy(**{"named_caps.a": 1})

@@ -56,7 +56,7 @@ def test_a_hold_from_before_the_move_is_refunded_as_epsilon(owner):
     owner.set_policy(accountant="zcdp")
     owner.answer_claims(Outcome.REFUSED)
     budget = build_budget(owner.get_budget())
-    assert (budget.spent, budget.held, budget.remaining) == (0, 0, 10)
+    assert (budget.spent, budget.held, budget.reserved, budget.remaining) == (0, 0, 0.5, 9.5)
 
 
 @pytest.mark.parametrize(("budget", "expected"), [(1, 0), (6, 62)])

@@ -31,6 +31,8 @@ def check_audit(owner):
     assert replay.find_missing_values() is None
     for key, budget in replay.budgets.items():
         expected = owner.state.budgets.get_budget(*key)
-        # No record states the allowance that a recovery forfeits.
-        assert budget.escrow_voided <= expected.escrow_voided
-        assert replace(budget, escrow_voided=expected.escrow_voided) == expected
+        if not owner.state.ledger.is_upgraded:
+            # Only the upgrade's record states the allowance that a recovery has forfeited.
+            assert budget.escrow_voided <= expected.escrow_voided
+            budget = replace(budget, escrow_voided=expected.escrow_voided)
+        assert budget == expected

@@ -47,6 +47,13 @@ def compute_rho(hold):
     return math.ceil(hold.cost * rate)
 
 
+def are_covered(holds, budget):
+    """Tell whether the charges of holds, and their privacy loss, are within budget."""
+    epsilon = sum(hold.epsilon for hold in holds if not compute_rho(hold))
+    is_rho_covered = sum(map(compute_rho, holds)) <= compute_rho_cap(budget - epsilon)
+    return is_rho_covered and sum(map(get_charge, holds)) <= budget
+
+
 class LedgerModel:
     """The ledger of a hospital with one dataset. A restore from a backup starts a new model."""
 
@@ -72,10 +79,7 @@ class LedgerModel:
     def is_covered(self, year, budget):
         """Tell whether the year's charges, and its privacy loss, are within budget."""
         debits = [debit for debit in self.debits.values() if debit.state != "voided"]
-        holds = [debit.hold for debit in debits if debit.hold.year == year]
-        epsilon = sum(hold.epsilon for hold in holds if not compute_rho(hold))
-        is_rho_covered = sum(map(compute_rho, holds)) <= compute_rho_cap(budget - epsilon)
-        return is_rho_covered and self.sum_costs(year) <= budget
+        return are_covered([debit.hold for debit in debits if debit.hold.year == year], budget)
 
     def append_record(self, encoded_record):
         """Check and apply the next record, and return it decoded."""
@@ -148,15 +152,24 @@ class LedgerModel:
         debit_count = sum(item.hold.request_id == hold.request_id for item in self.debits.values())
         assert debit_count <= draft.max_runs, "a hold exceeds max_runs"
 
+    def _list_reserved_holds(self, year):
+        """Return the voided and superseded debits whose envelopes may have left."""
+        debits = [item for item in self.debits.values() if item.state == "voided"]
+        holds = [debit.hold for debit in debits if not debit.is_unsent] + self.superseded_holds
+        return [hold for hold in holds if hold.is_escrow and hold.year == year]
+
     def _compute_charge(self, hold, policy):
         """Under zcdp, a run's share of the remaining rho is its share of the remaining budget."""
         if policy.accountant == "basic":
             return hold.epsilon
         holds = [debit.hold for debit in self.debits.values() if debit.state != "voided"]
         holds = [item for item in holds if item.year == hold.year and item is not hold]
+        reserved = self._list_reserved_holds(hold.year)
         epsilon = sum(item.epsilon for item in holds if not compute_rho(item))
         if (move := policy.zcdp_move) and policy.budget < move.spent + move.remaining:
             epsilon = max(epsilon, move.spent)
+        epsilon += sum(item.epsilon for item in reserved if not compute_rho(item))
+        holds += reserved
         remaining_rho = compute_rho_cap(policy.budget - epsilon) - sum(map(compute_rho, holds))
         remaining = policy.budget - sum(map(get_charge, holds))
         return math.ceil(Fraction(compute_rho(hold) * remaining, remaining_rho))
@@ -182,16 +195,9 @@ class LedgerModel:
             assert cap is None or cost <= cap, f"a {field} exceeds its cap"
         if hold.is_escrow:
             allowance = policy.escrow_allowance
-            limit = policy.budget // 10 if allowance is None else allowance
+            limit = policy.budget if allowance is None else allowance
             cost = self.sum_costs(
-                hold.year,
-                lambda debit: (
-                    debit.hold.is_escrow and debit.state != "settled" and not debit.is_unsent
-                ),
+                hold.year, lambda debit: debit.hold.is_escrow and debit.state == "held"
             )
-            cost += sum(
-                get_charge(item)
-                for item in self.superseded_holds
-                if item.is_escrow and item.year == hold.year
-            )
+            cost += sum(map(get_charge, self._list_reserved_holds(hold.year)))
             assert cost <= limit, "held and voided escrow exceed the allowance"

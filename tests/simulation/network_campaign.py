@@ -62,6 +62,7 @@ RARE_PATHS = (
     "gateway paused during a revocation",
     "gateway paused",
     "hedge of a refused submission after the integration",
+    "hold after a refused envelope",
     "incomplete result",
     "item erased",
     "item unreachable",

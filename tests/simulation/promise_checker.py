@@ -20,7 +20,7 @@ from tests.simulation import blob_checker
 from tests.simulation.change_checker import ChangeChecker
 from tests.simulation.envelope_checker import EnvelopeChecker
 from tests.simulation.fakes import FakeVerifier
-from tests.simulation.ledger_model import LedgerModel, get_charge
+from tests.simulation.ledger_model import LedgerModel, are_covered, get_charge
 
 # "lost" is an accepted strict claim whose value a restore has destroyed. It stays charged.
 _ACCEPTED_ANSWERS = ("accepted", "delivered", "lost")
@@ -79,12 +79,8 @@ class PromiseChecker:
         self._budget_changes = collections.defaultdict(list)
         # The hash of the record with which each such change started, by the hash of its own.
         self._start_hashes = {}
-        # The escrow debits whose envelopes were sent, by owner and commitment: since the last
-        # restore, before it, and before any restore that was followed by a recovery.
+        # The debits whose envelopes were sent, by owner and commitment, over all restores.
         self._sent_holds = collections.defaultdict(dict)
-        self._restored_sent_holds = {}
-        self._recovery_hashes = set()
-        self._earlier_sent_holds = collections.defaultdict(dict)
         # The owner's restore count when each candidate was drawn, by commitment.
         self._candidate_restore_counts = {}
         self._plaintexts = {}
@@ -283,11 +279,6 @@ class PromiseChecker:
         self.restore_counts[owner] += 1
         if owner in self._overtaken_owners:
             self._path_counts["restore after a report overtook another"] += 1
-        # Without an envelope in between, the next recovery answers for both restores.
-        if sent_holds := self._sent_holds.pop(owner, None):
-            self._restored_sent_holds[owner] = sent_holds
-        elif self._restored_sent_holds.get(owner):
-            self._path_counts["restore before the recovery from another"] += 1
         self.ledgers[owner] = LedgerModel()
         self._applied_indexes[owner] = 0
         self.envelopes.observe_restore(owner)
@@ -385,11 +376,6 @@ class PromiseChecker:
                 elif command and isinstance(record.entry, ledger.PolicyEntry):
                     is_repetition = isinstance(command, owner_commands.FinishRecovery)
                     self._observe_recovered_policy(owner, record.entry, is_repetition)
-            elif isinstance(record.entry, ledger.RecoveryEntry):
-                # A backup's log repeats its recoveries.
-                if model.record_hash not in self._recovery_hashes:
-                    self._recovery_hashes.add(model.record_hash)
-                    self._earlier_sent_holds[owner] |= self._restored_sent_holds.pop(owner, {})
             elif isinstance(record.entry, ledger.HoldEntry):
                 self._check_hold(owner, record.entry)
             elif isinstance(record.entry, ledger.SettlementEntry):
@@ -433,29 +419,17 @@ class PromiseChecker:
         last_budget = self._get_last_budget(owner)
         assert policy.budget <= last_budget, "a restore undid the reduction of a budget"
         self.changes.check_values(owner, policy, model.listed_names)
-        if hold.is_escrow:
-            self._check_lost_envelopes(owner, hold.year, policy)
+        self._check_collusion_loss(owner, hold.year, policy)
         self.on_transition(owner)
 
-    def _check_lost_envelopes(self, owner, year, policy):
-        """After a recovery, the allowance also covers the envelopes that no receipt records."""
-        model = self.ledgers[owner]
-        lost_cost = sum(
-            get_charge(hold)
-            for hold in self._earlier_sent_holds[owner].values()
-            if self._receipted_values.get((hold.run_id, owner)) != hold.commitment
-            and hold.year == year
-        )
-        if lost_cost:
-            self._path_counts["escrow hold after a lost envelope"] += 1
-            cost = model.sum_costs(year, self._uses_allowance)
-            limit = policy.get_escrow_allowance()
-            assert lost_cost + cost <= limit, "a lost envelope is outside the allowance"
-
-    def _uses_allowance(self, debit):
-        has_left = debit.hold.commitment in self._sent_commitments
-        is_exposed = debit.state == "held" or (debit.state == "voided" and has_left)
-        return debit.hold.is_escrow and is_exposed
+    def _check_collusion_loss(self, owner, year, policy):
+        """The budget covers the debits and every envelope that ever left, whatever its verdict."""
+        debits = self.ledgers[owner].debits.values()
+        charged = {item.hold.commitment: item.hold for item in debits if item.state != "voided"}
+        holds = [hold for hold in (charged | self._sent_holds[owner]).values() if hold.year == year]
+        if any(hold.commitment not in charged for hold in holds):
+            self._path_counts["hold after a refused envelope"] += 1
+        assert are_covered(holds, policy.budget), "the sent envelopes exceed the budget"
 
     def _check_settlement(self, owner, settlement):
         model = self.ledgers[owner]
@@ -533,8 +507,11 @@ class PromiseChecker:
                 partial = decode(decode(answer.partial, Signed).payload, PartialDocument)
                 assert partial.commitment == debit.hold.commitment, "a second value was sent"
                 self._sent_commitments.add(partial.commitment)
-                if debit.hold.is_escrow:
-                    self._sent_holds[owner][partial.commitment] = debit.hold
+                self._sent_holds[owner][partial.commitment] = debit.hold
+                # HubLossChecker follows no receipts, since its hub loses them.
+                if self._receipted_hashes:
+                    is_receipted = (answer.run_id, owner) in self._receipted_values
+                    assert is_receipted, "an envelope left before the receipt of its debit"
                 is_allowed = debit.hold.is_escrow or debit.state == "settled"
                 assert is_allowed, "a strict partial was sent before its settlement"
 

@@ -140,9 +140,13 @@ RELEASE_BUGS = {
         "acknowledged change of .* was undone",
         (Changes, "_is_stale", "not has_start or", ""),
     ),
-    "keeping the escrow allowance in a recovery": (
-        "lost envelope is outside the allowance",
-        (Restoration, "finish_recovery", "self._forfeit_escrow(records)", "pass"),
+    "sending an envelope before its receipt": (
+        "before the receipt of its debit",
+        (ReportStream, "_is_receipted", "return ", "return True or "),
+    ),
+    "spending the charge of a refused envelope again": (
+        "sent envelopes exceed the budget",
+        (ReleaseRule, "_find_exceeded_limit", "charges.add_reserve(total)", "total"),
     ),
     "refunding a sent envelope": (
         "refunded envelope was sent",

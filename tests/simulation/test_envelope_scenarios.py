@@ -103,6 +103,10 @@ def opens_session(body):
     return body.startswith(encode("OpenSession"), 1)
 
 
+def has_answer(body):
+    return is_report(body) and bool(decode(body, Report).answers)
+
+
 def has_envelope(body):
     return is_report(body) and any(answer.partial for answer in decode(body, Report).answers)
 
@@ -110,6 +114,19 @@ def has_envelope(body):
 def check_paused_hospital(scenario):
     replicas = scenario.deployment.groups[OWNER].replicas.values()
     scenario.start_run(lambda: [replica.pause() for replica in replicas])
+    scenario.outlast_deadline()
+    assert scenario.finish() == ("deadline", False)
+
+
+def check_pause_after_receipt(scenario):
+    def pause_hospital(body):
+        if has_answer(body):
+            scenario.is_lost = lambda _: False
+            for replica in scenario.deployment.groups[OWNER].replicas.values():
+                replica.pause()
+
+    scenario.is_lost = pause_hospital
+    scenario.start_run()
     scenario.outlast_deadline()
     assert scenario.finish() == ("deadline", False)
 
@@ -146,8 +163,7 @@ def check_restore(import_time, expected_answer, scenario):
     if import_time == "after":
         scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
     assert scenario.finish()[0] == expected_answer
-    repetition_count = scenario.simulation.path_counts["envelope repeated after a restore"]
-    assert repetition_count == (import_time in ("never", "receipted"))
+    assert not any(has_envelope(body) for *_, body in scenario.lost_calls)
 
 
 def check_undelivered_claim(imports_rows, expected_answer, scenario):
@@ -165,8 +181,9 @@ def check_undelivered_claim(imports_rows, expected_answer, scenario):
 
 def check_delayed_report(scenario):
     """A report of the lost history reaches the hub after the restored hospital's recovery."""
+    scenario.run_task(scenario.workload.set_policy(OWNER, {"escrow_allowance": 0}))
     backup = scenario.deployment.create_backup(OWNER)
-    scenario.is_lost = has_envelope
+    scenario.is_lost = has_answer
     scenario.start_run()
     connection, call_id, body = scenario.lost_calls[0]
     connection._client.observe_call(body)
@@ -180,11 +197,29 @@ def check_delayed_report(scenario):
     assert scenario.finish()[0] == "delivered"
 
 
+def check_exhausted_budget(scenario):
+    """The only run that the budget allows loses its envelope, which the hub could have kept."""
+    policy = {"budget": scenario.workload._epsilon, "accountant": "basic"}
+    scenario.run_task(scenario.workload.set_policy(OWNER, policy))
+    scenario.is_lost = has_envelope
+    scenario.start_run()
+    connection, _, body = scenario.lost_calls[0]
+    connection._client.observe_call(body)
+    scenario.outlast_deadline()
+    scenario.is_lost = lambda body: False
+    run_id = scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+    scenario.simulation.run_for(5)
+    assert scenario.deployment.checker.answers[run_id][OWNER] == "budget_exhausted"
+    assert scenario.deployment.get_leader_state(OWNER).budgets.get_budget(DATASET).spent == 0
+
+
 SCENARIOS = {
+    "refused envelope and exhausted budget": check_exhausted_budget,
     "delayed report": check_delayed_report,
     "undelivered claim": functools.partial(check_undelivered_claim, False, "delivered"),
     "undelivered claim and import": functools.partial(check_undelivered_claim, True, "lost"),
     "paused hospital": check_paused_hospital,
+    "pause after the receipt": check_pause_after_receipt,
     "paused leader": check_paused_leader,
     "lost envelope of the next leader": check_lost_envelope_of_the_next_leader,
     "restore": functools.partial(check_restore, "never", "delivered"),
@@ -201,7 +236,7 @@ BUGS = {
         (Restoration, "restore_partial", " and debit.entry.commitment == command.commitment", ""),
     ),
     "sending an envelope without evidence": (
-        "paused hospital",
+        "pause after the receipt",
         "left after its run had closed",
         (HubLink, "is_run_open", "return ", "return True or "),
     ),
@@ -213,13 +248,16 @@ BUGS = {
     ),
     "noising an earlier run under new inputs": (
         "restore and import",
-        "two values of one run",
+        "'delivered' == 'restored'",
         (EarlierRuns, "allows_inputs", "return ", "return True or "),
     ),
-    "sending an envelope before the hub knows its inputs": (
-        "import and restore",
-        "two values of one run",
-        (ReportStream, "_is_traceable", "return ", "return True or "),
+    "sending an envelope before its receipt": (
+        "restore",
+        *RELEASE_BUGS["sending an envelope before its receipt"],
+    ),
+    "spending the charge of a refused envelope again": (
+        "refused envelope and exhausted budget",
+        *RELEASE_BUGS["spending the charge of a refused envelope again"],
     ),
 }
 

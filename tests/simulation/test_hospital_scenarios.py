@@ -178,17 +178,6 @@ def test_an_import_without_the_hub_survives_a_restore(scenario):
     require_outcome(datasets[DATASET].snapshot_id, SNAPSHOT_IDS[1])
 
 
-@mark_known_issue("no debit records an envelope that is in flight at a restore")
-def test_an_envelope_in_flight_at_a_restore_uses_the_allowance(scenario):
-    backup = scenario.deployment.create_backup(OWNER)
-    scenario.is_lost = is_report
-    scenario.start_run()
-    assert any(has_envelope(body) for *_, body in scenario.lost_calls)
-    scenario.outlast_deadline()
-    scenario.deployment.restore_backup(OWNER, backup)
-    require_outcome(scenario.finish(), ("deadline", True))
-
-
 @mark_known_issue("a strict debit whose envelope may have left stays charged")
 @pytest.mark.parametrize("answer", ["lost", "removed"])
 def test_a_hospital_that_is_excluded_after_its_acceptance_is_not_charged(scenario, answer):
@@ -215,17 +204,6 @@ def test_a_strict_run_ends_at_its_deadline(scenario):
     scenario.start_run()
     scenario.outlast_deadline()
     require_outcome(scenario.deployment.checker.has_only_final_runs(), True)
-
-
-@mark_known_issue("one delayed report can use most of the escrow allowance")
-def test_one_delayed_report_uses_at_most_half_of_the_allowance(scenario):
-    set_policy(scenario, escrow_allowance=scenario.workload._epsilon)
-    scenario.is_lost = has_envelope
-    scenario.start_run()
-    scenario.outlast_deadline()
-    budget = call_hospital(scenario, DATA_OWNER, owner_calls.GetBudget(DATASET))
-    assert budget.spent == 0
-    require_outcome(2 * budget.escrow_voided <= budget.policy.escrow_allowance, True)
 
 
 @mark_known_issue("a hospital whose certificates are revoked gets no verdict on its held debits")

@@ -136,11 +136,15 @@ class LedgerRules:
             case ledger.RecoveryEntry():
                 self._check_recovery(entry)
             case ledger.UpgradeEntry():
-                self._convert_budgets()
+                self._convert_budgets(entry)
 
-    def _convert_budgets(self) -> None:
+    def _convert_budgets(self, upgrade: ledger.UpgradeEntry) -> None:
         require_condition(not self._is_upgraded, "the ledger was upgraded before")
         self._is_upgraded = True
+        for dataset, year, cost in upgrade.escrow_voided:
+            if budget := self._find_budget(dataset, year):
+                cost = max(cost, budget.escrow_voided)
+                self.budgets[dataset, year] = replace(budget, escrow_voided=cost)
         debits_by_key = collections.defaultdict(list)
         for entry, state in self._convertible_debits.values():
             debits_by_key[entry.dataset, entry.year].append((entry, state))
@@ -343,7 +347,7 @@ class LedgerRules:
     def _find_exceeded_limit(self, entry: ledger.HoldEntry, is_recovered: bool) -> str | None:
         budget = self.budgets[entry.dataset, entry.year]
         policy = budget.policy
-        if not charges.is_within_budget(budget):
+        if not charges.is_within_budget(budget if is_recovered else charges.add_reserve(budget)):
             return f"budget of {entry.dataset}"
         for scope, key, cap in (
             ("request", entry.request_id, policy.request_cap),
@@ -352,7 +356,7 @@ class LedgerRules:
             spent = self._spending[entry.dataset, entry.year, scope, key]
             if cap is not None and spent > charges.convert_limit(budget, cap):
                 return f"{scope} cap"
-        allowance = charges.convert_limit(budget, policy.get_escrow_allowance())
+        allowance = charges.compute_allowance(budget)
         # A recovery holds all of its debits at once, although they had settled one by one.
         is_new_escrow = entry.is_escrow and not is_recovered
         if is_new_escrow and budget.escrow_held + budget.escrow_voided > allowance:

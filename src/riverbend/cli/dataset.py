@@ -156,7 +156,7 @@ def list_debits(
 @click.option(
     "--escrow-allowance",
     metavar="EPSILON",
-    help='0 trusts nobody; "default" is a tenth of the budget.',
+    help='Runs beyond it are released strictly. "default" is the whole budget.',
 )
 @click.option("--request-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')
 @click.option("--researcher-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')

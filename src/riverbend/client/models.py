@@ -207,11 +207,13 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     # spent includes held.
     spent: Decimal
     held: Decimal
+    # Voided, but not available again, because the refused envelopes may have left.
+    reserved: Decimal = Decimal(0)
     remaining: Decimal
     escrow_allowance: Decimal
     # Held in escrow, or voided from it.
     escrow_used: Decimal
-    # Voided debits have used up at least half of the allowance.
+    # reserved is at least half of an explicit allowance, or else a twentieth of limit.
     is_escrow_low: bool
     request_cap: Decimal | None
     researcher_cap: Decimal | None
@@ -300,9 +302,10 @@ def build_budget(status: hub_calls.BudgetStatus) -> Budget:
     policy = status.policy
     limit, spent = to_decimal(policy.budget), convert_cost(status, status.spent)
     voided_epsilon = charges.convert_amount(status, status.escrow_voided)
-    remaining_rho = None
+    total, remaining_rho = charges.add_reserve(status), None
+    reserved = to_decimal(total.spent - status.spent)
     if policy.accountant == "zcdp":
-        remaining_rho = Decimal(max(charges.compute_remaining_rho(status), 0)) / _UNITS_PER_RHO
+        remaining_rho = Decimal(max(charges.compute_remaining_rho(total), 0)) / _UNITS_PER_RHO
     return Budget(
         dataset=status.dataset,
         year=status.year,
@@ -310,10 +313,11 @@ def build_budget(status: hub_calls.BudgetStatus) -> Budget:
         limit=limit,
         spent=spent,
         held=convert_cost(status, status.held),
-        remaining=max(limit - spent, Decimal(0)),
+        reserved=reserved,
+        remaining=max(limit - spent - reserved, Decimal(0)),
         escrow_allowance=to_decimal(policy.get_escrow_allowance()),
         escrow_used=convert_cost(status, status.escrow_held + status.escrow_voided),
-        is_escrow_low=is_allowance_low(policy.get_escrow_allowance(), voided_epsilon),
+        is_escrow_low=is_allowance_low(policy.get_escrow_window(), voided_epsilon),
         request_cap=None if policy.request_cap is None else to_decimal(policy.request_cap),
         researcher_cap=None if policy.researcher_cap is None else to_decimal(policy.researcher_cap),
         spent_at_move=to_decimal(policy.zcdp_move.spent) if policy.zcdp_move else None,

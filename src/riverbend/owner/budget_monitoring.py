@@ -10,7 +10,7 @@ _DESCRIPTIONS = {
     "budget_limit": "The open year's budget, as epsilon",
     "budget_spent": "The open year's held and settled debits",
     "escrow_allowance": "The open year's escrow allowance",
-    "escrow_voided": "The part of the allowance that refused envelopes have used",
+    "escrow_voided": "The part of the budget that refused envelopes reserve",
 }
 
 
@@ -34,14 +34,14 @@ def build_budget_metrics(budgets: list[BudgetStatus]) -> list[Metric]:
 
 
 def list_escrow_warnings(budgets: list[BudgetStatus]) -> list[str]:
-    """Describe each budget that has lost at least half of its escrow allowance."""
+    """Describe each budget whose reserve is at least half of its escrow window."""
     warnings = []
     for budget in budgets:
         amounts = _convert_amounts(budget)
         voided, allowance = amounts["escrow_voided"], amounts["escrow_allowance"]
-        if is_allowance_low(allowance, voided):
+        if is_allowance_low(budget.policy.get_escrow_window(), voided):
             warnings.append(
                 f"{budget.dataset} has used {format_epsilon(voided)} of its escrow allowance of "
-                f"{format_epsilon(allowance)}; runs that do not fit can outlast their deadline"
+                f"{format_epsilon(allowance)}; refused envelopes reserve that much of its budget"
             )
     return warnings

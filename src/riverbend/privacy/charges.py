@@ -4,14 +4,18 @@ Under basic, the charge is the run's epsilon. Under zcdp, a run that takes a sha
 rho is charged the same share of the remaining budget. The amount spent, the caps and the escrow
 allowance all count charges. The privacy filter counts the debits' epsilon and rho themselves.
 
+A voided debit whose envelope may have left is not spent, but its charge and its privacy loss stay
+reserved: a hub that colludes with the researcher could have opened the envelope.
+
 Releases 0.1 and 0.2 counted costs in the accountant's units instead. Their budgets have no
 privacy_loss, and keep those rules until convert_budget, so that their logs and ledgers replay.
 """
 
+import operator
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from riverbend.model.epsilon import MAX_EPSILON_UNITS
 from riverbend.privacy import accountant
@@ -59,6 +63,19 @@ def convert_limit(budget: BudgetStatus, epsilon: int) -> int:
     return epsilon if budget.privacy_loss else accountant.compute_share(budget.policy, epsilon)
 
 
+def compute_allowance(budget: BudgetStatus) -> int:
+    """Return the most that may be held in escrow or voided from it, in the budget's units."""
+    if budget.privacy_loss:
+        return budget.policy.get_escrow_allowance()
+    return convert_limit(budget, budget.policy.get_escrow_window())
+
+
+def compute_window(budget: BudgetStatus) -> int:
+    """Return how much one fault may add to the reserve. It shrinks as the reserve grows."""
+    window = budget.policy.get_escrow_window()
+    return max(window - budget.escrow_voided, window // 5)
+
+
 def convert_amount(budget: BudgetStatus, amount: int) -> int:
     """Return one of the budget's amounts as epsilon."""
     return amount if budget.privacy_loss else accountant.convert_to_epsilon(budget.policy, amount)
@@ -81,7 +98,7 @@ def compute_zcdp_charge(limit: int, remaining: int, remaining_rho: int, rho: int
 
 def compute_charge(budget: BudgetStatus, cost: int) -> Charge:
     """Return the charge of a new debit with a cost under the budget's accountant."""
-    policy = budget.policy
+    budget, policy = add_reserve(budget), budget.policy
     if budget.privacy_loss is None or policy.accountant == "basic":
         return Charge(cost)
     rho, remaining = convert_to_rho(cost, policy.zcdp_move or None), policy.budget - budget.spent
@@ -130,9 +147,14 @@ def add_charge(
     voided: int = 0,
 ) -> BudgetStatus:
     """Return budget with the given multiples of charge added to its totals."""
-    if (loss := budget.privacy_loss) and spent:
+    if (loss := budget.privacy_loss) and (spent or voided):
         epsilon = 0 if charge.rho else charge.epsilon
-        loss = PrivacyLoss(loss.epsilon + spent * epsilon, loss.rho + spent * charge.rho)
+        loss = PrivacyLoss(
+            loss.epsilon + spent * epsilon,
+            loss.rho + spent * charge.rho,
+            max(loss.voided_epsilon + is_escrow * voided * epsilon, 0),
+            max(loss.voided_rho + is_escrow * voided * charge.rho, 0),
+        )
     escrow_epsilon = charge.epsilon if is_escrow else 0
     escrow_voided = budget.escrow_voided + voided * escrow_epsilon
     return replace(
@@ -145,16 +167,25 @@ def add_charge(
     )
 
 
+def add_reserve(budget: BudgetStatus) -> BudgetStatus:
+    """Return budget as if each voided envelope that may have left had been released."""
+    if (loss := budget.privacy_loss) is None:
+        return budget
+    loss = PrivacyLoss(loss.epsilon + loss.voided_epsilon, loss.rho + loss.voided_rho)
+    spent = budget.spent + budget.escrow_voided
+    return replace(budget, spent=spent, escrow_voided=0, privacy_loss=loss)
+
+
 def add_earlier_years(budget: BudgetStatus, earlier: Iterable[BudgetStatus]) -> BudgetStatus:
     """Return budget with the spending, voided escrow and privacy loss of earlier years added."""
     for other in earlier:
         assert budget.privacy_loss and other.privacy_loss
-        epsilon = budget.privacy_loss.epsilon + other.privacy_loss.epsilon
+        totals = map(operator.add, astuple(budget.privacy_loss), astuple(other.privacy_loss))
         budget = replace(
             budget,
             spent=budget.spent + other.spent,
             escrow_voided=budget.escrow_voided + other.escrow_voided,
-            privacy_loss=PrivacyLoss(epsilon, budget.privacy_loss.rho + other.privacy_loss.rho),
+            privacy_loss=PrivacyLoss(*totals),
         )
     return budget
 
@@ -170,7 +201,11 @@ def convert_budget(
     for entry, spent, held in items:
         budget = add_charge(budget, Charge(entry.cost), entry.is_escrow, spent=-spent, held=-held)
     voided = min(convert_amount(budget, budget.escrow_voided), MAX_EPSILON_UNITS)
-    budget = replace(budget, escrow_voided=voided, privacy_loss=PrivacyLoss(budget.spent))
+    loss = PrivacyLoss(budget.spent, voided_epsilon=voided)
+    # After a move, voided mixes both accountants. As epsilon it takes at least its share of rho.
+    if budget.policy.accountant == "zcdp" and not budget.policy.zcdp_move:
+        loss = PrivacyLoss(budget.spent, voided_rho=budget.escrow_voided)
+    budget = replace(budget, escrow_voided=voided, privacy_loss=loss)
     charges = []
     for entry, spent, held in items:
         charges.append(derive_charge(budget, entry))

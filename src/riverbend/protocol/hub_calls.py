@@ -105,6 +105,9 @@ class PrivacyLoss(msgspec.Struct, frozen=True, array_like=True):
 
     epsilon: Total = 0
     rho: Total = 0
+    # The same for the voided debits whose envelopes may have left.
+    voided_epsilon: Total = 0
+    voided_rho: Total = 0
 
 
 class BudgetStatus(msgspec.Struct, frozen=True, array_like=True):

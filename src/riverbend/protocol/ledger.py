@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Mapping
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -31,7 +31,7 @@ class Policy(msgspec.Struct, frozen=True):
 
     budget: Count = DEFAULT_BUDGET
     accountant: Literal["basic", "zcdp"] = "basic"
-    # None is a tenth of the budget.
+    # None is the whole budget, so that no run is released strictly.
     escrow_allowance: Count | None = None
     # The most that one request, or one researcher, may spend. None is no cap.
     request_cap: Count | None = None
@@ -85,6 +85,10 @@ class Policy(msgspec.Struct, frozen=True):
 
     def get_escrow_allowance(self) -> int:
         """Return the allowance with its default resolved."""
+        return self.budget if self.escrow_allowance is None else self.escrow_allowance
+
+    def get_escrow_window(self) -> int:
+        """Return how much a leader holds in escrow at a time. In 0.1 and 0.2, the allowance."""
         return self.budget // 10 if self.escrow_allowance is None else self.escrow_allowance
 
 
@@ -254,7 +258,7 @@ class SupersessionEntry(_Entry, frozen=True):
 class UnsentEntry(_Entry, frozen=True):
     """The hub refused these runs, and the only process that could send their envelopes never did.
 
-    An escrow debit stops counting against the allowance, and a settled strict one is voided.
+    An escrow debit stops reserving its charge, and a settled strict one is voided.
     """
 
     run_ids: list[Name]
@@ -277,6 +281,8 @@ class UpgradeEntry(_Entry, frozen=True):
     """The later records follow the rules of this state format version."""
 
     version: Literal[3]
+    # (dataset, year, cost). It includes what recoveries forfeited, which no other record states.
+    escrow_voided: list[tuple[Name, Count, Annotated[int, msgspec.Meta(ge=0)]]]
 
 
 LedgerEntry = (

@@ -37,15 +37,11 @@ def _split_report(builder: BlobBuilder, owner: str, report: Report) -> LoggedRep
 
 
 def _is_urgent(report: Report) -> bool:
-    """Return whether unanswered claims hold half of the escrow allowance that their owner has left.
+    """Return whether unanswered claims hold half of their owner's escrow window.
 
     The owner's throughput is then bound by the time until this report's reply.
     """
-    return any(
-        budget.escrow_held
-        and 2 * budget.escrow_held + budget.escrow_voided > budget.policy.get_escrow_allowance()
-        for budget in report.budgets
-    )
+    return any(2 * item.escrow_held > item.policy.get_escrow_window() for item in report.budgets)
 
 
 class ReportApi:

@@ -19,13 +19,14 @@ from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.state import release
 from riverbend.owner.state.commands import DebitBatch, Hold, Settle, Verdict
 from riverbend.owner.state.machine import OwnerState
+from riverbend.privacy.charges import compute_window
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.hub_calls import BudgetStatus, Outcome
 from riverbend.system.errors import RiverbendError
 from riverbend.system.futures import discard_outcome
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 
-# A run waits this long, or half of its remaining time, for room in the escrow allowance.
+# A run waits this long, or half of its remaining time, for room in an explicit escrow allowance.
 _MAX_ESCROW_WAIT_SECONDS = 3.0
 # No researcher waits for the settlement of an escrow debit, so it can wait for the next hold:
 # for the first duration, or for the second while runs are being computed.
@@ -42,6 +43,13 @@ class _QueuedHold(NamedTuple):
     result: "asyncio.Future[str]"
 
 
+def _must_wait(budget: BudgetStatus, charge: int, held_charge: int) -> bool:
+    """Without an explicit allowance, a run that exceeds the escrow window is held alone."""
+    if budget.policy.escrow_allowance is None:
+        return held_charge > 0 and held_charge + charge > compute_window(budget)
+    return release.choose_mode(replace(budget, escrow_held=held_charge), charge) == "wait"
+
+
 class DebitQueue:
     """One per process: a verdict outlives its session, and a deposed leader still answers."""
 
@@ -51,6 +59,8 @@ class DebitQueue:
         self.sender = sender
         # Set by the session. Holds are proposed only when a report can follow.
         self.can_report: Callable[[], bool] = lambda: False
+        # Set by the session. Only the debits of open runs take room in the escrow window.
+        self.is_run_open: Callable[[str], bool] = lambda _: True
         # Set by the session while a run has no result.
         self.expects_holds = False
         # Set by the session; see Hold.
@@ -131,37 +141,46 @@ class DebitQueue:
             self._timer.schedule_at(self._settlement_time)
 
     def _take_holds(self) -> list[_QueuedHold]:
-        """Remove and return the holds that fit in the escrow allowance, or need not."""
+        """Remove and return the holds that fit in the escrow window, or need not."""
         state, now = self._state, self._get_time()
-        # The verdicts precede the holds in the batch, and make room for them.
-        proposed_costs: dict[str, int] = collections.defaultdict(int)
-        for position, outcome, _ in self.verdicts.values():
-            debit = state.debits.outbox.get(position)
-            if debit and debit.entry.is_escrow and outcome != Outcome.OPEN:
-                proposed_costs[debit.entry.dataset] -= debit.charge.epsilon
+        held_charges = self._sum_held_charges()
         holds = [item for item in self._holds if now < item.deadline and not item.result.done()]
-        # A run that was slow to compute does not also wait behind later runs for the allowance.
+        # A run that was slow to compute does not also wait behind later runs for the window.
         holds.sort(key=lambda item: item.submitted_at)
         self._holds, taken, full_datasets, byte_count = [], [], set[str](), 0
         for queued in holds:
-            terms, allows_strict = queued.hold.terms, now >= queued.strict_time
+            terms = queued.hold.terms
+            budget = state.budgets.get_budget(terms.dataset)
+            strict_time = math.inf if budget.policy.escrow_allowance is None else queued.strict_time
+            allows_strict = now >= strict_time
             if byte_count < _MAX_BATCH_BYTES and (
                 allows_strict or terms.dataset not in full_datasets
             ):
-                budget = state.budgets.get_budget(terms.dataset)
-                cost = state.release.compute_charge(budget, terms).epsilon
-                mode = release.choose_mode(budget, cost, proposed_costs[terms.dataset])
+                charge = state.release.compute_charge(budget, terms).epsilon
+                must_wait = _must_wait(budget, charge, held_charges[terms.dataset])
                 if allows_strict:
                     queued = queued._replace(hold=replace(queued.hold, allows_strict=True))
-                if allows_strict or mode != "wait":
-                    proposed_costs[terms.dataset] += cost
+                if allows_strict or not must_wait or state.release.find_obstacle(terms):
+                    held_charges[terms.dataset] += charge
                     byte_count += len(encode(queued.hold))
                     taken.append(queued)
                     continue
             full_datasets.add(terms.dataset)
             self._holds.append(queued)
-            self._timer.schedule_at(queued.strict_time)
+            self._timer.schedule_at(strict_time)
         return taken
+
+    def _sum_held_charges(self) -> collections.Counter[str]:
+        """Return what fills each dataset's escrow window after the verdicts of the next batch."""
+        held_charges = collections.Counter[str]()
+        for position, debit in self._state.debits.outbox.items():
+            entry, verdict = debit.entry, self.verdicts.get(position)
+            if entry.is_escrow and (verdict is None or verdict[1] == Outcome.OPEN):
+                policy = self._state.budgets.get_budget(entry.dataset).policy
+                # A verdict can take as long as another hospital is absent.
+                if policy.escrow_allowance is not None or self.is_run_open(entry.run_id):
+                    held_charges[entry.dataset] += debit.charge.epsilon
+        return held_charges
 
     def _take_verdicts(self) -> Settle:
         """Return the queued verdicts, with the refused envelopes that never left this process."""

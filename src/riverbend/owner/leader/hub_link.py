@@ -44,6 +44,7 @@ class HubLink:
         is_connected = any(endpoint.is_responsive for endpoint in self.client.endpoints)
         return is_connected and self.get_time() - self._answered_at <= FRESHNESS_SECONDS
 
-    def is_run_open(self, run_id: str) -> bool:
+    def is_run_open(self, run_id: str, margin_seconds: float = 0.0) -> bool:
         """Tell whether an envelope that is sent now can be expected to be accepted."""
-        return self.get_time() < self.expiry_times.get(run_id, -math.inf) and self.is_hub_fresh()
+        expiry_time = self.expiry_times.get(run_id, -math.inf)
+        return self.get_time() + margin_seconds < expiry_time and self.is_hub_fresh()

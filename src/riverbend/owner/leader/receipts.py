@@ -43,8 +43,6 @@ class ReceiptBuilder:
     _budget_summaries: dict[str, object] = field(default_factory=dict)
     # Whether the last receipt left records for the next.
     is_truncated = False
-    # Whether it ends with an allowance. No envelope may leave under one that a recovery would miss.
-    changes_allowance = False
     # Whether a user's call waits for the hub to confirm one of its records.
     is_awaited = False
     # Whether the hub may have lost runs, and has not been told every record since.
@@ -62,7 +60,7 @@ class ReceiptBuilder:
 
     def _build_receipt(self, report: Report) -> Signed | None:
         state, records, byte_count = self._state, [], 0
-        self.changes_allowance = self.is_awaited = False
+        self.is_awaited = False
         rows = state.ledger.list_reported_records(self.position, _MAX_RECORDS)
         for self.position, record in rows:
             records.append(record)
@@ -73,7 +71,7 @@ class ReceiptBuilder:
                 self._add_entry(report, entry)
             if self.needs_sync and isinstance(entry, ledger.HoldEntry):
                 report.request_ids[entry.run_id] = entry.request_id
-            if byte_count > _MAX_RECORD_BYTES or self.changes_allowance:
+            if byte_count > _MAX_RECORD_BYTES:
                 break
         self.is_truncated = len(rows) == _MAX_RECORDS or len(records) < len(rows)
         self.needs_sync &= self.is_truncated
@@ -99,8 +97,6 @@ class ReceiptBuilder:
         """Add what the hub must know of entry, since it does not read receipts."""
         self.is_awaited |= not isinstance(entry, _BACKGROUND_ENTRY_TYPES)
         match entry:
-            case ledger.PolicyEntry() | ledger.YearEntry():
-                self.changes_allowance = True
             case ledger.DecisionEntry():
                 endorsement = EndorsementDocument(
                     position=self.position, data_owner=entry.data_owner, decision=entry.decision

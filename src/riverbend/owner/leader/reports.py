@@ -1,6 +1,7 @@
 """A session's stream of reports. The hub applies them in the order of their numbers."""
 
 import asyncio
+import collections
 import contextlib
 from dataclasses import dataclass, field
 
@@ -13,6 +14,7 @@ from riverbend.owner.state.commands import Verdict
 from riverbend.owner.state.debits import ANY_SENDER, Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.owner.state.release import build_claim
+from riverbend.privacy.charges import compute_window
 from riverbend.protocol.hub_calls import Answer, Outcome, Report
 from riverbend.system.errors import UnavailableError
 
@@ -25,6 +27,9 @@ _ENVELOPE_TIMEOUT_SECONDS = 2.0
 # takes longer than this shows an overloaded hub, for which fewer and larger reports are cheaper.
 _OVERLOAD_SECONDS = 0.15
 _RETRY_SECONDS = 0.05
+# A refused envelope reserves budget, so none first leaves within this many round trips of its
+# deadline. The hub syncs a blob and its log for an envelope, and only its log for other reports.
+_MARGIN_ROUND_TRIP_COUNT = 2
 
 
 @dataclass
@@ -45,19 +50,21 @@ class ReportStream:
     _has_failed: dict[int, bool] = field(default_factory=dict)
     # By the same numbers. Set if the previous report was sent or answered since the last attempt.
     _retry_events: dict[int, asyncio.Event] = field(default_factory=dict)
-    _number = _confirmed_number = _extra_window_size = 0
-    # The numbers of the last reports that changed the allowance, and the inputs ids.
-    _allowance_number = _inputs_number = 0
+    _number = _extra_window_size = 0
+    # The charges of the escrow envelopes in outstanding reports, by dataset.
+    _sent_charges: collections.Counter[str] = field(default_factory=collections.Counter)
+    # The duration of the last answered attempt.
+    _round_trip_seconds = 0.0
 
     async def send_reports(self) -> None:
         """Send whatever is new, until cancelled."""
         # The hub has every reported record up to this position.
         self._receipted_position = self._receipts.position
         self._queue.can_report = lambda: self._has_capacity() and self._link.is_hub_fresh()
+        self._queue.is_run_open = self._link.is_run_open
         while True:
             self._queue.needs_report.clear()
-            may_start = self._has_capacity() and self._confirmed_number >= self._allowance_number
-            if not (may_start and self._start_report()):
+            if not (self._has_capacity() and self._start_report()):
                 await self._queue.needs_report.wait()
 
     def _has_capacity(self) -> bool:
@@ -67,13 +74,9 @@ class ReportStream:
 
     def _start_report(self) -> bool:
         """Start delivering the next report, unless it would be empty."""
-        receipts, earlier_inputs_ids = self._receipts, self._receipts.inputs_ids
+        receipts = self._receipts
         report = receipts.build_report(self._session, self._number + 1)
-        if receipts.changes_allowance:
-            self._allowance_number = report.number
-        if receipts.inputs_ids != earlier_inputs_ids:
-            self._inputs_number = report.number
-        claims = self._build_claims()
+        claims, charges = self._build_claims()
         if self._told_positions is not None:
             self._told_positions.update(claims)
             is_told = self._told_positions.issuperset(self._state.debits.outbox)
@@ -84,45 +87,65 @@ class ReportStream:
             return False
         self._number, self._has_failed[report.number] = report.number, False
         is_awaited = receipts.is_awaited or report.number == 1
-        self._link.tasks.create_task(self._deliver_report(report, claims, is_awaited))
+        self._link.tasks.create_task(self._deliver_report(report, claims, charges, is_awaited))
         return True
 
-    def _build_claims(self) -> dict[int, Answer]:
+    def _build_claims(self) -> tuple[dict[int, Answer], collections.Counter[str]]:
+        """Return the claims of the next report, and what they add to _sent_charges."""
         claims: dict[int, Answer] = {}
-        byte_count, now = 0, self._link.get_time()
+        byte_count, now, earlier_charges = 0, self._link.get_time(), self._sent_charges.copy()
         for position, debit in self._state.debits.outbox.items():
             if position > self._receipts.position or byte_count >= _MAX_PARTIAL_BYTES:
                 break
             if position in self._claimed_positions or position in self._queue.verdicts:
                 continue
-            may_send = self._is_traceable(debit) and self._may_send(debit)
+            may_send = self._is_receipted(debit) and self._may_send(debit)
+            if may_send and self._risks_reserve(debit):
+                if not self._fits_in_window(debit):
+                    continue
+                self._sent_charges[debit.entry.dataset] += debit.charge.epsilon
             if may_send or now >= self._query_times.get(position, now):
                 self._query_times.pop(position, None)
                 may_have_left = self._queue.sender.may_have_left(debit)
                 claims[position] = build_claim(debit, may_send, may_have_left)
                 byte_count += len(claims[position].partial)
         self._claimed_positions.update(claims)
-        return claims
+        return claims, self._sent_charges - earlier_charges
 
-    def _is_traceable(self, debit: Debit) -> bool:
-        """After a restore, the hub's receipts must show either the debit or how it was noised."""
-        return debit.position <= self._receipted_position or (
-            self._confirmed_number >= self._inputs_number
-            and debit.inputs_id in self._receipts.inputs_ids
-        )
+    def _is_receipted(self, debit: Debit) -> bool:
+        """Tell whether a recovery would find the debit after a restore of every disk."""
+        return debit.position <= self._receipted_position
+
+    def _risks_reserve(self, debit: Debit) -> bool:
+        """Tell whether sending the envelope is what would make a refusal reserve its charge."""
+        return debit.entry.is_escrow and not self._queue.sender.may_have_left(debit)
+
+    def _fits_in_window(self, debit: Debit) -> bool:
+        """One pause or partition delays at most half of the escrow window, or one envelope."""
+        sent_charge = self._sent_charges[debit.entry.dataset]
+        window = compute_window(self._state.budgets.get_budget(debit.entry.dataset))
+        return not sent_charge or 2 * (sent_charge + debit.charge.epsilon) <= window
 
     def _may_send(self, debit: Debit) -> bool:
-        return self._link.is_run_open(debit.entry.run_id) and self._queue.sender.may_send(debit)
+        seconds = _MARGIN_ROUND_TRIP_COUNT * self._round_trip_seconds * self._risks_reserve(debit)
+        is_open = self._link.is_run_open(debit.entry.run_id, margin_seconds=seconds)
+        return is_open and self._queue.sender.may_send(debit)
 
     async def _deliver_report(
-        self, report: Report, claims: dict[int, Answer], is_urgent: bool
+        self,
+        report: Report,
+        claims: dict[int, Answer],
+        charges: collections.Counter[str],
+        is_urgent: bool,
     ) -> None:
         """Repeat a report until the hub answers, and queue its verdicts for their commit."""
         fence = self._state.outcome_fence
         outcomes = await self._repeat_report(report, claims)
         del self._has_failed[report.number], self._retry_events[report.number]
         self._allow_retry(report.number + 1)
-        self._confirmed_number = max(self._confirmed_number, report.number)
+        self._sent_charges -= charges
+        # A committed reported_position beyond the hub's receipts shows that it has lost history.
+        is_urgent |= max(claims, default=0) > self._receipted_position
         self._receipted_position = max(self._receipted_position, report.receipt_position)
         self._claimed_positions.difference_update(claims)
         verdicts: list[Verdict] = []
@@ -176,7 +199,8 @@ class ReportStream:
             timeout_seconds = min(max(timeout_seconds, open_seconds), CALL_TIMEOUT_SECONDS)
         outcomes = await self._link.client.call(call, timeout_seconds)
         self._link.record_answer(sent_at)
-        is_overloaded = self._link.get_time() - sent_at > _OVERLOAD_SECONDS
+        self._round_trip_seconds = self._link.get_time() - sent_at
+        is_overloaded = self._round_trip_seconds > _OVERLOAD_SECONDS
         self._extra_window_size = 0 if is_overloaded else self._link.window_size - 1
         return outcomes[len(report.answers) :]
 

@@ -32,8 +32,6 @@ _MAX_FORFEITED_COST = 2**61
 def _get_forfeiture_key(budget: BudgetStatus) -> str:
     """Name the setting with the part of escrow_voided that no debit explains, in its units."""
     units = f"{budget.policy.accountant}/{bool(budget.policy.zcdp_move)}"
-    # Charges are epsilon, as the costs of basic are.
-    units = "basic/False" if budget.privacy_loss else units
     return f"forfeited/{budget.dataset}/{budget.year}/{units}"
 
 
@@ -52,6 +50,7 @@ class Budgets:
         # By dataset and year.
         self.statuses = store.open_table("budgets", BudgetStatus)
         # Charges by dataset, year, scope ("day", "request" or "researcher") and the key in it.
+        # The scopes "reserved_request" and "reserved_researcher" have the reserves; see charges.py.
         self.spending = store.open_table("spending", int, is_lazy=True)
 
     def open_year(self, year: int) -> None:
@@ -115,7 +114,7 @@ class Budgets:
                 raise ConflictError("too little of the budget remains to move to zcdp")
         is_return = (budget.policy.accountant, policy.accountant) == ("zcdp", "basic")
         if is_return and budget.privacy_loss and budget.escrow_voided:
-            # The allowance does not cover the epsilon of zcdp envelopes that were in flight.
+            # A recovery by release 0.2 has not covered the epsilon of zcdp envelopes in flight.
             raise ConflictError(
                 f"the accountant is fixed for {budget.year}, since a restore may have lost a debit"
             )
@@ -139,15 +138,12 @@ class Budgets:
         return self.record_policy(entry) if changes else 0
 
     def forfeit_escrow(self, dataset: str, policy: Policy) -> None:
-        """Count the whole escrow allowance of policy as voided in the open year."""
+        """Count the whole allowance of policy as voided, as recoveries did in 0.1 and 0.2."""
+        if self._ledger.is_upgraded:
+            return
         budget = self.get_budget(dataset)
         # Debits in flight cannot have exceeded the budget, whatever the allowance.
-        allowance = min(policy.get_escrow_allowance(), policy.budget)
-        if budget.privacy_loss:
-            # Recovered refunds do not reduce what an earlier call has forfeited.
-            key = f"forfeited_allowance/{dataset}/{budget.year}"
-            allowance = max(allowance, self._store.get_setting(key))
-            self._store.set_setting(key, allowance)
+        allowance = min(policy.get_escrow_window(), policy.budget)
         policy = replace(
             budget.policy, budget=policy.budget, escrow_allowance=policy.escrow_allowance
         )
@@ -157,6 +153,8 @@ class Budgets:
 
     def reduce_forfeiture(self, hold: HoldEntry, charge: int) -> None:
         """Stop counting a recovered debit as forfeited, now that it counts as voided."""
+        if self._ledger.is_upgraded:
+            return
         budget = self.get_budget(hold.dataset, hold.year)
         forfeited_cost = self._store.get_setting(_get_forfeiture_key(budget))
         self._add_forfeited_cost(budget, -min(charge, forfeited_cost, budget.escrow_voided))
@@ -169,11 +167,23 @@ class Budgets:
             key = _get_forfeiture_key(budget)
             self._store.set_setting(key, self._store.get_setting(key) + cost)
 
+    def list_voided_costs(self) -> list[tuple[str, int, int]]:
+        """Return (dataset, year, escrow_voided) of each budget that has any."""
+        costs = ((item.dataset, item.year, item.escrow_voided) for item in self.statuses.values())
+        return sorted(item for item in costs if item[2])
+
     def list_spending(self, budget: BudgetStatus, scope: str) -> dict[str, int]:
         """Return the amount spent of a budget, by "day", "request" or "researcher"."""
         self._store.flush_tables()
         query = "SELECT key, cost FROM spending WHERE (dataset, year, scope) = (?, ?, ?) AND cost"
         return dict(self._store.execute(query, (budget.dataset, budget.year, scope)))
+
+    def add_reserve(self, hold: HoldEntry, charge: int) -> None:
+        """Add charge to what is reserved of the caps of a debit's request and researcher."""
+        for scope, name in (("request", hold.request_id), ("researcher", hold.researcher)):
+            key = (hold.dataset, hold.year, f"reserved_{scope}", name)
+            # A refund may follow a void by release 0.2, which reserved nothing of a cap.
+            self.spending[key] = max(self.spending[key] + charge, 0)
 
     def add_spending(self, hold: HoldEntry, held_at: int, cost: int) -> None:
         """Add cost to the totals of a debit's day, request and researcher."""

@@ -219,6 +219,8 @@ class Debits:
         self._budgets.statuses[budget.dataset, budget.year] = charges.add_charge(
             budget, debit.charge, entry.is_escrow, **multiples
         )
+        if entry.is_escrow and self._ledger.is_upgraded and "voided" in multiples:
+            self._budgets.add_reserve(entry, multiples["voided"] * debit.charge.epsilon)
 
     def list_debits(self, call: ListDebits) -> list[DebitRow]:
         """Answer ListDebits."""

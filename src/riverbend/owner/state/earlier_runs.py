@@ -1,8 +1,8 @@
 """The runs that a lost history may have noised, and the inputs under which their noise repeats.
 
 An inputs id stands for the noise secret, the software and one publication of a dataset. Each
-receipt lists the current ids, and an envelope leaves only if the hub has its id or its debit. So
-whatever a restore has erased without a trace was noised under the ids of the hub's latest receipt.
+receipt lists the current ids. An envelope leaves only if the hub has its debit, but for release 0.2
+its id was enough. So an envelope without a trace was noised under the ids of the latest receipt.
 A hospital cannot tell a restore from a power loss, so after either it binds the open runs to them.
 """
 

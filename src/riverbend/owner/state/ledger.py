@@ -34,11 +34,11 @@ class Ledger:
         self.position: int = row[0] if row else 0
         self.record_hash = compute_record_hash(row[1]) if row else GENESIS_HASH
 
-    def record_upgrade(self) -> None:
+    def record_upgrade(self, escrow_voided: list[tuple[str, int, int]]) -> None:
         """Append the UpgradeEntry."""
         self.is_upgraded = True
         self._store.set_setting("is_upgraded", 1)
-        self.upgrade_position = self.append_entry(UpgradeEntry(3))
+        self.upgrade_position = self.append_entry(UpgradeEntry(3, escrow_voided))
         self._store.set_setting("upgrade_position", self.upgrade_position)
 
     def append_entry(self, entry: LedgerEntry, needs_receipt: bool = True) -> int:

@@ -120,7 +120,7 @@ class OwnerState:
                 self.governance.republish_datasets()
             case commands.UpgradeRules():
                 if not self.ledger.is_upgraded:
-                    self.ledger.record_upgrade()
+                    self.ledger.record_upgrade(self.budgets.list_voided_costs())
                     self.debits.convert_budgets()
                     self.restoration.upgrade_recoveries()
             case commands.RestorePartial():

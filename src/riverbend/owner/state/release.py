@@ -4,8 +4,9 @@
     build_claim    the stored bytes go to the hub while the run is open, until the hub answers
     settle_debits  the hub's committed verdict settles the debit or voids it
 
-In escrow release the sealed partial travels with the claim. In strict release it travels only
-after the settlement is committed. Everything here reads or changes committed state alone.
+In escrow release the sealed partial travels with the claim, once the hub has the debit's receipt.
+In strict release it travels only after the settlement is committed. Everything here reads or
+changes committed state alone.
 """
 
 import functools
@@ -35,15 +36,12 @@ NOT_INTEGRATED = "not_integrated"
 NOT_READY = "not_ready"
 
 
-def choose_mode(
-    budget: BudgetStatus, charge: int, proposed_charge: int = 0
-) -> Literal["escrow", "wait", "strict"]:
+def choose_mode(budget: BudgetStatus, charge: int) -> Literal["escrow", "wait", "strict"]:
     """Tell whether charge fits in the escrow allowance now, once earlier holds settle, or never."""
-    allowance = charges.convert_limit(budget, budget.policy.get_escrow_allowance())
-    room = allowance - budget.escrow_voided
+    room = charges.compute_allowance(budget) - budget.escrow_voided
     if charge > room:
         return "strict"
-    return "escrow" if budget.escrow_held + proposed_charge + charge <= room else "wait"
+    return "escrow" if budget.escrow_held + charge <= room else "wait"
 
 
 def build_query(debit: Debit, may_have_left: bool) -> Answer:
@@ -117,7 +115,7 @@ class ReleaseRule:
         budget = self._budgets.get_budget(run.dataset)
         policy, charge = budget.policy, self.compute_charge(budget, run)
         total = charges.add_earlier_years(charges.add_charge(budget, charge, spent=1), earlier)
-        if not charges.is_within_budget(total):
+        if not charges.is_within_budget(charges.add_reserve(total)):
             return "budget_exhausted"
         for scope, key, cap in (
             ("request", run.request_id, policy.request_cap),
@@ -126,7 +124,9 @@ class ReleaseRule:
             if cap is not None:
                 spending = self._budgets.spending
                 spent = sum(
-                    spending[run.dataset, item.year, scope, key] for item in (budget, *earlier)
+                    spending[run.dataset, item.year, name, key]
+                    for item in (budget, *earlier)
+                    for name in (scope, f"reserved_{scope}")
                 )
                 if spent + charge.epsilon > charges.convert_limit(budget, cap):
                     return f"{scope}_cap"

@@ -76,6 +76,8 @@ class Restoration:
             self._earlier_runs.bind_runs(command.open_runs)
         for debit in self._debits.list_held_debits():
             is_allowed = self._earlier_runs.allows_inputs(debit.entry.run_id, debit.inputs_id)
+            # Since the upgrade, another value of the run can have left only after its own receipt.
+            is_allowed |= 0 < self._ledger.upgrade_position < debit.position
             if debit.position > command.resume_position and not is_allowed:
                 debit.partial = b""
 
@@ -208,7 +210,7 @@ class Restoration:
                     del self._debits.refused_senders[position]
 
     def _forfeit_escrow(self, unreceipted: list[entries.LedgerRecord]) -> None:
-        """Claims that were in flight are stored nowhere, and may have used all of the allowance."""
+        """Releases 0.1 and 0.2 sent envelopes before their receipts, up to the whole allowance."""
         datasets = {name for name, year in self._budgets.statuses if year <= self._budgets.year}
         for dataset in sorted(datasets):
             self._budgets.forfeit_escrow(dataset, self._budgets.get_budget(dataset).policy)

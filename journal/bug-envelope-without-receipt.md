@@ -1,0 +1,19 @@
+# An envelope left before any receipt recorded its debit
+
+**Found by** the network simulation, in 2 of 3,000 seeds, and excused as an exception; see [claims in flight](claims-in-flight.md).
+
+**Symptom.** A hospital was restored while a report was in flight. Its envelopes had left, and no debit recorded them. If the backup
+had every receipted record, not even the escrow allowance covered them.
+
+**Cause.** The envelope and its debit's receipt travelled in one report.
+
+**Fix.** An envelope leaves only after the hub has confirmed that receipt. A recovery therefore finds every envelope that can have left,
+and no longer counts the whole allowance as used. Reports no longer wait for the receipts of a new allowance or of new noise inputs.
+
+**Cost.** One more round trip and one more commit of the hub in every run. A run whose debit is receipted but not accepted at a restore is
+declined as `restored`.
+
+**Wrong guess.** The earlier entry took this for strict release. It is not: the hub accepts nothing until it has the envelope, so no run waits.
+
+**Tests.** `test_a_restore_reserves_exactly_the_envelopes_that_left` in `tests/simulation/test_escrow_reserve.py`. The simulator's
+checker requires the receipt of every envelope, and catches the deliberate bug "sending an envelope before its receipt".
