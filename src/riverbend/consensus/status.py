@@ -94,7 +94,8 @@ def describe_problem(core: RaftCore) -> str:
         return f"{summary} Start or reconnect {', '.join(unreachable)}. {REPLACEMENT_ADVICE}"
     return (
         f"{summary} The disks of {', '.join(stale)} are old, empty or damaged. Put their current "
-        "disks back, and start any member that was added later than these disks know. If that is "
+        "disks back, restart a replica whose read error has passed, and start any member that was "
+        "added later than these disks know. If that is "
         f"impossible, run `riverbend node vouch` on {majority - len(active)} recovering "
         "replica(s). Whatever no running replica holds is then lost."
     )

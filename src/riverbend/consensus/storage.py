@@ -1,11 +1,13 @@
 """A replica's consensus directory and witness, and what they say about the disk at start."""
 
 import datetime
+import errno
 import logging
 import os
 import shutil
 from pathlib import Path
 
+import apsw
 import msgspec
 
 from riverbend.consensus import files
@@ -21,7 +23,19 @@ from riverbend.system.files import replace_file, sync_path, try_lock_file
 
 # An empty file that marks a restored directory, until a log record has that fact.
 RESTORE_MARKER_NAME = "restored"
+_FILE_PATTERNS = ("manifest", "state-*", "log-*")
+_READ_ATTEMPT_COUNT = 2
 _logger = logging.getLogger(__name__)
+
+
+def _list_files(directory: Path) -> list[Path]:
+    return [path for pattern in _FILE_PATTERNS for path in directory.glob(pattern)]
+
+
+def _link_files(source: Path, destination: Path) -> None:
+    for path in _list_files(source):
+        (destination / path.name).hardlink_to(path)
+    sync_path(destination)
 
 
 class Storage:
@@ -33,7 +47,10 @@ class Storage:
         self.state = StateStorage(directory)
         self._directory = directory
         self._lock_descriptor: int | None = None
-        self._is_restored = False
+        self._damaged_directory = directory / "damaged"
+        # Exists while the files in "damaged" were only unreadable, and nothing has replaced them.
+        self._unreadable_marker_path = directory / "unreadable"
+        self._is_restored = self._is_unreadable = False
 
     def load(self) -> StoredState:
         """Lock, verify and read the directory. Damaged files are set aside, leaving it empty."""
@@ -41,14 +58,27 @@ class Storage:
         self._lock_descriptor = os.open(self._directory, os.O_RDONLY)
         if not try_lock_file(self._lock_descriptor):
             raise InvalidRequestError(f"another process is using {self._directory}")
-        try:
-            return self._read_files(is_damaged=False)
-        except DamagedStorageError as error:
-            _logger.error("storage is damaged and counts as empty", extra={"reason": str(error)})
+        if self._unreadable_marker_path.exists():
+            self._reinstate_files()
+        for attempt_number in range(1, _READ_ATTEMPT_COUNT + 1):
+            try:
+                return self._read_files(is_damaged=False)
+            except DamagedStorageError as error:
+                reason = str(error)
+                break
+            except (OSError, apsw.IOError) as error:
+                if isinstance(error, OSError) and error.errno != errno.EIO:
+                    raise
+                # The error may be that of a sync.
+                self.witness.delete()
+                reason, self._is_unreadable = str(error), attempt_number == _READ_ATTEMPT_COUNT
+        _logger.error("storage is damaged and counts as empty", extra={"reason": reason})
         self._set_files_aside()
         return self._read_files(is_damaged=True)
 
     def _read_files(self, is_damaged: bool) -> StoredState:
+        self.log.close()
+        self.log, self.state = LogStorage(self._directory), StateStorage(self._directory)
         if self.state.has_manifest():
             self.state.recover_database()
         elif any(self._directory.glob("log-*.segment")):
@@ -78,15 +108,28 @@ class Storage:
 
     def _set_files_aside(self) -> None:
         """Move the files into the subdirectory "damaged", replacing an earlier set."""
-        self.log.close()
-        damaged_directory = self._directory / "damaged"
-        shutil.rmtree(damaged_directory, ignore_errors=True)
-        damaged_directory.mkdir()
-        for pattern in ("manifest", "state-*", "log-*"):
-            for path in list(self._directory.glob(pattern)):
-                path.replace(damaged_directory / path.name)
-        self.log = LogStorage(self._directory)
-        self.state = StateStorage(self._directory)
+        shutil.rmtree(self._damaged_directory, ignore_errors=True)
+        self._damaged_directory.mkdir()
+        _link_files(self._directory, self._damaged_directory)
+        if self._is_unreadable:
+            self._unreadable_marker_path.touch()
+        sync_path(self._directory)
+        for path in _list_files(self._directory):
+            path.unlink()
+
+    def _reinstate_files(self) -> None:
+        """Try the unreadable files again, so that a transient error cannot empty a majority."""
+        self.witness.delete()
+        if (self._damaged_directory / "manifest").exists():
+            for path in _list_files(self._directory):
+                path.unlink()
+            _link_files(self._damaged_directory, self._directory)
+        self._delete_marker(self._unreadable_marker_path)
+        shutil.rmtree(self._damaged_directory, ignore_errors=True)
+
+    def _delete_marker(self, path: Path) -> None:
+        path.unlink(missing_ok=True)
+        sync_path(self._directory)
 
     def write_batch(self, batch: WriteBatch) -> RecordLocation:
         """Sync a batch, and then record it in the witness."""
@@ -94,8 +137,10 @@ class Storage:
         self.witness.write_digest(location.digest)
         if self._is_restored:
             self._is_restored = False
-            (self._directory / RESTORE_MARKER_NAME).unlink()
-            sync_path(self._directory)
+            self._delete_marker(self._directory / RESTORE_MARKER_NAME)
+        if self._is_unreadable and (batch.entries or batch.reset):
+            self._is_unreadable = False
+            self._delete_marker(self._unreadable_marker_path)
         return location
 
     def record_vouch(self, operator_name: str, last_position: Position) -> None:
