@@ -124,7 +124,11 @@ class BlobFiles:
     def read_blob(self, blob_id: int) -> bytes | None:
         """Return a whole blob without verifying it, or None if it is not stored here."""
         try:
-            return Path(self._get_path(blob_id)).read_bytes()
+            with open(self._get_path(blob_id), "rb") as file:
+                if hasattr(os, "posix_fadvise"):
+                    # After a failed sync, Linux caches pages that it never writes.
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                return file.read()
         except FileNotFoundError:
             return None
 

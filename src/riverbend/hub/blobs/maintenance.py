@@ -8,6 +8,8 @@ the blobs that release 0.2 wrote to it.
 import asyncio
 import collections
 import logging
+from collections.abc import Callable
+from typing import TypeVar
 
 from riverbend.hub import messages
 from riverbend.hub.blobs import calls
@@ -31,6 +33,7 @@ _RETRY_SECONDS = 0.1
 _CONCURRENT_FETCH_COUNT = 4
 _VERIFIED_BYTES_PER_PASS = 16 * 2**20
 _VERIFICATION_INTERVAL_SECONDS = 86_400
+_Argument = TypeVar("_Argument")
 
 
 class StoreMaintenance:
@@ -103,13 +106,26 @@ class StoreMaintenance:
 
     async def _erase_items(self, stored_sizes: dict[int, int]) -> None:
         for blob_id in sorted(self._erasures.keys() & stored_sizes.keys()):
-            if extents := [
+            extents = [
                 extent
                 for extent in self._erasures[blob_id]
                 if extent not in self._erased_extents and extent.end_offset <= stored_sizes[blob_id]
-            ]:
-                await asyncio.to_thread(self._files.erase_items, blob_id, extents)
+            ]
+            if extents and await self._change_copy(self._files.erase_items, blob_id, extents):
                 self._erased_extents.update(extents)
+
+    async def _change_copy(
+        self, change_blob: Callable[[int, _Argument], None], blob_id: int, argument: _Argument
+    ) -> bool:
+        """Return False if the copy is unreadable. The kernel reads a partly overwritten block."""
+        try:
+            await asyncio.to_thread(change_blob, blob_id, argument)
+        except OSError:
+            if await self._read_own_copy(blob_id) is not None:
+                raise
+            self._damaged_ids.add(blob_id)
+            return False
+        return True
 
     async def _collect_garbage(self, stored_sizes: dict[int, int]) -> None:
         garbage_ids = (stored_sizes.keys() - self._sizes.keys()) & self._registered_ids
@@ -125,7 +141,7 @@ class StoreMaintenance:
             await self._load_listing()
             garbage_ids |= orphan_ids - self._sizes.keys()
             for blob_id in sorted(orphan_ids - garbage_ids):
-                await asyncio.to_thread(self._files.truncate_blob, blob_id, self._sizes[blob_id])
+                await self._change_copy(self._files.truncate_blob, blob_id, self._sizes[blob_id])
         if garbage_ids:
             await asyncio.to_thread(self._files.delete_blobs, garbage_ids)
 
