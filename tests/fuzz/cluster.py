@@ -39,7 +39,7 @@ NODE_NAMES = {"hub": "hub-1", "owner": "hospital-03-1", "peer": "hospital-02-1"}
 
 def generate_client_hello(rng, credentials):
     """Return the first record of a conditional handshake, whose condition may be damaged."""
-    condition = b"riverbend-if-list-after-%d" % rng.choice([*INTEGERS, 10**200])
+    condition = b"riverbend-unless-list-%d" % rng.choice([*INTEGERS, 10**200])
     condition = rng.choice([condition, mutate_bytes(condition, rng)[:255] or b"0"])
     connection = SSL.Connection(credentials.tls_context)
     connection.set_alpn_protos([condition] * rng.choice([1, 1, 3]))

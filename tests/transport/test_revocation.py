@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 from pathlib import Path
 from unittest import mock
 
@@ -113,6 +114,48 @@ def test_a_conditional_handshake_completes_only_for_a_newer_list(servers, has_li
 
     assert asyncio.run(dial()) == (has_list, not has_list)
     assert user.revocations == servers.revocations
+
+
+@pytest.mark.parametrize("is_conditional", [False, True])
+def test_a_client_with_another_list_of_the_same_size_learns_the_hubs(tmp_path, is_conditional):
+    authority = CertificateAuthority.create(tmp_path / "ca")
+    user = Credentials(authority.issue_identity("rika", "researcher", "", tmp_path))
+    server, *revoked = (
+        Credentials(authority.issue_identity(f"hub-{n}", "hub", "hub", tmp_path)) for n in (1, 2, 3)
+    )
+    restored = CertificateAuthority(shutil.copytree(tmp_path / "ca", tmp_path / "restored"))
+    for signer, holder, member in zip((authority, restored), (user, server), revoked, strict=True):
+        signer.revoke_certificates(member.identity.name)
+        pem = signer.revocation_list_path.read_bytes()
+        holder.adopt_revocations(holder.verifier.load_revocation_list(pem))
+    assert user.revocations.number == server.revocations.number
+
+    async def dial():
+        [address] = choose_addresses(1)
+        await sockets.listen(sockets.bind_socket(address), server, lambda _: None)
+        with contextlib.closing(Endpoint(address, user, "hub")) as endpoint:
+            endpoint.start_dial(lambda _: is_conditional)
+            while check := endpoint.get_pending_list_check():
+                await asyncio.wait([check])
+
+    asyncio.run(dial())
+    assert all(user.revocations.is_revoked(member.identity) for member in revoked)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no node that it reaches gives it the list"
+)
+def test_a_client_that_reaches_only_a_revoked_node_takes_no_reply(servers, monkeypatch):
+    monkeypatch.undo()
+
+    async def call():
+        await servers.listen(0, sockets.bind_socket(servers.addresses[0]))
+        client = GroupClient(servers.addresses, Credentials(servers.user_files), "hub")
+        with contextlib.closing(client):
+            await client.call(GetName(), 30)
+
+    with pytest.raises(UnavailableError):
+        asyncio.run(call())
 
 
 def test_a_node_that_keeps_declining_does_not_hide_a_third_nodes_list(servers, monkeypatch):

@@ -215,7 +215,7 @@ class Endpoint:
     def _choose_condition(self) -> int | None:
         self.socket_time = asyncio.get_running_loop().time()
         is_optional = self._is_dial_optional and self._is_dial_optional(self)
-        return self._credentials.revocations.number if is_optional else None
+        return self._credentials.revocations.compute_digest() if is_optional else None
 
     async def _dial(self) -> Connection | None:
         loop = asyncio.get_running_loop()
@@ -242,7 +242,7 @@ class Endpoint:
             self._ping_time = asyncio.get_running_loop().time()
             self._ping_drain_time = max(self._ping_time, self._drain_time)
             self._ping = connection.ping(
-                encode(self._credentials.revocations.number), checks_health
+                encode(self._credentials.revocations.compute_digest()), checks_health
             )
             self._ping.add_done_callback(functools.partial(self._finish_ping, connection))
 

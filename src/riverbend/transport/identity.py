@@ -7,6 +7,7 @@ keeps a signature for one kind of document from being valid for another, or for 
 
 import fcntl
 import functools
+import hashlib
 import logging
 import re
 import time
@@ -125,6 +126,14 @@ class RevocationList(msgspec.Struct, frozen=True):
         """Return the earliest issue time that is not revoked for a member."""
         return max(self.issue_limits.get(f"CN={name}", 0), self.issue_limits.get(f"O={group}", 0))
 
+    def compute_digest(self) -> int:
+        """Return a hash of the serial numbers. Lists of a restored authority can share a number."""
+        return _hash_serial_numbers(self.serial_numbers)
+
+    def may_extend(self, digest: int) -> bool:
+        """Return whether this list may have a revocation that the list with digest lacks."""
+        return bool(self.serial_numbers) and digest != self.compute_digest()
+
     def merge(self, other: "RevocationList") -> "RevocationList":
         """Return the revocations of both, without the blocks that other makes redundant."""
         serial_numbers = self.serial_numbers | other.serial_numbers
@@ -177,6 +186,11 @@ def read_revocation_block(pem: bytes) -> RevocationList:
 def _merge_issue_limits(issue_limits: list[dict[str, int]]) -> dict[str, int]:
     """Return the latest time of each subject, which is the last in sorted order."""
     return dict(sorted(item for limits in issue_limits for item in limits.items()))
+
+
+@functools.lru_cache(maxsize=16)
+def _hash_serial_numbers(serial_numbers: frozenset[str]) -> int:
+    return int.from_bytes(hashlib.sha256(" ".join(sorted(serial_numbers)).encode()).digest()[:8])
 
 
 def _read_serial_numbers(pem: bytes) -> list[str]:
@@ -308,7 +322,9 @@ class Credentials:
         certificate = x509.load_der_x509_certificate(self.certificate)
         context = create_context(self._files.ca_certificate, certificate, self._private_key)
         if self.identity.role in NODE_ROLES:
-            decline_unneeded_handshakes(context, lambda: self._revocations.number)
+            decline_unneeded_handshakes(
+                context, lambda digest: self._revocations.may_extend(digest)
+            )
         return context
 
 

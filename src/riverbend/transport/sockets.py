@@ -142,9 +142,9 @@ async def listen(
 ) -> asyncio.Server:
     """Accept TLS connections. on_open checks connection.peer and sets the handlers."""
 
-    def get_newer_revocations(encoded_number: bytes) -> bytes:
+    def get_newer_revocations(encoded_digest: bytes) -> bytes:
         revocations = credentials.revocations
-        return revocations.encoded if revocations.number > decode(encoded_number, int) else b""
+        return revocations.encoded if revocations.may_extend(decode(encoded_digest, int)) else b""
 
     def create_stream() -> TlsStream:
         def check_peer(connection: Connection) -> None:

@@ -3,8 +3,8 @@
 The standard library links the system's OpenSSL, whose 3.0 series needs four times the CPU for a
 connection. pyOpenSSL uses the current one that cryptography bundles. See journal/tls.md.
 
-A conditional handshake names the number of the client's revocation list in its ALPN extension. A
-server without a newer list declines it, before any key exchange or signature.
+A conditional handshake names the digest of the client's revocation list in its ALPN extension. A
+server without a different list declines it, before any key exchange or signature.
 """
 
 import asyncio
@@ -24,17 +24,17 @@ _MODE_NO_AUTO_CHAIN = 0x8
 # This is also the most plaintext that a record holds.
 _SLICE_BYTES = 2**14
 _READ_BYTES = 2 * _SLICE_BYTES
-_CONDITION_PREFIX = b"riverbend-if-list-after-"
+_CONDITION_PREFIX = b"riverbend-unless-list-"
 _CONDITION_PATTERN = re.compile(_CONDITION_PREFIX + rb"([0-9]+)")
 # OpenSSL's text for the alert that follows an error of the server's ALPN callback.
 _DECLINED_REASON = "tlsv1 alert no application protocol"
 
-# Runs once the socket is connected. Returns a list number, or None for an unconditional handshake.
+# Runs once the socket is connected. Returns a list digest, or None for an unconditional handshake.
 ConditionChooser = Callable[[], int | None]
 
 
 class HandshakeDeclinedError(ConnectionError):
-    """The server says that it has no newer revocation list. This is not authenticated."""
+    """The server says that it has no other revocation list. This is not authenticated."""
 
 
 def create_context(
@@ -57,12 +57,14 @@ def create_context(
     return context
 
 
-def decline_unneeded_handshakes(context: SSL.Context, get_list_number: Callable[[], int]) -> None:
-    """Make a server decline a conditional handshake unless get_list_number() is higher."""
+def decline_unneeded_handshakes(
+    context: SSL.Context, has_other_list: Callable[[int], bool]
+) -> None:
+    """Make a server decline a conditional handshake unless has_other_list(its digest)."""
 
     def select_protocol(_: SSL.Connection, protocols: list[bytes]) -> Any:
         match = _CONDITION_PATTERN.fullmatch(protocols[0])
-        if match and get_list_number() <= int(match[1]):
+        if match and not has_other_list(int(match[1])):
             raise SSL.Error
         return SSL.NO_OVERLAPPING_PROTOCOLS
 
@@ -127,9 +129,9 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
                 self.abort()
 
         self.handshake.add_done_callback(finish_handshake)
-        if self._choose_condition and (list_number := self._choose_condition()) is not None:
+        if self._choose_condition and (list_digest := self._choose_condition()) is not None:
             self.is_conditional = True
-            self._tls.set_alpn_protos([b"%s%d" % (_CONDITION_PREFIX, list_number)])
+            self._tls.set_alpn_protos([b"%s%d" % (_CONDITION_PREFIX, list_digest)])
         self.data_received(b"")
 
     def data_received(self, data: bytes) -> None:
