@@ -168,6 +168,10 @@ def run_soaks(
     restores: Annotated[
         bool, typer.Option(help="Also restore the whole hub or, with --bursts, whole hospitals.")
     ] = False,
+    storage: Annotated[
+        bool, typer.Option(help="Only disk errors and damage while running.")
+    ] = False,
+    late_claims: Annotated[bool, typer.Option(help="Only outages between hold and claim.")] = False,
     default_policies: Annotated[
         bool, typer.Option(help="Without the other flags: keep default budgets and allowances.")
     ] = False,
@@ -178,7 +182,9 @@ def run_soaks(
     """Inject seeded random faults into a local cluster under load, and check the history."""
     from tests.faults.burst_soak import run_burst_soak
     from tests.faults.hub_restore_soak import run_hub_restore_soak
+    from tests.faults.late_claim_soak import run_late_claim_soak
     from tests.faults.soak import run_soak
+    from tests.faults.storage_soak import run_storage_soak
 
     rate = runs_per_second or _DEFAULT_RUNS_PER_SECOND[bursts or mixed]
     fields = {"replica_count": replicas, "hub_replica_count": hub_replicas}
@@ -190,6 +196,9 @@ def run_soaks(
         soak = run_burst_soak
     elif restores:
         soak, fields["hospital_count"] = run_hub_restore_soak, hospitals or 3
+    elif storage or late_claims:
+        soak = run_storage_soak if storage else run_late_claim_soak
+        fields["hospital_count"] = hospitals or 3
     else:
         soak = run_soak
         fields |= {"hospital_count": hospitals or 3, "has_default_policies": default_policies}

@@ -32,6 +32,10 @@ struct control_block {
     int32_t sync_delay_microseconds;
     int32_t fails_next_sync;
     int32_t is_full;
+    /* The call that counts this down to 0 fails with EIO. */
+    int32_t failing_call_number;
+    /* The low 31 bits of the inode whose reads fail with EIO, or 0. */
+    int32_t unreadable_inode;
     int32_t injected_error_count;
 };
 
@@ -101,11 +105,32 @@ static int inject_error(int error_number) {
     return -1;
 }
 
+static int is_failing_call(void) {
+    return control->failing_call_number > 0 &&
+           __sync_sub_and_fetch(&control->failing_call_number, 1) == 0;
+}
+
+/* Return -1 to fail a read. */
+static int prepare_read(int descriptor) {
+    struct stat status;
+    if (!control || (control->failing_call_number <= 0 && !control->unreadable_inode)) return 0;
+    if (!is_tracked(descriptor, &status)) return 0;
+    int is_unreadable = (int32_t)(status.st_ino & INT32_MAX) == control->unreadable_inode;
+    return is_unreadable || is_failing_call() ? inject_error(EIO) : 0;
+}
+
+/* Return -1 to fail a change of the directory entry at the absolute path. */
+static int prepare_entry_change(const char *path) {
+    if (!control || strncmp(path, data_directory, strlen(data_directory))) return 0;
+    return is_failing_call() ? inject_error(EIO) : 0;
+}
+
 /* Save the bytes that a change of byte_count bytes at offset replaces. Return -1 to fail it. */
 static int prepare_change(int descriptor, int64_t offset, int64_t byte_count) {
     struct stat status;
     if (!is_tracked(descriptor, &status)) return 0;
     if (control->is_full) return inject_error(ENOSPC);
+    if (is_failing_call()) return inject_error(EIO);
     int flags = fcntl(descriptor, F_GETFL);
     if (flags & O_DSYNC) return 0;
     if (flags & O_APPEND) offset = status.st_size;
@@ -119,7 +144,7 @@ static int prepare_change(int descriptor, int64_t offset, int64_t byte_count) {
     void *bytes = calloc(1, byte_count + 1);
     /* Closing a second descriptor would release the process's POSIX locks on the file. */
     int reader = (flags & O_ACCMODE) == O_RDWR ? descriptor : open(source_path, O_RDONLY);
-    abort_unless(pread(reader, bytes, byte_count, offset) >= 0, "disk_faults: pread");
+    abort_unless(NEXT(pread)(reader, bytes, byte_count, offset) >= 0, "disk_faults: pread");
     if (reader != descriptor) close(reader);
     lock_undo_logs();
     linkat(AT_FDCWD, source_path, AT_FDCWD, link_path, AT_SYMLINK_FOLLOW);
@@ -145,6 +170,7 @@ static int sync_file(int descriptor, int (*sync_function)(int)) {
     unlock_undo_logs();
     if (control->sync_delay_microseconds) usleep(control->sync_delay_microseconds);
     if (__sync_lock_test_and_set(&control->fails_next_sync, 0)) return inject_error(EIO);
+    if (is_failing_call()) return inject_error(EIO);
     if (sync_function(descriptor)) return -1;
     lock_undo_logs();
     if (get_undo_size(path) == covered_size) {
@@ -198,3 +224,25 @@ ssize_t pwrite(int descriptor, const void *bytes, size_t count, off_t offset) {
 }
 
 int ftruncate(int descriptor, off_t size) { return ftruncate64(descriptor, size); }
+
+ssize_t read(int descriptor, void *bytes, size_t count) {
+    return prepare_read(descriptor) ? -1 : syscall(SYS_read, descriptor, bytes, count);
+}
+
+ssize_t pread64(int descriptor, void *bytes, size_t count, off64_t offset) {
+    return prepare_read(descriptor) ? -1 : syscall(SYS_pread64, descriptor, bytes, count, offset);
+}
+
+ssize_t pread(int descriptor, void *bytes, size_t count, off_t offset) {
+    return pread64(descriptor, bytes, count, offset);
+}
+
+int rename(const char *source, const char *destination) {
+    return prepare_entry_change(destination) ? -1 : NEXT(rename)(source, destination);
+}
+
+int link(const char *source, const char *destination) {
+    return prepare_entry_change(destination) ? -1 : NEXT(link)(source, destination);
+}
+
+int unlink(const char *path) { return prepare_entry_change(path) ? -1 : NEXT(unlink)(path); }

@@ -5,7 +5,14 @@ import struct
 import subprocess
 from pathlib import Path
 
-_CONTROL_FIELDS = ("sync_delay_microseconds", "fails_next_sync", "is_full", "injected_error_count")
+_CONTROL_FIELDS = (
+    "sync_delay_microseconds",
+    "fails_next_sync",
+    "is_full",
+    "failing_call_number",
+    "unreadable_inode",
+    "injected_error_count",
+)
 _CONTROL_FIELD = struct.Struct("i")
 _UNDO_HEADER = struct.Struct("qqq")
 _SYNC_MARKER = -1
@@ -45,14 +52,26 @@ class FaultyDisk:
             "DISK_FAULTS_STATE_DIRECTORY": str(self._state_directory),
         }
 
-    def set_faults(self, sync_delay_seconds=0.0, fails_next_sync=False, is_full=False):
-        """Replace the active faults. A full disk fails every write with ENOSPC."""
+    def set_faults(
+        self,
+        sync_delay_seconds=0.0,
+        fails_next_sync=False,
+        is_full=False,
+        failing_call_number=0,
+        unreadable_inode=0,
+    ):
+        """Replace the active faults. A full disk fails every write with ENOSPC.
+
+        The disk call with failing_call_number, counted from 1, fails with EIO, and so does every
+        read of the file with unreadable_inode.
+        """
         values = (round(sync_delay_seconds * 1e6), fails_next_sync, is_full)
+        values += (failing_call_number, unreadable_inode % 2**31)
         with self._control_path.open("r+b") as file:
             file.write(b"".join(map(_CONTROL_FIELD.pack, values)))
 
     def get_injected_error_count(self):
-        """Return the number of writes and syncs that were made to fail."""
+        """Return the number of calls that were made to fail."""
         offset = _CONTROL_FIELD.size * _CONTROL_FIELDS.index("injected_error_count")
         return _CONTROL_FIELD.unpack_from(self._control_path.read_bytes(), offset)[0]
 

@@ -53,6 +53,8 @@ class FaultyCluster(LocalCluster):
 
     def attach_disks(self):
         library_path = compile_library(self.directory)
+        # The nodes whose files were damaged while they ran.
+        self.damaged_names = set()
         self.disks = {
             name: FaultyDisk(
                 library_path,
@@ -76,6 +78,7 @@ class FaultyCluster(LocalCluster):
             )
             if not disk.get_injected_error_count()
             or not _DISK_ERROR_PATTERN.search(crash.splitlines()[-1])
+            if name not in self.damaged_names or "DamagedStorageError" not in crash.splitlines()[-1]
         ]
 
 

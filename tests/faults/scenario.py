@@ -71,6 +71,10 @@ class Scenario:
         for operation in await asyncio.gather(*map(read, names)):
             assert operation.error == "UnavailableError", operation
 
+    def load_tap_events(self):
+        """Return the claims and verdicts so far."""
+        return list(history.decode_events(self._tap_path.read_bytes().rpartition(b"\n")[0]))
+
     async def wait_for_claims(self, owner, claim_count=1):
         """Return as soon as the tap has seen claim_count further claims of owner."""
         with self._tap_path.open("rb") as file:

@@ -15,9 +15,11 @@ def inject_bug(name):
 
 
 def lower_storage_limits():
-    from riverbend.consensus import log_storage, snapshots
+    from riverbend.consensus import log_storage, snapshots, state_storage
     from riverbend.hub import maintenance_api
+    from riverbend.hub.state import machine
 
+    state_storage._CACHE_KIBIBYTES = machine._CACHE_KIBIBYTES = 40
     log_storage.SEGMENT_BYTES = snapshots.CHECKPOINT_BYTES = 2**15
     snapshots.MAX_RETAINED_LOG_BYTES = 0
     initialize = maintenance_api.MaintenanceApi.__init__
