@@ -14,14 +14,17 @@ _UNREACHABLE_PROBLEM = (
 
 
 def describe_group(statuses: Mapping[str, NodeStatus | None]) -> list[dict[str, Any]]:
-    """Return one row per member, by the membership of the most advanced replica that answers."""
+    """Return one row per member, by the membership of the most advanced replica that answers.
+
+    Without a leader that membership may be outdated, so every address of statuses gets a row too.
+    """
     views = [status.replica for status in statuses.values() if status and status.replica.members]
     view = max(
         views, key=lambda item: (item.term, item.role == "leader", item.commit_index), default=None
     )
     members = {member.address: member for member in view.members} if view else {}
     rows = []
-    for address in members or statuses:
+    for address in members if view and view.leader else {**members, **statuses}:
         member, status = members.get(address), statuses.get(address)
         row: dict[str, Any] = {
             "name": member and member.name,
