@@ -86,6 +86,7 @@ class Leadership:
         self._membership_requests: dict[tuple[str, int], tuple[messages.MembershipRequest, float]]
         self._membership_requests = {}
         self._transfer_deadline: float | None = None
+        self._transfer_name: str | None = None
         self._has_sent_timeout_now = False
         self._update_followers()
         self._append_entry()
@@ -452,8 +453,9 @@ class Leadership:
             self._announce_commit(name, core.commit_index)
             core.send(name, messages.ReadResponse(request_id, core.commit_index))
 
-    def start_transfer(self) -> None:
-        """Refuse proposals, and transfer to the first active follower that has every entry."""
+    def start_transfer(self, name: str | None = None) -> None:
+        """Refuse proposals, and transfer to name, or any active voter, once it has every entry."""
+        self._transfer_name = name
         if self._transfer_deadline is None:
             self._transfer_deadline = self._core.clock.now + CONTACT_TIMEOUT_SECONDS
             self._has_sent_timeout_now = False
@@ -469,7 +471,11 @@ class Leadership:
             return
         for name in self.get_successors():
             is_current = self.followers[name].match_index == core.log.last_index
-            if is_current and not self._has_sent_timeout_now:
+            if (
+                is_current
+                and self._transfer_name in (None, name)
+                and not self._has_sent_timeout_now
+            ):
                 self._has_sent_timeout_now = True
                 core.send(name, messages.TimeoutNow())
 

@@ -142,7 +142,7 @@ class Replica:
         """Transfer leadership, fail the pending requests and close the files."""
         if not self._is_running:
             return
-        await self._transfer_leadership()
+        await self.transfer_leadership()
         self._is_running = False
         self._node.abort_requests()
         self._network.close()
@@ -155,11 +155,14 @@ class Replica:
         await self._run_guarded(self._snapshots.write_checkpoint())
         self._storage.close()
 
-    async def _transfer_leadership(self) -> None:
+    async def transfer_leadership(self, name: str | None = None) -> None:
+        """Transfer leadership to name or to any voter. Do nothing unless that could take over."""
         core = self._node.core
         if not core.leadership or not core.leadership.get_successors():
             return
-        core.leadership.start_transfer()
+        if name and name not in core.leadership.get_successors():
+            return
+        core.leadership.start_transfer(name)
         self._schedule_flush()
         deadline = time.monotonic() + _TRANSFER_TIMEOUT_SECONDS
         while core.leader in (core.name, None) and time.monotonic() < deadline:
