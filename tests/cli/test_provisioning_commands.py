@@ -45,6 +45,7 @@ def test_request_for_another_role_is_not_signed(cli, hub_addresses):
 def test_init_refuses_a_configuration_that_cannot_work(cli, hub_addresses):
     command = get_init_command(hub_addresses)
     assert "2 replicas" in cli.read_error(3, *command[:-1])
+    assert "lists only hub-1" in cli.read_error(3, *command[:-2], "--joining")
     assert "more than once" in cli.read_error(3, *command, command[-1])
     assert "NAME=HOST:PORT" in cli.read_error(3, *command, "--member=hub-4")
     cli.run("certificate", "init-ca", "other")

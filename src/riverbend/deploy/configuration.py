@@ -69,6 +69,11 @@ def create_node_config(path: Path, files: IdentityFiles, **fields: Any) -> NodeC
         **fields,
     )
     validate_node_config(config)
+    if len(config.members) == 1:
+        raise InvalidRequestError(
+            f"--member lists only {config.name}; add the group's other members, without which it "
+            "cannot find them after a change of addresses"
+        )
     path.parent.mkdir(parents=True, exist_ok=True)
     write_config(path, config)
     return config
