@@ -16,6 +16,11 @@ from riverbend.system.errors import InvalidRequestError
 _HIDDEN_PREFIXES = (".", "_", "~$")
 # Beside these, some files hold rows that were deleted, replaced or never committed.
 _TRANSACTION_DIRECTORIES = ("_delta_log", ".hoodie", "_temporary")
+# What converting, compressing or copying a file appends to its name.
+_COPY_SUFFIX_PATTERN = re.compile(
+    r"(\.(csv|tsv|txt|parquet|snappy|gz|bz2|xz|zst|zip)|~| ?\(\d+\)"
+    r"|[ ._-]+(bak|backup|old|orig|tmp|copy)( \d+)?)+$"
+)
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -44,8 +49,12 @@ def list_table_files(
         for table in schema.list_tables()
     }
     others = [entry for entry in entries if _get_table_name(entry) not in matches]
+    # visits.1.csv and visits.2.csv are parts of the table, and visits.csv is all of it.
     named_entries = [entry for entry in entries if entry.name.lower().startswith(schema.table)]
-    has_own_entry = is_export and len(named_entries) == 1 and matches.get(schema.table)
+    has_own_entry = is_export and any(
+        len(named_entries) == 1 or _get_original_name(entry) == schema.table
+        for entry in matches.get(schema.table, ())
+    )
     if not (schema.tables or has_own_entry):
         return {schema.table: _list_data_files(paths)}, []
     for name, table_entries in matches.items():
@@ -84,6 +93,23 @@ def _get_table_name(entry: Path) -> str:
     return entry.name.partition(".")[0].lower()
 
 
+def _get_original_name(entry: Path) -> str:
+    return _COPY_SUFFIX_PATTERN.sub("", entry.name.lower())
+
+
+def _check_copies(entries: list[Path]) -> None:
+    """Refuse two entries of which one is named like a copy of the other."""
+    originals: dict[str, Path] = {}
+    for entry in entries:
+        is_partition = "=" in entry.name and entry.is_dir()
+        original = originals.setdefault(_get_original_name(entry), entry)
+        if original != entry and not is_partition:
+            raise InvalidRequestError(
+                f"{original} and {entry} may hold the same rows; remove one, or name each file "
+                "to import instead of the directory"
+            )
+
+
 def _list_data_files(paths: Sequence[str | os.PathLike[str]]) -> list[DataFile]:
     """Return the files among paths, and every file below the directories among them."""
     if not paths:
@@ -102,7 +128,9 @@ def _list_data_files(paths: Sequence[str | os.PathLike[str]]) -> list[DataFile]:
         name, separator, value = map(urllib.parse.unquote, path.name.partition("="))
         if separator:
             partition_values = partition_values | {name: "" if value == _HIVE_NULL else value}
-        for entry in list_directory(path):
+        entries = list_directory(path)
+        _check_copies(entries)
+        for entry in entries:
             yield from walk_path(entry, partition_values)
 
     files = []

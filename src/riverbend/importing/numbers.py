@@ -29,6 +29,12 @@ _NUMBER_PATTERNS = {
     )
     for point, group in ((".", ","), (",", "."))
 }
+# A text such as "tubes 1,2" or 1.2.3 shows nothing about the separators of numbers.
+_VALID_NUMBER_PATTERN = "|".join(
+    rf"[+\x{{2212}}-]?([$€£]\pZ?-?)?(\d*|[1-9]\d{{0,2}}([{group}'\x{{2019}}\pZ]\d{{3}})+)"
+    rf"([{point}]\d*)?([eE][+-]?\d\d?)?(\pZ?[$€£])?"
+    for point, group in ((".", ","), (",", "."))
+)
 # A binary float prints with this many digits or more, and a float32 is this close to its decimal.
 _FLOAT_DIGIT_COUNT = 15
 _FLOAT_TOLERANCE = Decimal("1.2e-7")
@@ -126,7 +132,7 @@ class NumberParser:
 
     def _list_separator_facts(self, values: DistinctValues) -> list[tuple[str, str]]:
         """Return each role that a separator has in values."""
-        texts = values.texts
+        texts = values.texts.filter(match_texts(values.texts, _VALID_NUMBER_PATTERN))
         is_ambiguous = match_texts(texts, _AMBIGUOUS_PATTERN)
         ambiguous_texts, others = texts.filter(is_ambiguous), texts.filter(pc.invert(is_ambiguous))
         digit_count = 1 if self._column.scale >= 3 else 3

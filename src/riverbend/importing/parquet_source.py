@@ -49,6 +49,11 @@ class ParquetSource:
                     f"{path}: column {quote_value(field.name)} holds lists or structures, "
                     "not single values"
                 )
+            if pa.types.is_duration(getattr(field.type, "value_type", field.type)):
+                raise InvalidRequestError(
+                    f"{path}: column {quote_value(field.name)} holds durations, and the schema has "
+                    "no unit for them; export it as a number, such as of days or seconds"
+                )
         self._names = {column: self.header[index] for column, index in self.column_indexes.items()}
         self._read_names = sorted(set(self._names.values()))
         self._dictionary_names = [self._names[name] for name in text_names & self._names.keys()]
