@@ -121,6 +121,11 @@ class Result:
         cells = self.caveats._replace(is_cutoff_detected=may_be_biased).get_warning_cells()
         table = append_constant_columns(Table(self.rows, self.columns), cells)
         frame = pandas.DataFrame(table.rows, columns=table.columns)
+        for name in self.columns:
+            values = [row[name] for row in self.rows]
+            # Beside NULL, pandas converts integers to floats.
+            if None in values and any(type(v) is int and float(v) != v for v in values):
+                frame[name] = pandas.array(values, "Int64")
         frame.attrs.update(self.caveats.get_cells())
         return frame
 

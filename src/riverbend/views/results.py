@@ -19,6 +19,7 @@ INTERVAL_NOTE = (
     f"A {INTERVAL_NAME} covers the added privacy noise. It is not a confidence interval: it leaves "
     "out sampling error, so it cannot show that a difference is significant."
 )
+# Counted after the leading zeros of the largest value.
 _MAX_DECIMAL_PLACES = 9
 _EXCLUSION_DESCRIPTIONS = {
     "deadline": "It did not answer before the deadline.",
@@ -135,11 +136,14 @@ def tabulate_estimates(
 
 def _choose_decimal_places(values: Sequence[object], ranges: Sequence[tuple[Any, Any]]) -> int:
     """Return the places that show two digits of the narrowest interval. More would be noise."""
-    if all(isinstance(value, int) or not is_number(value) for value in values):
+    ends = [end for interval in ranges for end in interval]
+    if all(isinstance(value, int) or not is_number(value) for value in (*values, *ends)):
         return 0
-    widths = [high - low for low, high in ranges if low is not None and high is not None]
+    widths = [high - low for low, high in ranges if is_number(low) and is_number(high)]
     narrowest = min((width for width in widths if 0 < width < math.inf), default=0.01)
-    return min(max(1 - math.floor(math.log10(narrowest)), 0), _MAX_DECIMAL_PLACES)
+    largest = max((abs(e) for e in ends if is_number(e) and 0 < abs(e) < math.inf), default=1)
+    max_places = _MAX_DECIMAL_PLACES - min(math.ceil(math.log10(largest)), 0)
+    return min(max(1 - math.floor(math.log10(narrowest)), 0), max_places)
 
 
 def _format_number(value: Any, places: int) -> object:
