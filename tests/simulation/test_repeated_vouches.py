@@ -66,3 +66,20 @@ def test_vouch_does_not_abandon_a_voter_that_has_returned_since():
     assert "node vouch" in describe_problem(third.node.core)
     newest.start()
     scenario.wait_until(lambda: has_key(second, key))
+
+
+@pytest.mark.parametrize("is_first_vouch_informed", [False, True])
+def test_vouch_awaits_a_voter_that_only_the_operator_has_heard(is_first_vouch_informed):
+    scenario = create_unchecked_scenario()
+    leader, second, third = scenario.replicas
+    key = scenario.commit_write(leader)
+    scenario.split_network([second, third])
+    restore_disks(dict.fromkeys([second, third]), is_rebooted=False)
+    scenario.run_for(5)
+    second.run_event(second.node.core.vouch, [leader.name] * is_first_vouch_informed)
+    scenario.run_for(1)
+    third.run_event(third.node.core.vouch, [leader.name, second.name])
+    scenario.run_for(5)
+    assert scenario.group.find_leader() is None
+    scenario.network.heal()
+    scenario.wait_until(lambda: has_key(third, key))

@@ -92,7 +92,16 @@ class OperatorClient(BaseClient):
     async def vouch(self, address: str) -> None:
         """Declare that the disk of the replica at address has lost nothing."""
         group = self._get_operated_group()
-        await self._call_node(calls.Vouch(), address, group, self._timeout_seconds)
+        name = (await self.get_node_status(address, group, self._timeout_seconds)).replica.name
+        running_names = {
+            status.replica.name
+            for status in filter(None, (await self.get_group_status()).values())
+            # Only such a replica requests the vote of name.
+            if {name, status.replica.name}
+            <= {member.name for member in status.replica.members if not member.is_learner}
+        }
+        call = calls.Vouch(tuple(sorted(running_names)))
+        await self._call_node(call, address, group, self._timeout_seconds)
 
     async def list_data_owners(self) -> list[owner_calls.DataOwner]:
         """Return the data owners that the hospital's log lists."""

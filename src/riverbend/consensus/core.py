@@ -9,7 +9,7 @@ The core performs no I/O. Its driver feeds it events and carries out its effects
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 
 from riverbend.consensus import messages, timing
@@ -21,6 +21,9 @@ from riverbend.consensus.log import is_in_other_history
 from riverbend.consensus.raft_state import DivergedError, RaftState, StoredState
 from riverbend.consensus.records import DiskStatus, EpochStart, Position, SnapshotInfo
 from riverbend.system.configuration import Member
+
+# A running voter counts as having the most complete log until it requests a vote.
+_UNKNOWN_CANDIDACY = (Position(term=2**63), -math.inf)
 
 
 class RaftCore(RaftState):
@@ -49,7 +52,7 @@ class RaftCore(RaftState):
         self.candidacies: dict[str, tuple[Position, float]] = {}
         # How long the driver takes to hear from every running replica that knows this one.
         self.contact_delay_seconds = 0.0
-        # The voters with newer data that ran at the vouch. The operator did not give that data up.
+        # The voters that ran at the vouch. The operator did not give their data up.
         self._awaited_names: set[str] = set()
         # The voters that have been unreachable since before the vouch, which gave their data up.
         self._abandoned_names: set[str] = set()
@@ -90,10 +93,18 @@ class RaftCore(RaftState):
         """A number that rises whenever a majority of the disks may have been rolled back."""
         return get_epoch(self.term)
 
-    def vouch(self) -> None:
-        """Become active on an operator's word that the disk is current."""
+    def vouch(self, running_names: Collection[str] = ()) -> None:
+        """Become active on an operator's word that the disk is current.
+
+        running_names are the other voters that have answered the operator.
+        """
         self._abandoned_names = set(filter(self.is_unreachable, self.voter_names))
-        self._awaited_names.clear()
+        self._abandoned_names.difference_update(running_names)
+        for name in running_names:
+            _, request_time = self.candidacies.get(name, _UNKNOWN_CANDIDACY)
+            if not self.clock.is_recent(request_time, timing.UNREACHABLE_SECONDS):
+                self.candidacies[name] = _UNKNOWN_CANDIDACY
+        self._awaited_names = set(running_names)
         self._awaited_names.update(self._get_newer_candidates())
         self._enter_epoch(self.draw_id(), EpochCause.VOUCH)
         self._accept_vouch()
@@ -328,6 +339,7 @@ class RaftCore(RaftState):
         self.election = self._pre_vote = None
         self.leader = self.name
         self._abandoned_names.clear()
+        self._awaited_names.clear()
         self.is_removed = False
         self.leadership = Leadership(self, {} if has_active_majority else election.get_nonces())
 
@@ -407,6 +419,9 @@ class RaftCore(RaftState):
             self.candidacies[sender] = (message.last_position, self.clock.now)
             self._check_new_disk(message.last_position)
         if message.term > self.term:
+            if is_vouched(message.term):
+                # A later vouch decides whose data is given up.
+                self._abandoned_names.clear()
             self._enter_term(message.term)
         if message.term < self.term:
             if isinstance(message, messages.Heartbeat | messages.VoteRequest):

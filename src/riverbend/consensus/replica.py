@@ -7,7 +7,7 @@ import logging
 import os
 import random
 import time
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Collection, Coroutine, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
@@ -289,7 +289,7 @@ class Replica:
             )
         )
 
-    async def vouch(self, operator_name: str) -> None:
+    async def vouch(self, operator_name: str, running_names: Collection[str] = ()) -> None:
         """Make this recovering replica active, on an operator's word that its disk is current."""
         core = self._node.core
         # Until then, a running replica with newer data may be unknown.
@@ -300,7 +300,7 @@ class Replica:
         self._node.check_vouch()
         fields = {"operator": operator_name, "last_index": position.index}
         _logger.warning("an operator vouched for this disk", extra=fields)
-        core.vouch()
+        core.vouch(set(running_names) - {core.name})
         self._schedule_flush()
         while self._is_running and core.disk_status is not DiskStatus.ACTIVE:
             await asyncio.sleep(_POLL_SECONDS)

@@ -78,9 +78,9 @@ def describe_problem(core: RaftCore) -> str:
     if len(active) >= majority or (not unreachable and len(stale) < majority):
         if names := core.list_preferred_candidates():
             return (
-                f"It is waiting for the election of {' or '.join(names)}, which has newer data. "
-                f"{REPLACEMENT_ADVICE} To continue without an unreachable replica's data, run "
-                f"`riverbend node vouch {core.name}` again."
+                f"It is waiting for the election of {' or '.join(names)}, which may have newer "
+                f"data. {REPLACEMENT_ADVICE} To continue without an unreachable replica's data, "
+                f"run `riverbend node vouch {core.name}` again."
             )
         return "The group is electing a leader."
     if unreachable and core.clock.now < core.leader_contact_time + _CONTACT_SECONDS:

@@ -246,6 +246,6 @@ class Node(abc.ABC):
         self._check_operator(caller)
         await self.replica.remove_member(call.name, call.known_index)
 
-    async def _vouch(self, caller: Identity, _call: calls.Vouch) -> None:
+    async def _vouch(self, caller: Identity, call: calls.Vouch) -> None:
         self._check_operator(caller)
-        await self.replica.vouch(caller.name)
+        await self.replica.vouch(caller.name, call.running_names)

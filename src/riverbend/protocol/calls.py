@@ -1,7 +1,7 @@
 """The base of all remote calls, and the calls that every node answers."""
 
 import functools
-from typing import Any, Generic, TypeVar, get_args
+from typing import Annotated, Any, Generic, TypeVar, get_args
 
 import msgspec
 
@@ -68,3 +68,6 @@ class RemoveMember(Call[None], frozen=True):
 
 class Vouch(Call[None], frozen=True):
     """Declare that the receiving replica's disk is current."""
+
+    # The voters that have answered the operator. No leader is elected before their logs are known.
+    running_names: Annotated[tuple[Name, ...], msgspec.Meta(max_length=32)] = ()
