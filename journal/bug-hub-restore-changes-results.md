@@ -20,12 +20,7 @@ release 0.2 replay to the state that it had.
 
 At first, two rules took a deferred decline for no answer. In simulation its reason became `deadline`, and then its run was lost.
 
-Cost: after a reboot of the whole hub, an absent hospital also delays earlier runs that it has answered, and keyed runs that it would witness.
-
-What remains has two histories with equal reachable disks. An envelope without a reachable record of its exclusion may have been read, so it is
-charged. A failed run without any record equals one that was never submitted. Lost runs on an absent hospital alone equal no runs, and likewise a lost
-removal. Waiting would be correct in both cases. That was rejected for availability: one hospital would stop every run after any power loss. A pending request's absent hospital may hold its only outcome. Requests and sealed partials
-exist only at the hub; storing them at the hospitals was not attempted. `tests/hub/test_restore_limits.py` has an expected failure for each.
+These rules still went on without some absent hospitals. [A later fix](bug-absent-hospital-after-hub-restore.md) waits for all of them after a known loss.
 
 ## Tests
 

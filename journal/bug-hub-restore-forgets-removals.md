@@ -11,7 +11,7 @@ Only the hub's log had the removals. Hospitals had the revocation list, and neve
 Every reachable hospital commits a removal or admission, and the call returns once another hospital has. A change that the admin makes after the restore wins over
 recovered ones. A removed hospital cannot report its own admission. A hospital publishes its revocation list before it syncs.
 
-Both apply again only when a hospital that has them reconnects. New runs wait 3 s for that.
+Both apply again only when a hospital that has them reconnects. [Runs wait for that](bug-absent-hospital-after-hub-restore.md).
 
 ## Tests
 

@@ -10,9 +10,11 @@ The checker did not know which backup was restored. The simulator never removed 
 
 The soak records the start of each backup. A violation is excused only if its own run, request or decision overlaps a lost period, and counts only by the number
 of such runs. The simulator removes and admits hospitals across restores, checks that acknowledged changes last, and no longer excuses a wrong charge because
-another hospital was restored. It still excuses one after a repeated failed run, a wrong clock, or the removal of every witness before its sync.
+another hospital was restored.
 
-The history checker still cannot tell whether lost runs count toward `max_runs`, or one `ConflictError` from another. Its other partial excuses are unchanged.
+A second change removed its excuses for a repeated failed run, a wrong clock and removed witnesses, and it now fails if a complete result is lost that its hospitals hold.
+The history checker counts lost runs with a debit toward `max_runs`, and accepts no exclusion as `max_runs`. It excuses nothing about a complete run whose
+deliveries were all confirmed. It drops a failed run's reads, or excuses a charge, only if that run overlaps a lost period.
 
 ## Tests
 

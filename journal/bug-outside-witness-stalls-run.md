@@ -8,11 +8,9 @@ A claim that may have been released waited for the two outside witnesses, even i
 
 ## Fix
 
-After an epoch's first 20 s, they are awaited only if no remaining hospital of the run has an accepted claim. A run without one still waits until the witness returns or is removed:
-that hospital may hold the only record of the exclusion, and going on could charge an excluded hospital.
+After a mere reboot they are awaited for 3 s. After a [known loss of history](bug-absent-hospital-after-hub-restore.md), every hospital is awaited without limit.
 
-At first there was no such grace period. A model tester then showed that a healthy outside witness could lose the race with the excluded hospital, if
-the run's own witness had been down. That remains possible for one that is absent for longer.
+The first two versions could not tell these apart. One never waited and one waited 20 s, and model testers changed a result under both.
 
 ## Tests
 

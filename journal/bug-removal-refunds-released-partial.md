@@ -21,9 +21,7 @@ partials, in 5 of 300 seeds, so the run now waits instead.
 A model tester then got the refund by repeating the key and restoring again: the witnesses of the second admission testified against the debit of the
 first. They no longer name a hospital that was never offered the run. It also worked with a backup of release 0.2, which lacked that information.
 
-Cost: after a reboot of the whole hub, the earlier runs of a hospital that never returns stay provisional. Two histories leave equal disks at the hub and
-every other hospital: the absent one delivered and the result was read, or it never answered. No final result is right for both. If a hospital is
-restored at the same time, a run can be lost and charged although nothing was read.
+At first a mere reboot of the hub had the same effects. They now need a [known loss](bug-absent-hospital-after-hub-reboot.md).
 
 ## Tests
 

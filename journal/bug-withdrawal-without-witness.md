@@ -8,11 +8,9 @@ With all of its hospitals removed, the hub showed an outcome that no ledger had.
 
 ## Fix
 
-The other hospitals witness such an outcome. That alone is not enough, since a restored hub that has lost the removal would not wait for them. So one of
-the request's hospitals must have committed its own removal. It reports that record when it syncs, and a pending request with a removed hospital waits
-for all hospitals.
+The other hospitals witness such an outcome, and after a [known loss](bug-absent-hospital-after-hub-restore.md) a pending request waits for all hospitals.
 
-Cost: if all of a request's hospitals were unreachable at their removal, it stays pending and the withdrawal gives `UnavailableError`.
+The first version also needed one of the request's hospitals to have committed its own removal. If all were unreachable then, the request could never be withdrawn.
 
 ## Tests
 

@@ -34,11 +34,15 @@ class Network:
             create_backup(self.cluster.load_node_config(name), path)
         return paths
 
+    def reboot_hub(self):
+        self.restore_hub({})
+
     def restore_hub(self, paths):
         self.cluster.stop(*HUB_NODES, force=True)
-        for name, path in paths.items():
+        for name in HUB_NODES:
             config = self.cluster.load_node_config(name)
-            restore_backup(config, path)
+            if paths:
+                restore_backup(config, paths[name])
             shutil.rmtree(config.witness_directory)
         for name in HUB_NODES:
             self.cluster.start(name)
@@ -58,6 +62,10 @@ class Network:
     def wait_until_synced(self, hospital):
         """A change of policy returns once the hub has its receipt, and so all earlier ones."""
         self.owners[hospital].set_policy(f"{hospital}/visits", request_cap="default")
+
+    def wait_until_settled(self):
+        owners = self.owners.items()
+        wait_until(lambda: not any(item.get_budget(f"{name}/visits").held for name, item in owners))
 
     def get_spent(self):
         return [owner.get_budget(f"{name}/visits").spent for name, owner in self.owners.items()]
@@ -133,7 +141,7 @@ def test_a_lost_request_waits_for_the_only_hospital_that_knows_its_withdrawal(ne
             pytest.raises(UnavailableError, match=f"{A} has not connected since"),
         ):
             rika.submit_request(source)
-    assert network.rika.get_request(request.id).state == "withdrawn"
+    assert network.rika.submit_request(source).state == "withdrawn"
     with pytest.raises(ConflictError, match="withdrawn"):
         network.owners[B].approve_request(request.id)
 
@@ -145,16 +153,26 @@ def test_a_complete_run_never_becomes_failed(network, is_run_in_backup):
     with network.pause_hospital(A), network.pause_hospital(B):
         run = rika.submit_run(request_id, idempotency_key="key")
         backup_paths = network.back_up_hub() if is_run_in_backup else backup_paths
-    assert rika.wait_for_result(run.id).state == "complete"
+    result = rika.wait_for_result(run.id)
+    assert result.state == "complete"
     spent = network.get_spent()
+    network.wait_until_settled()
     network.restore_hub(backup_paths)
-    network.wait_until_synced(A)
-    with pytest.raises(ConflictError, match="lost the result"):
-        rika.wait_for_result(run.id)
-    with pytest.raises(ConflictError, match="lost the result"):
-        rika.submit_run(request_id, idempotency_key="key")
+    assert rika.wait_for_result(run.id).partials == result.partials
+    assert rika.submit_run(request_id, idempotency_key="key").state == "complete"
     assert rika.wait_for_result(rika.submit_run(request_id).id).state == "complete"
     assert network.get_spent() == [amount + 1 for amount in spent]
+
+
+def test_a_request_and_its_result_since_the_backup_survive(network):
+    rika, backup_paths = network.rika, network.back_up_hub()
+    result = rika.wait_for_result(rika.submit_run(network.integrate_request(), epsilon=0.01).id)
+    network.wait_until_settled()
+    for _ in range(2):
+        network.restore_hub(backup_paths)
+        assert rika.wait_for_result(result.run.id).rows == result.rows
+        request = rika.get_request(result.run.request_id)
+        assert (request.state, request.run_count) == ("integrated", 1)
 
 
 def test_a_backup_has_the_results_that_precede_it(network):
@@ -174,6 +192,7 @@ def test_a_repeated_key_waits_for_the_only_hospital_that_contributed(network):
     for name in names:
         network.cluster.start(name)
     spent = network.get_spent()
+    network.wait_until_settled()
     with network.pause_hospital(B):
         network.restore_hub(backup_paths)
         network.wait_until_synced(A)
@@ -182,8 +201,7 @@ def test_a_repeated_key_waits_for_the_only_hospital_that_contributed(network):
             pytest.raises(UnavailableError, match=f"{B} has not connected since"),
         ):
             rika.submit_run(request_id, **options)
-    with pytest.raises(ConflictError, match="lost the result"):
-        network.rika.submit_run(request_id, **options)
+    assert network.rika.submit_run(request_id, **options).owners == {A: "deadline", B: "delivered"}
     assert network.get_spent() == spent
 
 
@@ -230,10 +248,29 @@ def test_a_lost_revocation_never_reads_as_an_approval(network):
     assert list_decision_states() == ["revoked", "approved"]
 
 
+def test_after_a_restore_runs_wait_until_an_absent_hospital_is_abandoned(network):
+    cluster, request_id = network.cluster, network.integrate_request()
+    options = {"datasets": [f"{A}/visits"], "epsilon": 0.01}
+    with network.pause_hospital(B), cluster.connect("admin") as admin:
+        network.restore_hub(network.back_up_hub())
+        network.wait_until_synced(A)
+        with (
+            connect(cluster.get_profile_path("rika"), timeout_seconds=8) as rika,
+            pytest.raises(UnavailableError),
+        ):
+            rika.submit_run(request_id, **options)
+        admin.set_hospital_removed(B, abandon_records=True)
+        try:
+            run = network.rika.submit_run(request_id, **options)
+            assert network.rika.wait_for_result(run.id).state == "complete"
+        finally:
+            admin.set_hospital_removed(B, is_removed=False)
+
+
 def test_a_generated_key_waits_for_no_absent_hospital(network):
-    request_id, backup_paths = network.integrate_request(), network.back_up_hub()
+    request_id = network.integrate_request()
     with network.pause_hospital(B):
-        network.restore_hub(backup_paths)
+        network.reboot_hub()
         network.wait_until_synced(A)
         run = network.rika.submit_run(request_id, epsilon=0.1, deadline_seconds=1)
         assert network.rika.wait_for_result(run.id).excluded[B] == "deadline"

@@ -113,6 +113,7 @@ class BlobFuzzer:
                 items.append(entry.archived_record)
         query = "SELECT item FROM receipts UNION ALL SELECT item FROM receipt_pages"
         items += [decode_union(item, bytes | Extent) for (item,) in state.store.execute(query)]
+        items += state.lost_results.list_items().values()
         return [item for item in items if isinstance(item, Extent)]
 
     def check_references(self):
@@ -216,7 +217,7 @@ def apply_random_commands(pair, blobs, rng, command_count):
         if (choice := rng.random()) < 0.02:
             pair.apply_command(blobs.generate_loss())
         elif choice < 0.03:
-            pair.begin_epoch()
+            pair.begin_epoch(is_history_lost=choice < 0.025)
             pair.apply_command(commands.OpenStore(STORE, 0, 1, RULES_VERSION))
         value = generate_input(rng, pair.state)
         value = sign_documents(mutate_repeatedly(value, rng, KNOWN_TEXTS, (0, 0, 1, 1, 2)))

@@ -44,10 +44,10 @@ class ReplicaPair:
         self.outcomes += ["refused"] if is_refused else ["accepted", name]
         return result
 
-    def begin_epoch(self):
+    def begin_epoch(self, is_history_lost):
         self._restarted_state.open(self.databases[1])
         for state in (self.state, self._restarted_state):
-            state.begin_epoch()
+            state.begin_epoch(is_history_lost)
             state.flush()
 
     def restore_backup(self, backup):

@@ -69,11 +69,14 @@ class HubHarness:
         self.state = HubState()
         self.state.open(self.database)
 
-    def restore(self, backup):
+    def reboot(self):
+        self.restore(self.create_backup(), is_history_lost=False)
+
+    def restore(self, backup, is_history_lost=True):
         self.database = sqlite3.connect(":memory:", isolation_level=None)
         self.database.deserialize(backup)
         self._open_state()
-        self.state.begin_epoch()
+        self.state.begin_epoch(is_history_lost)
         self.apply(commands.OpenStore(STORE, 0, 1, RULES_VERSION))
 
     def apply(self, command):
@@ -95,15 +98,18 @@ class HubHarness:
         number = self.state.owners.records[owner].report_number + 1
         report = Report(**{"session": self.sessions[owner], "number": number} | fields)
         partials = [answer.partial or None for answer in report.answers]
-        return commands.LoggedReport(owner, report, None, partials)
+        returned_partials = [item.partial for item in report.lost_records.partials]
+        return commands.LoggedReport(owner, report, None, partials, returned_partials)
 
     def report(self, owner, **fields):
         group = commands.ReportGroup(None, [self.build_report(owner, **fields)])
         return self.apply_batch(report_groups=[encode(group)]).report_groups[0][0]
 
-    def set_membership(self, owner, is_removed, awaits_deliveries=False):
+    def set_membership(self, owner, is_removed, awaits_deliveries=False, **options):
         number = self.apply(commands.DrawChangeNumber(0))
-        command = commands.SetOwnerMembership(owner, is_removed, awaits_deliveries, number)
+        command = commands.SetOwnerMembership(
+            owner, is_removed, awaits_deliveries, number, **options
+        )
         self.apply(command)
         return command
 

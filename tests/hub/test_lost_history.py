@@ -191,7 +191,10 @@ def test_a_claim_that_followed_its_owners_decline_is_refused(run_state):
     hub = HubHarness().integrate()
     backup = hub.create_backup()
     run = hub.admit_run()
-    hub.restore(hub.create_backup() if run_state == "in backup" else backup)
+    hub.restore(
+        hub.create_backup() if run_state == "in backup" else backup,
+        is_history_lost=run_state != "admitted again",
+    )
     hub.reconnect("a")
     if run_state == "admitted again":
         assert hub.admit_run(is_key_new=True).id == run.id

@@ -101,7 +101,7 @@ def test_the_removal_of_a_synced_hospital_keeps_its_doubtful_claim():
 @pytest.mark.parametrize("restore_count", [1, 2])
 def test_a_repeated_run_without_a_removed_hospital_refunds_no_earlier_partial(restore_count):
     hub = HubHarness().integrate()
-    hub.restore(hub.create_backup())
+    hub.restore(hub.create_backup(), is_history_lost=False)
     hub.reconnect("a")
     hub.set_membership("b", is_removed=True)
     run = hub.admit_run(is_key_new=True)
@@ -149,7 +149,7 @@ def test_a_hospital_that_stayed_removed_is_not_awaited_after_a_power_loss():
 
 
 @pytest.mark.parametrize("is_removal_recorded", [False, True])
-def test_a_withdrawal_without_hospitals_is_shown_only_if_a_restore_keeps_it(is_removal_recorded):
+def test_a_withdrawal_without_hospitals_survives_a_restore(is_removal_recorded):
     hub = HubHarness()
     hub.reconnect("c")
     backup = hub.create_backup()
@@ -159,15 +159,15 @@ def test_a_withdrawal_without_hospitals_is_shown_only_if_a_restore_keeps_it(is_r
     hub.apply(commands.StartWithdrawal(hub.request_id))
     assert hub.get_request_state() is None
     outcomes = hub.record_outcomes("c")
-    assert hub.state.requests.is_withdrawal_suspended(hub.request_id) != is_removal_recorded
-    assert hub.get_request_state() == ("withdrawn" if is_removal_recorded else None)
+    assert not hub.state.requests.is_withdrawal_suspended(hub.request_id)
+    assert hub.get_request_state() == "withdrawn"
     hub.restore(backup)
     hub.reconnect("a", outcomes=removals)
     hub.reconnect("b")
     for owner in "ab":
         hub.decide(owner, "approve")
     hub.reconnect("c", outcomes=outcomes)
-    assert hub.get_request_state() == ("withdrawn" if is_removal_recorded else "integrated")
+    assert hub.get_request_state() == "withdrawn"
 
 
 def test_a_result_that_excluded_a_removed_hospital_gains_no_contributor():
@@ -188,7 +188,7 @@ def test_a_result_that_excluded_a_removed_hospital_gains_no_contributor():
 @pytest.mark.parametrize("is_settled", [False, True])
 def test_a_returning_hospital_destroys_no_result_from_after_the_restore(is_settled):
     hub = HubHarness().integrate()
-    hub.restore(hub.create_backup())
+    hub.restore(hub.create_backup(), is_history_lost=False)
     hub.reconnect("a")
     hub.set_membership("b", is_removed=True)
     hub.answer("a", run := hub.admit_run(is_key_new=True), partial=b"value")
@@ -222,7 +222,7 @@ def test_the_witness_of_a_repeated_run_refunds_no_earlier_partial(is_removed, is
     if is_backup_legacy:
         hub.state.store.set_setting("rules_version", 0)
     backup = hub.create_backup()
-    hub.restore(backup)
+    hub.restore(backup, is_history_lost=False)
     hub.reconnect("a")
     hub.set_membership("b", is_removed)
     hub.answer("a", run := hub.admit_run(is_key_new=True), partial=b"value")

@@ -119,12 +119,12 @@ def test_a_hospital_of_release_0_1_may_have_been_upgraded_in_a_lost_history():
     assert type(hub.admit_run()) is UnavailableError
 
 
-def test_a_run_with_its_own_witness_waits_for_another_hospital_only_in_the_grace_period():
+def test_after_a_reboot_a_run_waits_for_another_hospital_only_in_the_grace_period():
     hub = HubHarness().integrate()
     hub.reconnect("c")
     run = hub.admit_run()
     hub.answer("a", run, partial=b"value")
-    hub.restore(hub.create_backup())
+    hub.reboot()
     hub.close_run(run)
     hub.reconnect("a")
     hub.reconnect("b", answers=build_query(run))

@@ -52,6 +52,7 @@ def check_references(state):
     items = [item for run in unarchived_runs for item in run.partials]
     rows = execute("SELECT item FROM receipts UNION ALL SELECT item FROM receipt_pages")
     items += [decode_union(item, Item) for (item,) in rows]
+    items += state.lost_results.list_items().values()
     counts = collections.Counter(item.blob_id for item in items if isinstance(item, Extent))
     counts.update(row[0] for row in execute("SELECT blob_id FROM final_runs WHERE blob_id"))
     registered_counts = dict(execute("SELECT id, reference_count FROM blobs"))

@@ -56,10 +56,7 @@ class HubLossChecker(PromiseChecker):
     def __init__(self, deployment):
         super().__init__(deployment)
         self.is_hub_healthy = False
-        self.loss_count = 0
         self.was_network_empty = False
-        # The runs that were open in a hub which started while one of its clocks was wrong.
-        self._misjudged_run_ids = set()
         # What clients were shown: by request id, and by run id.
         self.shown_outcomes, self._shown_results = {}, {}
         # The owners whose ledger has had the outcome of a subject since their last restore.
@@ -67,15 +64,13 @@ class HubLossChecker(PromiseChecker):
         self._lost_outcome_ids = set()
         # The (run id, owner) pairs that were shown as contributors, and as late with a witness.
         self._contributions, self._late_pairs = {}, {}
-        # The late pairs whose debit was open while all of their witnesses were removed unsynced.
-        self._unwitnessed_pairs = set()
         # The reason of each pair that was shown as declined by its owner.
         self._declines = {}
-        self._admission_counts = collections.Counter()
-        self._run_ids = set()
+        # The runs of each owner's outbox, and those that were in one at a loss.
+        self._claimed_ids, self._unconfirmed_ids = {}, set()
 
     def observe_hub_loss(self):
-        self.loss_count += 1
+        self._unconfirmed_ids.update(*self._claimed_ids.values())
         self._applied_indexes["hub"] = 0
 
     def observe_hub_apply(self, index, encoded_command, result, state):
@@ -84,25 +79,13 @@ class HubLossChecker(PromiseChecker):
         self._applied_indexes["hub"] = index
         self._path_counts["blob lost on every disk"] += result is True
         self.was_network_empty |= bool(state.owners.records) and not state.owners.has_members()
-        self._observe_removed_witnesses(state.owners.records)
         for _, outcomes in list_report_results(decode_union(encoded_command, HubCommand), result):
             for outcome in outcomes if isinstance(outcomes, list) else ():
                 self._path_counts[f"verdict {outcome.name}"] += 1
         if any(record.is_open and not record.is_synced for record in state.owners.records.values()):
-            if not self.are_clocks_accurate:
-                runs = state.runs.running.values()
-                self._misjudged_run_ids.update(run.id for run in runs if not run.stage)
             for request_id in self.shown_outcomes:
                 if state.requests.find_state(request_id) in (None, "pending"):
                     self._lost_outcome_ids.add(request_id)
-
-    def _observe_removed_witnesses(self, records):
-        removed_names = {name for name, record in records.items() if record.is_removed_unsynced}
-        for (run_id, owner), witnesses in self._late_pairs.items() if removed_names else ():
-            debit = self.ledgers[owner].debits.get(run_id)
-            are_gone = all(name in removed_names or self.restore_counts[name] for name in witnesses)
-            if are_gone and (not debit or debit.state == "held"):
-                self._unwitnessed_pairs.add((run_id, owner))
 
     def observe_restore(self, owner):
         super().observe_restore(owner)
@@ -116,6 +99,8 @@ class HubLossChecker(PromiseChecker):
 
     def observe_owner_state(self, owner, state, command=None):
         model = self.ledgers[owner]
+        if state.ledger.position >= model.position:
+            self._claimed_ids[owner] = {item.entry.run_id for item in state.debits.outbox.values()}
         if state.ledger.position > model.position:
             for encoded_record, _ in state.debits.read_ledger(model.position + 1, 2**62):
                 entry = model.append_record(encoded_record).entry
@@ -140,12 +125,6 @@ class HubLossChecker(PromiseChecker):
         if not self.restore_counts[owner]:
             super().check_budget(owner, budget, delivered_ids)
 
-    def observe_submission(self, run_id):
-        """Count the hub's histories in which a client has submitted the run."""
-        if (run_id, self.loss_count) not in self._run_ids:
-            self._run_ids.add((run_id, self.loss_count))
-            self._admission_counts[run_id] += 1
-
     def check_request_state(self, request_id, state, earlier_outcome):
         """earlier_outcome is what had been shown at the start of the read, if anything."""
         if state == "pending" and not earlier_outcome:
@@ -158,7 +137,14 @@ class HubLossChecker(PromiseChecker):
             self._path_counts[f"{state} shown after its loss"] += 1
 
     def observe_lost_result(self, run_id):
-        self._path_counts["complete result lost"] += self._shown_results.get(run_id) == "complete"
+        if self._shown_results.get(run_id) == "complete":
+            self._path_counts["complete result lost"] += 1
+            owners = [owner for key, owner in self._contributions if key == run_id]
+            assert (
+                run_id in self._unconfirmed_ids
+                or self._path_counts["blob lost on every disk"]
+                or any(self.restore_counts[owner] for owner in owners)
+            ), "a result that its hospitals hold was lost"
 
     def check_run_status(self, run_id, status, earlier_answers):
         if status.state not in hub_calls.FINAL_RUN_STATES:
@@ -196,15 +182,7 @@ class HubLossChecker(PromiseChecker):
             assert not is_charged, "a decline became a charge"
         for (run_id, owner), witnesses in self._late_pairs.items():
             debit = self.ledgers[owner].debits.get(run_id)
-            has_failed = self._shown_results[run_id] == "failed"
-            is_repeated = has_failed and self._admission_counts[run_id] > 1
-            is_exempt = self.restore_counts[owner] or is_repeated
-            # Only the wall clock tells a restored hub that a run's deadline has passed.
-            is_exempt = is_exempt or (run_id in self._misjudged_run_ids)
-            intact_witnesses = {name for name in witnesses if not self.restore_counts[name]}
-            is_exempt = (
-                is_exempt or not intact_witnesses or (run_id, owner) in self._unwitnessed_pairs
-            )
+            is_exempt = self.restore_counts[owner] or all(map(self.restore_counts.get, witnesses))
             assert is_exempt or not debit or debit.state == "voided", "a refusal became a charge"
 
     def are_members_synced(self):
@@ -263,20 +241,12 @@ class HubLossWorkload(NetworkWorkload):
             assert (owner in removed_names) == is_removed, "a change of membership was undone"
 
     async def _call(self, credentials, group, call):
-        checker = self._checker
         if (
             isinstance(call, hub_calls.SubmitRequest)
             and (credentials, call) not in self._submissions
         ):
             self._submissions.append((credentials, call))
-        if not isinstance(call, hub_calls.SubmitRun):
-            return await super()._call(credentials, group, call)
-        run_id = decode(call.run.payload, RunDocument).compute_id()
-        checker.observe_submission(run_id)
-        try:
-            return await super()._call(credentials, group, call)
-        finally:
-            checker.observe_submission(run_id)
+        return await super()._call(credentials, group, call)
 
     async def _read_request(self, request_id):
         credentials = self._submissions[0][0]

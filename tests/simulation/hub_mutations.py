@@ -6,6 +6,7 @@ from riverbend.hub.gateway.reports import ReportApi
 from riverbend.hub.gateway_api import GatewayApi
 from riverbend.hub.link import ReplicaLink
 from riverbend.hub.state.blobs import BlobTable
+from riverbend.hub.state.lost_results import LostResults
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.membership import MembershipTable
 from riverbend.hub.state.owners import OwnerTable
@@ -107,7 +108,7 @@ HUB_LOSS_BUGS = {
     ),
     "deciding before the hospitals are synced": (
         _REVERSAL,
-        (RequestTable, "find_doubt", "self._owners.may_know_outcomes(owner)", "False"),
+        (RequestTable, "find_doubt", "self._owners.find_recovery_error()", "None"),
     ),
     "forgetting the outcome of a lost request": (
         _REVERSAL,
@@ -132,7 +133,7 @@ HUB_LOSS_BUGS = {
     ),
     "charging before the witnesses are synced": (
         "refusal became a charge",
-        (VerdictRule, "_decide_lost_claim", "not self._owners.are_all_synced()", "False"),
+        (VerdictRule, "_decide_lost_claim", "and may_be_refuted", "and False"),
     ),
     "showing an approval that an unsynced hospital may have revoked": (
         "omits an acknowledged rejection",
@@ -154,6 +155,10 @@ HUB_LOSS_BUGS = {
     "excluding a removed hospital that may have contributed": (
         "released partial has no debit|contributor was excluded|complete run became",
         (VerdictRule, "_exclude_removed_owner", "self.may_have_ended(run)", "False"),
+    ),
+    "ignoring the partials that hospitals return": (
+        "result that its hospitals hold was lost",
+        (LostResults, "_rebuild_run", "_UNKNOWN in answers", "True"),
     ),
     "ignoring a witness": (
         "refusal became a charge",

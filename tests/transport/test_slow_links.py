@@ -1,10 +1,12 @@
 """A call whose message is still in transit is neither repeated nor timed out."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
-from riverbend import InvalidRequestError, PermissionDeniedError
+from riverbend import InvalidRequestError, PermissionDeniedError, UnavailableError
+from riverbend.client.base import BaseClient
 from riverbend.protocol.encoding import Signed, encode
 from riverbend.protocol.hub_calls import GetRequestDocument, PublishRevocations
 from riverbend.transport import endpoint
@@ -48,6 +50,21 @@ def test_a_slow_reply_is_awaited(start_group, monkeypatch):  # noqa: F811
             throttle_input(client._current._connection)
             connection.reply(call_id, encode(DOCUMENT))
             assert (await reply, other.calls) == (DOCUMENT, [])
+
+    asyncio.run(check())
+
+
+def test_a_slow_reply_does_not_extend_the_timeout_of_a_user(start_group):  # noqa: F811
+    async def check():
+        async with start_group() as (client, current, other):
+            current.is_answering = other.is_answering = False
+            user = SimpleNamespace(_hub=client, _timeout_seconds=TIMEOUT_SECONDS)
+            reply = asyncio.create_task(BaseClient.call_hub(user, GetRequestDocument("id")))
+            connection, call_id = await wait_for_call(current)
+            throttle_input(client._current._connection)
+            connection.reply(call_id, encode(DOCUMENT))
+            with pytest.raises(UnavailableError):
+                await reply
 
     asyncio.run(check())
 

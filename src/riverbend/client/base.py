@@ -119,15 +119,22 @@ class BaseClient:
         call: Call[Reply],
         hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
         ping_delay_seconds: float = DEFAULT_PING_DELAY_SECONDS,
+        awaits_transfer: bool = False,
     ) -> Reply:
-        """Make one of protocol.hub_calls. A long poll's shortest wait extends its timeout."""
+        """Make one of protocol.hub_calls. A long poll's shortest wait extends its timeout.
+
+        So does a transfer in progress with awaits_transfer, for a caller with its own timeout.
+        """
         is_long_poll = isinstance(call, _StatusCall) and call.wait
         timeout_seconds = self._timeout_seconds + is_long_poll * hub_calls.MAX_WAIT_SECONDS
-        return await self._hub.call(call, timeout_seconds, hedge_seconds, ping_delay_seconds)
+        return await self._hub.call(
+            call, timeout_seconds, hedge_seconds, ping_delay_seconds, awaits_transfer
+        )
 
     async def call_hospital(self, call: Call[Reply], max_seconds: float = math.inf) -> Reply:
         """Make one of protocol.owner_calls to the profile's hospital."""
-        return await self._get_hospital().call(call, min(self._timeout_seconds, max_seconds))
+        timeout_seconds = min(self._timeout_seconds, max_seconds)
+        return await self._get_hospital().call(call, timeout_seconds, awaits_transfer=False)
 
     async def _call_node(
         self, call: Call[Reply], address: str, group: str, timeout_seconds: float

@@ -11,13 +11,16 @@ _MAX_ATTEMPT_COUNT = 5
 
 
 async def change_membership(
-    call_hub: Callable[[Call[Any]], Awaitable[Any]], owner: str, is_removed: bool
+    call_hub: Callable[[Call[Any]], Awaitable[Any]],
+    owner: str,
+    is_removed: bool,
+    abandons_records: bool = False,
 ) -> None:
     """Make the change under a new number, again if that number becomes stale."""
     for _ in range(_MAX_ATTEMPT_COUNT):
         number = await call_hub(hub_calls.StartMembershipChange(owner))
         try:
-            await call_hub(hub_calls.SetOwnerRemoved(owner, is_removed, number))
+            await call_hub(hub_calls.SetOwnerRemoved(owner, is_removed, number, abandons_records))
         except ConflictError as error:
             if str(error) != hub_calls.STALE_MEMBERSHIP_MESSAGE:
                 raise

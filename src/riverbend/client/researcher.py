@@ -217,7 +217,12 @@ class ResearcherClient(BaseClient):
         waited_milliseconds = int((time.monotonic() - started_at) * 1000)
         attempt_id = b"" if run.request_id in self._integrated_request_ids else os.urandom(16)
         call = hub_calls.SubmitRun(
-            signed, waited_milliseconds, attempt_id, list(non_text_names), is_key_new
+            signed,
+            waited_milliseconds,
+            attempt_id,
+            list(non_text_names),
+            is_key_new,
+            omits_partials=True,
         )
         status = await self.call_hub(call)
         self._integrated_request_ids.add(run.request_id)
@@ -363,7 +368,8 @@ class ResearcherClient(BaseClient):
     async def get_run(self, run_id: str) -> models.Run:
         """Return a run's state, with each owner's progress."""
         run_id = await self.resolve_id("run", run_id)
-        return self._read_run(run_id, await self.call_hub(hub_calls.GetRunStatus(run_id)))
+        call = hub_calls.GetRunStatus(run_id, omits_partials=True)
+        return self._read_run(run_id, await self.call_hub(call))
 
     async def wait_for_result(
         self,
@@ -395,7 +401,9 @@ class ResearcherClient(BaseClient):
                     call = hub_calls.GetRunStatus(run_id, waits, wait_seconds)
                     hedge_seconds = wait_seconds + WAIT_MARGIN_SECONDS
                     ping_delay_seconds = max(waited_seconds / 2, _MIN_RESULT_PING_DELAY_SECONDS)
-                    status = await self.call_hub(call, hedge_seconds, ping_delay_seconds)
+                    status = await self.call_hub(
+                        call, hedge_seconds, ping_delay_seconds, awaits_transfer=True
+                    )
                     run = self._read_run(run_id, status)
                     if run.state in states:
                         break

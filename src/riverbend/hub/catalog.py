@@ -47,7 +47,9 @@ class Catalog:
             {"id": request_id, "name": caller.name, "group": caller.group},
         ).fetchone()
         if row is None:
-            raise NotFoundError(f"no request has the id {quote_value(request_id)}")
+            raise self._state.owners.find_recovery_error() or NotFoundError(
+                f"no request has the id {quote_value(request_id)}"
+            )
         if not row[1]:
             raise PermissionDeniedError(
                 f"{caller.name} is neither an author, a collaborator nor of a hospital that "
@@ -147,7 +149,9 @@ class Catalog:
         ).fetchall()
         prefix = quote_value(call.prefix)
         if not rows:
-            raise NotFoundError(f"{caller.name} may see no {call.kind} whose id starts {prefix}")
+            raise self._state.owners.find_recovery_error() or NotFoundError(
+                f"{caller.name} may see no {call.kind} whose id starts {prefix}"
+            )
         if len(rows) > 1:
             raise InvalidRequestError(f"several {call.kind} ids start {prefix}; give more digits")
         return str(rows[0][0])

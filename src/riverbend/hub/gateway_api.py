@@ -71,6 +71,9 @@ class GatewayApi:
     def _describe_entry(self, entry: RunEntry | RiverbendError) -> messages.FoundRun | bytes:
         if isinstance(entry, RiverbendError):
             return encode_error(entry)
+        # The caller's certificate may be revoked, and the run's state may be outdated.
+        if error := self._state.owners.find_recovery_error():
+            return encode_error(error)
         if entry.run and entry.run.id in self._state.runs.unfinished:
             self._feed.watch_run(entry.run, self._subscription)
         return messages.FoundRun(entry.researcher, entry.run, entry.archived_record)
@@ -105,6 +108,8 @@ class GatewayApi:
         ]
 
     def _find_entry(self, run_id: str) -> RunEntry | RiverbendError:
+        if error := self._state.owners.find_recovery_error():
+            return error
         if run := self._state.runs.unfinished.get(run_id):
             return RunEntry(run.sequence, run.researcher, b"", run, None, [])
         if self._state.verdicts.is_lost(run_id):
@@ -118,6 +123,8 @@ class GatewayApi:
 
     async def _find_own_runs(self, _caller: Identity, call: messages.FindOwnRuns) -> object:
         await self._pass_barrier()
+        if error := self._state.owners.find_recovery_error():
+            raise error
         return Catalog(self._state).list_runs(call.researcher, call.listing)
 
     async def _commit_reports(self, _caller: Identity, call: messages.CommitReports) -> object:

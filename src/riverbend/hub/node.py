@@ -44,8 +44,8 @@ _MAX_DEFAULT_GATEWAY_COUNT = 8
 _OPENING_RETRY_SECONDS = 0.05
 # Gateways refuse calls once the replica has known no leader for longer than an election takes.
 _OUTAGE_SECONDS = 0.5
-# For this long after an epoch begins, its inherited runs wait for all of their possible witnesses.
-_GRACE_PERIOD_SECONDS = 20.0
+# The hospitals get this long to reconnect after an epoch begins, and after a known loss of history.
+_GRACE_PERIOD_SECONDS, _RECOVERY_GRACE_PERIOD_SECONDS = 3.0, 20.0
 
 
 class HubNode(Node):
@@ -135,6 +135,11 @@ class HubNode(Node):
             return ["the blob store has not been compared with the state yet"]
         return [f"the blob store lacks {missing_count} blobs"] if missing_count else []
 
+    def get_warnings(self) -> list[str]:
+        """Name a hospital that a recovery awaits."""
+        error = self.state.owners.find_recovery_error()
+        return [f"no run starts and no request is decided: {error}"] if error else []
+
     def collect_metrics(self) -> list[Metric]:
         """Add the run queue and the waits."""
         runs, owners = self.state.runs, self.state.owners
@@ -189,6 +194,8 @@ class HubNode(Node):
             # A later epoch replaces the session, and so gets a whole period.
             command = EndGracePeriod(self._proposer.session)
             await asyncio.sleep(_GRACE_PERIOD_SECONDS)
+            if self.state.owners.is_recovering:
+                await asyncio.sleep(_RECOVERY_GRACE_PERIOD_SECONDS - _GRACE_PERIOD_SECONDS)
             with contextlib.suppress(UnavailableError):
                 await self.commit_command(command)
         self._is_timing_grace_period = False

@@ -91,6 +91,9 @@ class RequestApi:
             await self.waiters.wait_for_key(request_id, _OUTCOME_POLL_SECONDS)
 
     async def _submit_request(self, _caller: Identity, call: hub_calls.SubmitRequest) -> None:
+        await self._read_barrier()
+        if error := self._state.owners.find_recovery_error():
+            raise error
         await self._commit_command(commands.AddRequest(call.request, get_unix_milliseconds()))
 
     async def _withdraw_request(self, caller: Identity, call: hub_calls.WithdrawRequest) -> None:
@@ -205,7 +208,9 @@ class RequestApi:
         owner, state = call.owner, self._state
         await self._check_owner(owner)
         await self._commit_command(
-            commands.SetOwnerMembership(owner, call.is_removed, True, call.number)
+            commands.SetOwnerMembership(
+                owner, call.is_removed, True, call.number, call.abandons_records
+            )
         )
         loop = asyncio.get_running_loop()
         started_at = loop.time()

@@ -84,7 +84,7 @@ class RunStatus(msgspec.Struct, frozen=True, array_like=True):
     admitted_at: int
     # "pending", "accepted" (not yet delivered), "delivered", or the reason for exclusion.
     answers: list[str]
-    # The encoded, signed partials. Empty until the run has closed.
+    # The encoded, signed partials. Empty until the run has closed, and with omits_partials.
     partials: list[bytes | None]
     # In the reply to SubmitRun: the replica that would serve further runs fastest, if any.
     preferred_address: str = ""
@@ -206,6 +206,7 @@ class SubmitRun(Call[RunStatus], frozen=True):
     non_text_parameters: list[Name] = []
     # Whether this submission generated the idempotency key, so that nobody has seen a result.
     is_key_new: bool = False
+    omits_partials: bool = False
 
     def is_refusal_final(self, error: BaseException) -> bool:
         # A restore of the hub, or the caller's revocation, can follow another copy's admission.
@@ -220,6 +221,7 @@ class GetRunStatus(Call[RunStatus], frozen=True):
     run_id: Name
     wait: bool = False
     wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_RUN_WAIT_SECONDS)] = MAX_WAIT_SECONDS
+    omits_partials: bool = False
 
 
 class RunPage(msgspec.Struct, frozen=True, array_like=True):
@@ -263,6 +265,8 @@ class SetOwnerRemoved(Call[None], frozen=True):
     is_removed: bool
     # From StartMembershipChange. Any other number is stale.
     number: Annotated[int, msgspec.Meta(ge=1, le=2**62)] = 1
+    # True stops waiting for what a removed hospital may know of a lost history.
+    abandons_records: bool = False
 
     def is_refusal_final(self, error: BaseException) -> bool:
         return not isinstance(error, PermissionDeniedError)
@@ -372,6 +376,24 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     may_have_left: bool = False
 
 
+class ReturnedPartial(msgspec.Struct, frozen=True, array_like=True):
+    """An encoded, signed partial whose delivery the hub has confirmed, with its signed run."""
+
+    run: Signed
+    held_at: Count
+    partial: bytes
+
+
+class LostRecords(msgspec.Struct, frozen=True, array_like=True):
+    """What an owner returns to a hub that may have lost part of its history."""
+
+    # True if the hub lacks a receipt or a verdict that it has acknowledged.
+    is_history_lost: bool = False
+    # Integrated requests, each with the time of its integration.
+    requests: tuple[tuple[Signed, Count], ...] = ()
+    partials: tuple[ReturnedPartial, ...] = ()
+
+
 class Outcome(enum.IntEnum):
     """The hub's committed verdict on an owner's first answer to a run."""
 
@@ -414,3 +436,5 @@ class Report(Call[list[Outcome]], frozen=True):
     # Until is_complete, in a session that needs a sync: the request id of each debit in the
     # receipt, by run id. A run that the hub has lost still counts toward max_runs.
     request_ids: dict[Name, Name] = {}
+    # A session that needs a sync sends these first, in reports with the number 0.
+    lost_records: LostRecords = LostRecords()

@@ -115,13 +115,15 @@ class GroupClient:
         timeout_seconds: float,
         hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
         ping_delay_seconds: float = DEFAULT_PING_DELAY_SECONDS,
+        awaits_transfer: bool = True,
     ) -> Reply:
         """Return the first reply, or raise UnavailableError after timeout_seconds.
 
-        A message that is then still being transferred is awaited.
+        With awaits_transfer, a message that is then still being transferred is awaited.
         """
         loop = asyncio.get_running_loop()
         expires_at = loop.time() + timeout_seconds
+        max_extension_seconds = _MAX_TRANSFER_SECONDS if awaits_transfer else 0.0
         body = encode(call)
         if not self._current.is_responsive:
             dials_majority = len(self.endpoints) <= 3
@@ -147,7 +149,9 @@ class GroupClient:
                 # Two slow replicas mean overload, which a quick third attempt would multiply.
                 silence = silence if len(attempts) == 1 else None
                 wait_seconds = hedge_seconds * max(len(attempts) - 1, 1)
-                done = await _wait_for_attempts(attempts, silence, wait_seconds, expires_at)
+                done = await _wait_for_attempts(
+                    attempts, silence, wait_seconds, expires_at, max_extension_seconds
+                )
                 for attempt in done:
                     while not (list_check := self._start_list_check(attempts[attempt])).done():
                         await asyncio.wait([list_check])
@@ -374,12 +378,13 @@ async def _wait_for_attempts(
     silence: "asyncio.Future[None] | None",
     hedge_seconds: float,
     expires_at: float,
+    max_extension_seconds: float,
 ) -> "list[asyncio.Future[bytes]]":
     """Return the finished attempts: none after silence, or hedge_seconds without progress."""
     loop = asyncio.get_running_loop()
     futures: list[asyncio.Future[Any]] = [*attempts, silence] if silence else [*attempts]
     hedge_time, is_extended = loop.time() + hedge_seconds, False
-    max_expiry_time = expires_at + _MAX_TRANSFER_SECONDS
+    max_expiry_time = expires_at + max_extension_seconds
     while True:
         timeout_seconds = min(hedge_time, expires_at) - loop.time()
         done, _ = await asyncio.wait(

@@ -30,8 +30,11 @@ def _list_restore_times(events):
 
 
 def drop_unanswered_results(events):
-    """A run that ended before a restore, without any hospital's answer, may be computed after."""
-    restored_at = max(_list_restore_times(events), default=-math.inf)
+    """A run that ended in a lost period, without any hospital's answer, may be computed after."""
+    periods, end_times = _list_lost_periods(events), {}
+    for event in events:
+        if isinstance(event, history.RunRead) and event.view and event.view.result:
+            end_times[event.run_id] = min(event.completed_at, end_times.get(event.run_id, math.inf))
     declines = {
         (event.run_id, event.owner, event.decline_reason)
         for event in events
@@ -46,15 +49,18 @@ def drop_unanswered_results(events):
             for owner, reason in event.view.owners.items()
             if reason != "revoked" or (event.run_id, owner, reason) in declines
         }
-        return reasons and reasons <= _EXCLUSIONS_BY_HUB and event.invoked_at < restored_at
+        ended_at = end_times.get(event.run_id, event.completed_at)
+        is_lost = any(start < ended_at and event.invoked_at < end for start, end in periods)
+        return reasons and reasons <= _EXCLUSIONS_BY_HUB and is_lost
 
     return [event for event in events if not is_repeatable(event)]
 
 
-def _list_lost_periods(index):
+def _list_lost_periods(events):
     """Return (backup time, restore time) pairs. A backup that is not recorded may have any age."""
     periods, backup_time = [], -math.inf
-    for fault in sorted(index.list_events(history.Fault), key=lambda item: item.injected_at):
+    faults = [event for event in events if isinstance(event, history.Fault)]
+    for fault in sorted(faults, key=lambda item: item.injected_at):
         if fault.action == BACKUP_ACTION:
             backup_time = fault.injected_at
         periods += [(backup_time, time) for time in _list_restore_times([fault])]
@@ -62,7 +68,9 @@ def _list_lost_periods(index):
 
 
 def _overlaps_loss(index, start_time, end_time):
-    return any(start_time < end and start < end_time for start, end in _list_lost_periods(index))
+    return any(
+        start_time < end and start < end_time for start, end in _list_lost_periods(index.events)
+    )
 
 
 def _is_run_lost(index, run):
@@ -82,18 +90,35 @@ def _is_decision_lost(index, request):
     )
 
 
-def _count_lost_runs(index, request):
-    return sum(_is_run_lost(index, run) for run in request.runs)
+def _count_lost_runs(index, request, view=None):
+    """Count those without a debit, or all while view shows a hospital that has yet to sync."""
+    is_recovering = view and "unknown" in view.decisions.values()
+    ledgers = [] if is_recovering else index.ledgers.values()
+    runs = [run for run in request.runs if not any(run.id in log.holds for log in ledgers)]
+    return sum(_is_run_lost(index, run) for run in runs)
+
+
+def _is_result_returned(index, run):
+    """Tell whether the run was complete, and every hospital had committed its delivery."""
+    if not run.results or run.results[0].view.state != "complete":
+        return False
+    return all(
+        owner not in index.restored_at
+        and {item.outcome for item in index.verdicts.get((owner, run.id), [])} == {"accepted"}
+        for owner in run.results[0].view.owners
+    )
 
 
 def _concerns_lost_subject(index, violation):
     rule, subject, evidence = violation
     if rule == "acknowledged_writes_are_found":
         if isinstance(evidence, history.RunRead):
-            return _is_run_lost(index, index.runs[evidence.run_id])
+            run = index.runs[evidence.run_id]
+            return _is_run_lost(index, run) and not _is_result_returned(index, run)
         return _is_request_lost(index, index.requests[evidence.request_id])
     if rule in _RUN_RULES or (rule == "listings_are_current" and subject in index.runs):
-        return subject in index.runs and _is_run_lost(index, index.runs[subject])
+        run = index.runs.get(subject)
+        return bool(run) and _is_run_lost(index, run) and not _is_result_returned(index, run)
     request = index.requests.get(subject)
     if rule in ("listings_are_current", "request_state_follows_from_decisions"):
         return _is_decision_lost(index, request)
@@ -102,12 +127,12 @@ def _concerns_lost_subject(index, violation):
         return admitted_count - _count_lost_runs(index, request) <= max_runs
     if rule == "run_count_is_current":
         minimum, maximum, read = evidence
-        lost_count = _count_lost_runs(index, request)
+        lost_count = _count_lost_runs(index, request, read.view)
         return minimum - lost_count <= read.view.run_count <= maximum + lost_count
     if rule == "request_reads_are_monotonic":
         first, second = (read.view for read in evidence)
         if first.run_count > second.run_count:
-            return first.run_count - second.run_count <= _count_lost_runs(index, request)
+            return first.run_count - second.run_count <= _count_lost_runs(index, request, second)
         return _is_decision_lost(index, request)
     return False
 
@@ -119,7 +144,8 @@ def is_excused(index, violation):
     if violation.rule == "excluded_owners_are_not_charged":
         # The envelope may have left, and no hospital had committed the exclusion.
         verdicts = index.verdicts.get((get_owner(violation.evidence[0]), violation.subject), [])
-        return any(verdict.outcome == "unknown_run" for verdict in verdicts)
+        is_unknown = any(verdict.outcome == "unknown_run" for verdict in verdicts)
+        return is_unknown and _is_run_lost(index, index.runs[violation.subject])
     if violation.rule == "refused_runs_spend_nothing":
         # The lost history admitted the run, and its reply never reached the client. Only the
         # ConflictError of a lost result says that the debits stay.

@@ -4,7 +4,6 @@ import collections
 import functools
 import math
 
-from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.index import FINAL_RUN_STATES, Violation, find_regression, get_owner
 
@@ -117,10 +116,6 @@ def check_exclusions(index):
                 and fault.injected_at < seen_at
                 for fault in index.list_events(history.Fault)
             )
-        if reason == "max_runs" and HUB_GROUP in index.restored_at:
-            request = index.requests[run.submission.request_id]
-            holds = index.ledgers[dataset].holds
-            return sum(item.id in holds for item in request.runs) >= request.submission.max_runs
         if reason in ("restored", "lost"):
             return run.submitted_at < index.restored_at.get(get_owner(dataset), -math.inf) < seen_at
         if reason == "budget_exhausted" and dataset in index.ledgers:

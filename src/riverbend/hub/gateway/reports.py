@@ -33,7 +33,13 @@ def _split_report(builder: BlobBuilder, owner: str, report: Report) -> LoggedRep
         content = encode(report.receipt)
         receipt = builder.add_item(content) if any(partials) else content
     answers = [replace(answer, partial=b"") for answer in report.answers]
-    return LoggedReport(owner, replace(report, receipt=None, answers=answers), receipt, partials)
+    records = report.lost_records
+    items: list[Item] = [builder.add_item(item.partial) for item in records.partials]
+    records = replace(
+        records, partials=tuple(replace(item, partial=b"") for item in records.partials)
+    )
+    report = replace(report, receipt=None, answers=answers, lost_records=records)
+    return LoggedReport(owner, report, receipt, partials, items)
 
 
 def _is_urgent(report: Report) -> bool:

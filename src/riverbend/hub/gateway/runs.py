@@ -128,7 +128,7 @@ class RunApi:
                 admission, False, admission.count_bytes()
             ):
                 run = await self._load_run(caller, admission.run_id, found)
-                return self._prepare_status(run, self._preferred_address)
+                return self._prepare_status(run, call.omits_partials, self._preferred_address)
             await asyncio.sleep(_REASSESSMENT_SECONDS)
 
     async def get_status(self, caller: Identity, call: hub_calls.GetRunStatus) -> LargeReply:
@@ -137,7 +137,7 @@ class RunApi:
         if not call.wait or self._watched_runs.get(run_id) != caller.name:
             run = await self._read_run(caller, run_id)
             if run.is_final or not call.wait:
-                return self._prepare_status(run)
+                return self._prepare_status(run, call.omits_partials)
         if run_id in self._watched_runs:
             wait_seconds = call.wait_seconds
             if wait_seconds > _WAIT_GRANULARITY_SECONDS:
@@ -146,10 +146,10 @@ class RunApi:
         run = await self._read_run(caller, run_id)
         if run.stage == Stage.SUSPENDED and not run.is_final:
             raise UnavailableError(
-                f"run {run_id} has only a provisional result until a removed hospital connects: "
-                "it may have contributed before the whole hub restarted"
+                f"run {run_id} has only a provisional result until a removed hospital delivers its "
+                "partial, or the admin repeats the removal with --abandon-records"
             )
-        return self._prepare_status(run)
+        return self._prepare_status(run, call.omits_partials)
 
     async def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> LargeReply:
         """Answer ListRuns."""
@@ -174,7 +174,8 @@ class RunApi:
 
     async def _read_run(self, caller: Identity, run_id: str) -> Run:
         run = self._final_runs.pop(run_id, None)
-        if run and run.researcher == caller.name:
+        # The hospitals may yet return the partials of a lost run.
+        if run and run.researcher == caller.name and run.state != LOST_STATE:
             await self._link.check_caller(caller)
             return run
         found = await self._reads.submit_input(run_id)
@@ -194,10 +195,12 @@ class RunApi:
             self._watched_runs[run_id] = run.researcher
         return run
 
-    def _prepare_status(self, run: Run, preferred_address: str = "") -> LargeReply:
+    def _prepare_status(
+        self, run: Run, omits_partials: bool, preferred_address: str = ""
+    ) -> LargeReply:
         if (state := run.state) == LOST_STATE:
             raise build_loss_error(run.id)
-        items = [] if state == "running" else run.partials
+        items = [] if state == "running" or omits_partials else run.partials
 
         async def build_status() -> hub_calls.RunStatus:
             signed = cast(Signed, msgspec.Raw(run.signed))

@@ -79,6 +79,8 @@ class LoggedReport(_Record, frozen=True):
     report: Report
     receipt: Item | None
     partials: list[Item | None]
+    # Parallel to report.returned_partials.
+    returned_partials: list[Item] = []
 
 
 class ReportGroup(_Record, frozen=True):
@@ -124,7 +126,7 @@ class ShareDeadlines(Command, frozen=True):
 
 
 class EndGracePeriod(Command, frozen=True):
-    """Stop waiting for the outside witnesses of inherited runs that have other witnesses."""
+    """End the time that the hospitals get to reconnect after an epoch begins."""
 
     store: StoreSession
 
@@ -194,6 +196,8 @@ class SetOwnerMembership(Command, frozen=True):
     awaits_deliveries: bool = False
     # See membership.py. 0 in the log entries of release 0.2, which apply unconditionally.
     number: Count = 0
+    # True stops waiting for what a removed hospital may know of a lost history.
+    abandons_records: bool = False
 
 
 class FinishRemoval(Command, frozen=True):

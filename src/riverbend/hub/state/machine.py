@@ -18,11 +18,12 @@ from riverbend.hub.state import (
     upgrade,
     verdicts,
 )
+from riverbend.hub.state.lost_results import LostResults
 from riverbend.hub.state.rules import Rules
 from riverbend.hub.state.run import DELIVERED, Run, build_loss_error
 from riverbend.hub.state.runs import RunEntry
 from riverbend.node.store import Store, StoreRevocations
-from riverbend.protocol.documents import get_owner
+from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
 from riverbend.protocol.encoding import decode, decode_union
 from riverbend.protocol.hub_calls import Outcome, Report, Session
 from riverbend.protocol.ledger import OutcomeEntry
@@ -87,15 +88,19 @@ class HubState:
             store, self.owners, self.notices, self._handle_membership_entry
         )
         self.requests = requests.RequestTable(
-            store, self.owners, self.notices, self.membership, self.rules, self.on_request_change
+            store, self.owners, self.notices, self.rules, self.on_request_change
         )
         self.runs = runs.RunTable(store, self.on_run_change)
+        self.lost_results = LostResults(store, self.runs, self.requests, self.owners, self.blobs)
         self.verdicts = verdicts.VerdictRule(
-            store, self.runs, self.owners, self.notices, self.blobs, self.rules
+            store, self.runs, self.owners, self.notices, self.blobs, self.rules, self.lost_results
         )
 
     def begin_epoch(self, is_history_lost: bool = False) -> None:
-        """Distrust the log: a majority of the disks may have returned to a backup."""
+        """Distrust the log: a majority of the disks may have returned to a backup.
+
+        is_history_lost is True if that is known. The epoch may otherwise follow a mere power loss.
+        """
         self.blobs.close_stores()
         self.owners.begin_epoch(self.runs.last_sequence)
         for name in self.owners.records:
@@ -104,12 +109,36 @@ class HubState:
             self.membership.begin_epoch()
         self.requests.forget_tentative_outcomes()
         self.verdicts.begin_epoch()
+        if is_history_lost:
+            self._begin_recovery()
         self._save_changes()
         self.on_epoch()
+
+    def _begin_recovery(self) -> None:
+        """Admit, decide and end nothing until every hospital has synced or been abandoned."""
+        if not self.owners.is_recovering:
+            self.lost_results.start_collection()
+            self.owners.set_recovering(True)
+        self.verdicts.record_loss()
+
+    def _end_recovery(self) -> None:
+        self.lost_results.rebuild_runs()
+        self.owners.set_recovering(False)
+        self.verdicts.resume_inherited_runs()
+        for name in sorted(self.owners.records):
+            if name in self.owners.removed_names and not self.owners.records[name].is_open:
+                self.verdicts.exclude_owner(name)
+            self.requests.decide_requests(name)
 
     def apply(self, index: int, command: bytes) -> object:
         """Apply one command. A refusal is returned as a RiverbendError."""
         result = _catch_refusal(self._apply_command, index, command)
+        if (
+            self.owners.is_recovering
+            and not self.rules.is_legacy
+            and self.owners.is_history_known()
+        ):
+            self._end_recovery()
         self._save_changes()
         return result
 
@@ -151,6 +180,8 @@ class HubState:
                     self.membership.apply_change(command.owner, command.is_removed, command.number)
                 else:
                     self.owners.set_removed(command.owner, command.is_removed)
+                if command.is_removed and command.abandons_records:
+                    self._abandon_owner(command.owner)
                 self._exclude_removed_owner(command.owner, command.awaits_deliveries)
             case commands.FinishRemoval():
                 if command.number in (0, self.membership.get_change(command.owner).number):
@@ -194,6 +225,8 @@ class HubState:
         are_all_synced: bool,
     ) -> RunEntry:
         if self.verdicts.is_lost(admission.run_id):
+            if self.lost_results.may_rebuild(admission.run_id):
+                self._check_recovery(admission)
             raise build_loss_error(admission.run_id)
         if entry := self.runs.find_entry(admission.run_id):
             if entry.fingerprint != admission.fingerprint:
@@ -202,13 +235,14 @@ class HubState:
                     "parameters, datasets or epsilon"
                 )
             return entry
+        self._check_recovery(admission)
         if admission.request_id not in quotas:
             quotas[admission.request_id] = self.requests.load_quota(admission.request_id)
         quota = quotas[admission.request_id]
         if doubt := quota.state == "pending" and self.requests.find_doubt(admission.request_id):
             raise doubt
-        if not are_all_synced or self.owners.removed_names:
-            self._check_owners_synced(admission, quota.revoked_owners)
+        if not are_all_synced:
+            self._check_owners_synced(admission)
         if admission.attempt_id:
             self.requests.check_attempt(admission.attempt_id, quota.state)
         quota.count_run()
@@ -218,29 +252,37 @@ class HubState:
             self.verdicts.announce_removal(run, owner)
         return RunEntry(run.sequence, run.researcher, admission.fingerprint, run, None, [])
 
-    def _check_owners_synced(self, admission: commands.Admission, revoked_owners: set[str]) -> None:
+    def _check_owners_synced(self, admission: commands.Admission) -> None:
         """Raise UnavailableError if an unsynced owner may know of an earlier result of the run."""
         names = [
             owner
             for owner in admission.owners
             if not self.owners.is_synced(owner) and self.owners.records[owner].is_upgraded
         ]
-        if not (names or admission.is_key_new or self.rules.is_legacy):
-            names = self._list_absent_witnesses(admission.owners, revoked_owners)
         if names and (names == admission.owners or not admission.is_key_new):
             raise UnavailableError(
                 f"{names[0]} has not connected since the whole hub restarted, and its ledger may "
                 "show that the run's idempotency_key has had a result"
             )
 
-    def _list_absent_witnesses(self, run_owners: list[str], revoked_owners: set[str]) -> list[str]:
-        """Return the hospitals that may have the only record of a lost run of run_owners."""
-        names = list(filter(self.owners.may_know_outcomes, run_owners))
-        witnesses = self.verdicts.list_outside_witnesses(run_owners)
-        # Any other owner has answered or been excluded before them, so no removed one is awaited.
-        if witnesses and set(run_owners) - self.owners.removed_names - revoked_owners:
-            names = [name for name in run_owners + witnesses if not self.owners.is_synced(name)]
-        return list(filter(self.owners.may_be_upgraded, names))
+    def _check_recovery(self, admission: commands.Admission) -> None:
+        """Refuse a run during a recovery.
+
+        The refusal is final for a caller's key that has had no partial, and that only an absent
+        outside witness could show to have failed.
+        """
+        if not (error := self.owners.find_recovery_error()):
+            return
+        may_wait = admission.is_key_new or self.verdicts.is_in_grace_period
+        run_id = admission.run_id
+        if may_wait or self.lost_results.has_partials(run_id):
+            raise error
+        witnesses = self.verdicts.list_outside_witnesses(admission.owners)
+        has_reported = self.owners.has_reported
+        if all(map(has_reported, admission.owners)) and not all(map(has_reported, witnesses)):
+            self.verdicts.mark_lost(run_id)
+            raise build_loss_error(run_id)
+        raise error
 
     def _end_session(self, owner: str) -> None:
         self.owners.end_session(owner)
@@ -282,6 +324,12 @@ class HubState:
         self.verdicts.resume_inherited_runs()
         self.requests.decide_requests(owner)
 
+    def _abandon_owner(self, owner: str) -> None:
+        self.owners.abandon_owner(owner)
+        self.verdicts.abandon_owner(owner)
+        if self.owners.is_recovering and not any(map(self.owners.is_awaited, self.owners.records)):
+            self._end_recovery()
+
     def _handle_membership_entry(self, owner: str, is_recovered: bool) -> None:
         if is_recovered:
             self._exclude_removed_owner(owner, not self.owners.has_reported(owner))
@@ -300,7 +348,9 @@ class HubState:
         ]
         if group.blob:
             items = [
-                item for report in group.reports for item in (report.receipt, *report.partials)
+                item
+                for report in group.reports
+                for item in (report.receipt, *report.partials, *report.returned_partials)
             ]
             extents = [item for item in items if isinstance(item, Extent)]
             adopted = [item for item in adopted_items if isinstance(item, Extent)]
@@ -317,6 +367,8 @@ class HubState:
         is_new = False
         if not (is_inquiry and all(answer.is_query for answer in report.answers)):
             is_new = self._count_report(owner, report)
+            if not self.owners.has_reported(owner):
+                self._apply_lost_records(logged, adopted_items)
         if is_new:
             self._apply_ledger_changes(logged, adopted_items)
         is_synced = self.owners.has_reported(owner)
@@ -350,6 +402,7 @@ class HubState:
 
     def _finish_sync(self, owner: str) -> None:
         self.owners.mark_synced(owner)
+        self.verdicts.resolve_removals(owner, is_history_lost=False)
         self.verdicts.resume_inherited_runs()
         for name in (owner, *sorted(() if self.rules.is_legacy else self.owners.removed_names)):
             self.requests.decide_requests(name)
@@ -364,6 +417,12 @@ class HubState:
             raise OverloadedError(f"report {record.report_number + 1} of {owner} is not applied")
         for endorsement in report.endorsements:
             requests.decode_endorsement(endorsement)
+        for request, _ in report.lost_records.requests:
+            decode(request.payload, RequestDocument)
+        for returned in report.lost_records.partials:
+            names = list(map(get_owner, decode(returned.run.payload, RunDocument).datasets))
+            if owner not in names or len(set(names)) < len(names):
+                raise PermissionDeniedError(f"{owner} returned a partial of an invalid run")
         if report.schemas and any(get_owner(name) != owner for name in report.schemas):
             raise PermissionDeniedError(f"{owner} reported another hospital's dataset")
         if report.number <= record.report_number:
@@ -371,6 +430,25 @@ class HubState:
         record.report_number = report.number
         self.owners.unsaved_names.add(owner)
         return True
+
+    def _apply_lost_records(
+        self, logged: commands.LoggedReport, adopted_items: list[Item | None]
+    ) -> None:
+        owner, report = logged.owner, logged.report
+        if report.lost_records.is_history_lost:
+            self.verdicts.resolve_removals(owner, is_history_lost=True)
+            if self.owners.is_awaited(owner) and not self.owners.is_recovering:
+                self._begin_recovery()
+        if not self.owners.is_recovering:
+            return
+        for request, integrated_at in report.lost_records.requests:
+            self.requests.add_request(commands.AddRequest(request, integrated_at), is_returned=True)
+        for returned, item in zip(
+            report.lost_records.partials, logged.returned_partials, strict=False
+        ):
+            if self.lost_results.add_partial(owner, returned, item):
+                adopted_items.append(item)
+        self.lost_results.add_report(owner, report)
 
     def _apply_ledger_changes(
         self, logged: commands.LoggedReport, adopted_items: list[Item | None]

@@ -9,7 +9,7 @@ from riverbend.hub.state.rules import Rules
 from riverbend.node.store import Store
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import decode, encode
-from riverbend.system.errors import ConflictError
+from riverbend.system.errors import ConflictError, UnavailableError
 
 TABLES = """
 CREATE TABLE owners (name TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
@@ -31,8 +31,17 @@ class OwnerRecord(msgspec.Struct, array_like=True):
     is_synced: bool = False
     # False while all of the owner's sessions were opened by release 0.1.
     is_upgraded: bool = False
-    # Whether the owner was removed before it had synced, so that its ledger may hold outcomes.
+    # Whether the owner was removed before it had synced, so that its ledger may hold outcomes, and
+    # the admin has not abandoned those.
     is_removed_unsynced: bool = False
+
+
+def build_abandonment_advice(owner: str) -> str:
+    """Return the end of a refusal that only owner or the admin can lift."""
+    return (
+        f"if it will not return, the admin can run `riverbend hospital remove {owner} "
+        "--abandon-records`"
+    )
 
 
 class OwnerTable:
@@ -47,6 +56,49 @@ class OwnerTable:
         self._are_all_synced = False
         self.unsaved_names: set[str] = set()
         self._unsaved_budgets: dict[str, object] = {}
+        # True from a known loss of history until no owner is awaited.
+        self.is_recovering = bool(store.get_setting("is_recovering"))
+
+    def set_recovering(self, is_recovering: bool) -> None:
+        """Start or end the wait for every owner's records of a lost history."""
+        self.is_recovering = is_recovering
+        self._store.set_setting("is_recovering", is_recovering)
+        if not is_recovering:
+            self._store.execute("DELETE FROM settings WHERE name GLOB 'is_abandoned/*'")
+
+    def find_recovery_error(self) -> UnavailableError | None:
+        """Return the refusal of whatever the record of an awaited owner could contradict."""
+        if not self.is_recovering:
+            return None
+        names = sorted(self.records, key=lambda name: (not self.is_awaited(name), name))
+        if not names:
+            return UnavailableError("no hospital has connected since the hub lost its history")
+        return UnavailableError(
+            f"{names[0]} has not connected since the hub lost part of its history, and may hold "
+            f"the only record of it; {build_abandonment_advice(names[0])}"
+        )
+
+    def abandon_owner(self, owner: str) -> None:
+        """Stop awaiting a removed owner."""
+        if record := self.records.get(owner):
+            if record.is_removed_unsynced:
+                self._store.set_setting(f"is_abandoned/{owner}", True)
+            record.is_removed_unsynced = False
+            self.unsaved_names.add(owner)
+
+    def is_abandoned(self, owner: str) -> bool:
+        """Return whether this recovery lacks records that owner may have of the lost history."""
+        is_marked = self._store.get_setting(f"is_abandoned/{owner}")
+        return bool(is_marked) and not self.has_reported(owner)
+
+    def await_owner(self, owner: str) -> None:
+        """Note a hospital that has joined in a lost history, unless it is known."""
+        if owner not in self.records:
+            is_removed = owner in self.removed_names
+            self.records[owner] = OwnerRecord(is_upgraded=True, is_removed_unsynced=is_removed)
+            self._store.set_setting(f"first_withheld_run/{owner}", 1)
+            self._are_all_synced = False
+            self.unsaved_names.add(owner)
 
     def begin_epoch(self, last_run_sequence: int) -> None:
         """Make every owner unsynced. It gets no run after last_run_sequence until it syncs."""
@@ -108,12 +160,13 @@ class OwnerTable:
 
     def may_know_outcomes(self, owner: str) -> bool:
         """Return whether the ledger of owner may hold a request's outcome that the hub has lost."""
-        if self._is_awaited(owner):
+        if self.is_awaited(owner):
             return True
         is_absent = owner in self.removed_names and not self.has_reported(owner)
         return is_absent and not self.is_history_known()
 
-    def _is_awaited(self, owner: str) -> bool:
+    def is_awaited(self, owner: str) -> bool:
+        """Return whether owner was a member in an earlier epoch, and has not synced since."""
         if not self._rules.is_legacy and owner in self.records and not self.may_be_upgraded(owner):
             return False
         return not self.is_synced(owner) or (
@@ -124,7 +177,7 @@ class OwnerTable:
         """Return whether every hospital has reported that could witness for a removed one."""
         return self._rules.is_legacy or (
             any(map(self.has_reported, self.records))
-            and not any(map(self._is_awaited, self.records))
+            and not any(map(self.is_awaited, self.records))
         )
 
     def list_uncertain_owners(self) -> list[str]:

@@ -4,17 +4,16 @@ The hub's log decides an outcome, but a restore can lose the log. So an outcome 
 shown to nobody, until one of the request's hospitals reports that its ledger has it. In each epoch
 a request is decided only once all of its hospitals are synced, and so have reported any such entry.
 
-Once all of its hospitals are removed, the other members witness its outcome, provided that one of
-those hospitals has committed its own removal. That record makes a restored hub wait for them.
+Once all of its hospitals are removed, the other members witness its outcome. So after a known loss
+of history, every pending request waits for all hospitals.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from riverbend.hub.state.commands import AddRequest
-from riverbend.hub.state.membership import MembershipTable
 from riverbend.hub.state.notices import NoticeTable
-from riverbend.hub.state.owners import OwnerTable
+from riverbend.hub.state.owners import OwnerTable, build_abandonment_advice
 from riverbend.hub.state.rules import Rules
 from riverbend.node.store import Store
 from riverbend.protocol.documents import (
@@ -114,7 +113,6 @@ class RequestTable:
         store: Store,
         owners: OwnerTable,
         notices: NoticeTable,
-        membership: MembershipTable,
         rules: Rules,
         on_change: Callable[[str], None],
     ) -> None:
@@ -122,7 +120,6 @@ class RequestTable:
         self._execute = store.execute
         self._owners = owners
         self._notices = notices
-        self._membership = membership
         self._rules = rules
         self._on_change = on_change
         store.execute(_LOST_ADMISSIONS_TABLE)
@@ -167,20 +164,30 @@ class RequestTable:
                 f"request {request_id[:12]} is decided, and none of its hospitals has recorded "
                 "the outcome yet"
             )
+        if self._owners.is_recovering:
+            return self._owners.find_recovery_error()
         if self._owners.are_all_synced() and not self._owners.removed_names:
             return None
-        for owner in self._get_decisions(request_id):
-            if self._owners.may_know_outcomes(owner):
-                return UnavailableError(
-                    f"{owner} has not connected since the whole hub restarted, and its ledger may "
-                    f"hold an outcome of request {request_id[:12]}"
-                )
-            if owner in self._owners.removed_names and not self._owners.is_history_known():
-                return UnavailableError(
-                    f"{owner} was removed, and a hospital that has not connected since the whole "
-                    f"hub restarted may hold an outcome of request {request_id[:12]}"
-                )
+        for owner in filter(self._owners.is_awaited, self._get_decisions(request_id)):
+            cause = (
+                f"{owner} has not connected since the whole hub restarted, and its ledger may "
+                f"hold an outcome of request {request_id[:12]}"
+            )
+            if self._rules.is_legacy or owner not in self._owners.removed_names:
+                return UnavailableError(cause)
+            if self._may_reverse_outcome(request_id):
+                return UnavailableError(f"{cause}; {build_abandonment_advice(owner)}")
         return None
+
+    def _may_reverse_outcome(self, request_id: str) -> bool:
+        """Return whether the decisions imply "integrated" or "rejected", and permit the other."""
+        rows = self._execute(
+            "SELECT owner FROM requests JOIN endorsements ON request = sequence WHERE id = ?",
+            (request_id,),
+        )
+        unapproved_owners = self._get_decisions(request_id).keys() - {owner for (owner,) in rows}
+        may_be_approved = all(map(self._owners.is_awaited, unapproved_owners))
+        return may_be_approved and bool(self.derive_outcome(request_id))
 
     def is_withdrawal_suspended(self, request_id: str) -> bool:
         """Return whether a request stays pending because no hospital can witness its withdrawal."""
@@ -191,17 +198,13 @@ class RequestTable:
                 "SELECT 1 FROM deferred_reports WHERE request_id = ?", request_id
             )
             and self._are_all_removed(request_id)
-            and not (self._is_removal_recorded(request_id) and self._owners.has_members())
+            and not self._owners.has_members()
         )
 
     def _are_all_removed(self, request_id: str) -> bool:
         return self._owners.removed_names.issuperset(self._get_decisions(request_id))
 
-    def _is_removal_recorded(self, request_id: str) -> bool:
-        changes = map(self._membership.get_change, self._get_decisions(request_id))
-        return any(change.is_known_to_owner for change in changes)
-
-    def add_request(self, command: AddRequest) -> None:
+    def add_request(self, command: AddRequest, is_returned: bool = False) -> None:
         """Store a request unless it exists. One that the hub had lost regains its decisions."""
         request_id = compute_request_id(command.request.payload)
         if self.find_state(request_id):
@@ -210,8 +213,12 @@ class RequestTable:
         draft = request.draft
         for dataset in draft.datasets:
             query = "SELECT 1 FROM datasets WHERE name = ? AND owner NOT IN removed_owners"
-            if not self._execute(query, (dataset,)).fetchone():
-                raise InvalidRequestError(f"unknown dataset {dataset!r}")
+            if is_returned:
+                self._owners.await_owner(get_owner(dataset))
+            elif not self._execute(query, (dataset,)).fetchone():
+                raise self._owners.find_recovery_error() or InvalidRequestError(
+                    f"unknown dataset {dataset!r}"
+                )
         row = (request_id, draft.title, request.author, draft.epsilon, draft.max_runs)
         query = "SELECT COUNT(*) FROM lost_admissions WHERE request_id = ?"
         run_count = self._store.fetch_value(query, request_id)
@@ -331,7 +338,7 @@ class RequestTable:
             return
         if self._rules.is_legacy:
             self.set_outcome(request_id, outcome)
-        elif outcome != "integrated" and self._is_removal_recorded(request_id):
+        elif outcome != "integrated":
             names = sorted(self._owners.records)
             names = [name for name in names if not self._notices.has_notice(name, request_id)]
             self._notices.add_notices(names, OutcomeEntry(request_id, outcome))

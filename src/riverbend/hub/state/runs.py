@@ -13,6 +13,7 @@ from riverbend.hub.state.run import ACCEPTED, DELIVERED, LOST_STATE, PENDING, Ru
 from riverbend.node.counts import decrement_count
 from riverbend.node.store import Store
 from riverbend.protocol.encoding import decode, decode_union, encode
+from riverbend.protocol.hub_calls import RunState
 
 # runs and final_runs index every run for good. run_records has each Run until it is archived, and
 # answer_batches the answers that were recorded since the record of an unfinished run was written.
@@ -43,6 +44,14 @@ class RunEntry(NamedTuple):
     archived_record: Extent | None
     # Set only for an archived run.
     refused_owners: list[str]
+
+
+def _derive_closed_state(answers: list[str]) -> RunState:
+    if ACCEPTED in answers:
+        return "delivering"
+    if (delivered_count := answers.count(DELIVERED)) == len(answers):
+        return "complete"
+    return "incomplete" if delivered_count else "failed"
 
 
 class RunTable:
@@ -107,7 +116,30 @@ class RunTable:
 
     def add_run(self, admission: Admission, request_sequence: int) -> Run:
         """Open a run whose id is new."""
-        self.last_sequence = sequence = self.last_sequence + 1
+        self.last_sequence += 1
+        run = self._insert_run(self.last_sequence, admission, request_sequence)
+        self._index_run(run)
+        self._on_change(run)
+        return run
+
+    def restore_run(
+        self,
+        admission: Admission,
+        request_sequence: int,
+        answers: list[str],
+        partials: list[Item | None],
+    ) -> None:
+        """Store the result of a run that is lost or unknown."""
+        query = "DELETE FROM runs WHERE id = ? RETURNING sequence"
+        rows = self._store.execute(query, (admission.run_id,)).fetchall()
+        self.last_sequence += not rows
+        sequence = rows[0][0] if rows else self.last_sequence
+        run = self._insert_run(sequence, admission, request_sequence)
+        run.answers, run.partials = answers, partials
+        run.state = _derive_closed_state(answers)
+        self.save_changes()
+
+    def _insert_run(self, sequence: int, admission: Admission, request_sequence: int) -> Run:
         run_id, researcher = admission.run_id, admission.researcher
         self._store.execute(
             "INSERT INTO runs VALUES (?, ?, ?, ?, ?)",
@@ -126,8 +158,6 @@ class RunTable:
             [PENDING] * owner_count,
             [None] * owner_count,
         )
-        self._index_run(run)
-        self._on_change(run)
         return run
 
     def exclude_owners(self, run: Run, revoked_owners: set[str], removed_owners: set[str]) -> None:
@@ -146,12 +176,7 @@ class RunTable:
         self._unsaved_answers.append((run.sequence, index, answer, partial))
         if PENDING in run.answers:
             return
-        if ACCEPTED in run.answers:
-            run.state = "delivering"
-        elif (delivered_count := run.answers.count(DELIVERED)) == len(run.answers):
-            run.state = "complete"
-        else:
-            run.state = "incomplete" if delivered_count else "failed"
+        run.state = _derive_closed_state(run.answers)
         self.mark_changed(run)
         self._close_run(run)
 

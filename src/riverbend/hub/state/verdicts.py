@@ -9,13 +9,17 @@ hub from contradicting that history:
 - Before a run closes at its deadline, other hospitals commit whom it excludes, as its witnesses.
 - An envelope that may have left in a lost history is refused if a witness says so. Otherwise it may
   have been released, so it is accepted once every possible witness is synced.
-- A run from an earlier epoch takes no answer until its other hospitals are synced.
-- A removal excludes no owner that may have contributed. The run is suspended until that one syncs.
+
+Most epochs follow a mere power loss. Once a loss is known, these rules apply too:
+
+- A run from an earlier epoch takes no answer and excludes nobody until every hospital is synced.
+  If it awaits only removed owners, it is suspended until then.
 - If an owner has lost a partial that may have been released, the run is lost and the debit stays.
 """
 
 from riverbend.hub.blobs.format import Item, is_in_tail
 from riverbend.hub.state.blobs import BlobTable
+from riverbend.hub.state.lost_results import LostResults
 from riverbend.hub.state.notices import NoticeTable
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.rules import Rules
@@ -52,6 +56,12 @@ CREATE TABLE IF NOT EXISTS deferred_claims (
     run_id TEXT, owner TEXT, PRIMARY KEY (run_id, owner)
 ) WITHOUT ROWID
 """
+# The exclusions of removed owners that had not synced, while no loss of history was known.
+_UNCONFIRMED_REMOVALS_TABLE = """
+CREATE TABLE IF NOT EXISTS unconfirmed_removals (
+    owner TEXT, run_id TEXT, PRIMARY KEY (owner, run_id)
+) WITHOUT ROWID
+"""
 _WITNESS_COUNT = 2
 
 
@@ -74,6 +84,7 @@ class VerdictRule:
         notices: NoticeTable,
         blobs: BlobTable,
         rules: Rules,
+        lost_results: LostResults,
     ) -> None:
         self._store = store
         self._runs = runs
@@ -81,15 +92,17 @@ class VerdictRule:
         self._notices = notices
         self._blobs = blobs
         self._rules = rules
+        self._lost_results = lost_results
         store.execute(_DEFERRED_DECLINES_TABLE)
         store.execute(_DEFERRED_CLAIMS_TABLE)
+        store.execute(_UNCONFIRMED_REMOVALS_TABLE)
         self._last_inherited_sequence = store.get_setting("last_inherited_sequence")
         self.is_in_grace_period = bool(store.get_setting("is_in_grace_period"))
         self._has_lost_runs = bool(store.execute("SELECT 1 FROM lost_runs LIMIT 1").fetchone())
 
     def start_grace_period(self) -> None:
-        """Make every inherited run wait for its outside witnesses too."""
-        if self._runs.unfinished and not self._rules.is_legacy:
+        """Give the hospitals time to reconnect, and to show a loss of history."""
+        if (self._runs.unfinished or self._owners.is_recovering) and not self._rules.is_legacy:
             self.is_in_grace_period = True
             self._store.set_setting("is_in_grace_period", True)
 
@@ -119,6 +132,14 @@ class VerdictRule:
             if run.stage == Stage.ANNOUNCED:
                 self._notices.delete_notices(run.id)
                 self._set_stage(run, Stage.EXPIRED)
+
+    def record_loss(self) -> None:
+        """Note that a lost history is known to have followed the inherited runs."""
+        self._store.set_setting("last_sequence_before_loss", self._last_inherited_sequence)
+        self.start_grace_period()
+
+    def _precedes_loss(self, run: Run) -> bool:
+        return run.sequence <= self._store.get_setting("last_sequence_before_loss")
 
     def _is_inherited(self, run: Run) -> bool:
         return run.sequence <= self._last_inherited_sequence
@@ -183,12 +204,16 @@ class VerdictRule:
         """Return the verdict on an answer to an inherited run, or None if it can be recorded."""
         previous, reason = run.get_answer(owner), answer.decline_reason
         is_doubtful = owner in run.doubtful_owners
+        if previous == ACCEPTED and self._owners.is_recovering and not reason:
+            # A witness may yet report that the run ended with the owner's removal.
+            return Outcome.UNDECIDED
         if previous != PENDING and not (previous == ACCEPTED and is_doubtful):
             return None
         if owner in self._get_deferred_declines(run):
             return Outcome.REFUSED
         query = "SELECT 1 FROM deferred_claims WHERE run_id = ? AND owner = ?"
         is_valueless = reason == RESTORED_REASON and answer.may_have_left
+        is_valueless = is_valueless and self._precedes_loss(run)
         if is_valueless and not self._store.fetch_value(query, run.id, owner):
             if previous == PENDING and not self._are_witnesses_synced(run):
                 self._add_doubtful_owner(run, owner)
@@ -217,13 +242,10 @@ class VerdictRule:
 
     def _must_defer_answer(self, run: Run, owner: str) -> bool:
         """Return whether another hospital may yet report that an inherited run excluded owner."""
-        if self.is_in_grace_period:
-            names = {*run.owners, *self.list_outside_witnesses(run.owners)} - {owner}
-            return not all(map(self._owners.is_synced, names))
-        if others := set(run.owners) - self._owners.removed_names - {owner}:
-            return not all(map(self._owners.is_synced, others))
-        witnesses = self.list_outside_witnesses(run.owners)
-        return bool(witnesses) and not any(map(self._owners.is_synced, witnesses))
+        if self._owners.is_recovering or not self.is_in_grace_period:
+            return self._owners.is_recovering
+        names = {*run.owners, *self.list_outside_witnesses(run.owners)} - {owner}
+        return not all(map(self._owners.is_synced, names))
 
     def _defer_decline(self, run: Run, owner: str, reason: str) -> None:
         query = "INSERT OR IGNORE INTO deferred_declines VALUES (?, ?, ?)"
@@ -273,11 +295,13 @@ class VerdictRule:
                     self._exclude_removed_owner(run, owner, reason)
 
     def _exclude_removed_owner(self, run: Run, owner: str, reason: str) -> None:
-        is_uncertain = owner in run.doubtful_owners or not self._owners.has_reported(owner)
+        is_uncertain = owner in run.doubtful_owners or self._owners.is_recovering
         is_uncertain = is_uncertain or (
             run.get_answer(owner) == PENDING and self._must_defer_answer(run, owner)
         )
         if not (is_uncertain and self.may_have_ended(run)):
+            if self.may_have_ended(run) and not self._owners.has_reported(owner):
+                self._add_unconfirmed_removal(run, owner)
             self._runs.record_answer(run, owner, reason)
             self.announce_removal(run, owner)
         elif run.get_answer(owner) == ACCEPTED:
@@ -290,6 +314,29 @@ class VerdictRule:
         ):
             self._runs.record_answer(run, owner, ACCEPTED)
 
+    def _add_unconfirmed_removal(self, run: Run, owner: str) -> None:
+        """Keep the exclusion of owner from refunding an envelope that a lost history released."""
+        if self._precedes_loss(run):
+            self._save_lost_verdict(run.id, owner, is_accepted=True)
+        else:
+            query = "INSERT OR IGNORE INTO unconfirmed_removals VALUES (?, ?)"
+            self._store.execute(query, (owner, run.id))
+
+    def resolve_removals(self, owner: str, is_history_lost: bool) -> None:
+        """Decide whether the runs that excluded owner while it was unsynced may refund it."""
+        query = "DELETE FROM unconfirmed_removals WHERE owner = ? RETURNING run_id"
+        rows = self._store.execute(query, (owner,)).fetchall()
+        for (run_id,) in rows if is_history_lost else ():
+            self._save_lost_verdict(run_id, owner, is_accepted=True)
+
+    def abandon_owner(self, owner: str) -> None:
+        """Stop waiting for the doubtful claims of a removed owner."""
+        for run in self._runs.unfinished.values():
+            if owner in run.doubtful_owners:
+                run.doubtful_owners.remove(owner)
+                self._runs.mark_changed(run)
+                self._add_unconfirmed_removal(run, owner)
+
     def suspend_runs(self) -> None:
         """Suspend the running runs that await only removed owners."""
         removed_names = self._owners.removed_names
@@ -299,9 +346,12 @@ class VerdictRule:
                     self._runs.suspend_run(run)
 
     def _list_refutable_owners(self, run: Run, owners: list[str]) -> tuple[str, ...]:
-        """Omit the owners whose debit can only be of an earlier admission, and so must stay."""
+        """Omit the owners whose envelope a lost history may have released."""
         return tuple(
-            name for name in owners if not self._owners.is_run_withheld(name, run.sequence)
+            name
+            for name in owners
+            if not self._owners.is_run_withheld(name, run.sequence)
+            and (self._rules.is_legacy or not self._find_lost_verdict(run.id, name))
         )
 
     def announce_removal(self, run: Run, owner: str) -> None:
@@ -353,12 +403,10 @@ class VerdictRule:
         return witnesses[:_WITNESS_COUNT]
 
     def _are_witnesses_synced(self, run: Run) -> bool:
-        """An owner with an accepted claim was a witness. A decline may be newer than the epoch."""
-        candidates = set(run.owners) - set(run.doubtful_owners) - self._owners.removed_names
-        has_own_witness = not self._rules.is_legacy and any(map(run.is_charged, candidates))
-        has_own_witness &= not self.is_in_grace_period
-        outside_witnesses = [] if has_own_witness else self.list_outside_witnesses(run.owners)
-        return all(map(self._owners.is_synced, run.owners + outside_witnesses))
+        names = run.owners
+        if self._rules.is_legacy or self.is_in_grace_period:
+            names = names + self.list_outside_witnesses(run.owners)
+        return not self._owners.is_recovering and all(map(self._owners.is_synced, names))
 
     def _list_pending_members(self, run: Run) -> list[str]:
         return [name for name in run.list_owners(PENDING) if name not in self._owners.removed_names]
@@ -368,7 +416,7 @@ class VerdictRule:
         if not self._is_inherited(run):
             return True
         owners = self._list_pending_members(run)
-        if self._get_deferred_declines(run):
+        if self._owners.is_recovering or self._get_deferred_declines(run):
             return False
         if not set(run.doubtful_owners).isdisjoint(owners):
             return self._are_witnesses_synced(run)
@@ -416,6 +464,8 @@ class VerdictRule:
             if not self._owners.has_reported(witness):
                 awaited_owners = {*run.list_owners(PENDING), *run.list_owners(ACCEPTED)}
                 for owner in sorted(awaited_owners & {entry.subject_id.partition("/")[2]}):
+                    if owner not in entry.excluded_owners:
+                        self._save_lost_verdict(run_id, owner, is_accepted=True)
                     self._runs.record_answer(run, owner, "removed")
         elif run := self._runs.unfinished.get(run_id):
             if run.stage == Stage.ANNOUNCED or not self._owners.has_reported(witness):
@@ -424,7 +474,7 @@ class VerdictRule:
             if not self._rules.is_legacy:
                 self.close_run(run_id)
         elif self.is_lost(run_id) or not self._runs.find_entry(run_id):
-            self._mark_lost(run_id)
+            self.mark_lost(run_id)
             for owner in entry.excluded_owners:
                 self._save_lost_verdict(run_id, owner, is_accepted=False)
 
@@ -462,6 +512,9 @@ class VerdictRule:
         """Compare the state with a verdict after which owner has stopped sending its claim."""
         entry = self._runs.find_entry(run_id)
         run = entry.run if entry else None
+        if entry and is_accepted and self._owners.is_run_withheld(owner, entry.sequence):
+            # An earlier admission has accepted the claim. A restored owner asks again.
+            self._save_lost_verdict(run_id, owner, is_accepted)
         if (entry and entry.archived_record) or (run and owner not in run.owners):
             return
         if run:
@@ -481,16 +534,17 @@ class VerdictRule:
             if may_differ or (answer != ACCEPTED and run.is_charged(owner) == is_accepted):
                 return
         self._save_lost_verdict(run_id, owner, is_accepted)
-        self._mark_lost(run_id)
+        self.mark_lost(run_id)
         if run:
             self._lose_run(run)
 
     def _decide_lost_claim(self, owner: str, answer: Answer, partial: Item | None) -> Outcome:
-        self._mark_lost(answer.run_id)
+        self.mark_lost(answer.run_id)
         if (is_accepted := self._find_lost_verdict(answer.run_id, owner)) is not None:
             return Outcome.UNKNOWN_RUN if is_accepted else Outcome.REFUSED
         may_be_released = _may_have_left(answer, partial)
-        if may_be_released and not self._owners.are_all_synced():
+        may_be_refuted = self._owners.is_recovering or not self._owners.are_all_synced()
+        if may_be_released and may_be_refuted:
             return Outcome.UNDECIDED
         if answer.decline_reason in ("", RESTORED_REASON):
             self._save_lost_verdict(answer.run_id, owner, may_be_released)
@@ -502,10 +556,11 @@ class VerdictRule:
             if any(is_in_tail(item, blob_id, offset, end_offset) for item in run.partials):
                 self._lose_run(run)
         for run_id in self._runs.list_archived_run_ids(blob_id, offset, end_offset):
-            self._mark_lost(run_id)
+            self.mark_lost(run_id)
+        self._lost_results.lose_blob(blob_id, offset, end_offset)
 
     def _lose_run(self, run: Run) -> None:
-        self._mark_lost(run.id)
+        self.mark_lost(run.id)
         for owner, answer in zip(run.owners, run.answers, strict=True):
             # A repeated admission can exclude an owner that contributed to the first.
             is_informed = self._is_inherited(run) or self._owners.is_synced(owner)
@@ -515,12 +570,13 @@ class VerdictRule:
                 is_informed = False
             if answer != PENDING and is_informed:
                 self._save_lost_verdict(run.id, owner, answer in CHARGED_ANSWERS)
-        self._blobs.release_items(run.partials)
+        self._lost_results.add_lost_run(run, self._is_inherited(run))
         self._blobs.advance_generation()
         self._notices.delete_notices(run.id)
         self._runs.discard_run(run)
 
-    def _mark_lost(self, run_id: str) -> None:
+    def mark_lost(self, run_id: str) -> None:
+        """Refuse to read or admit a run that may have had a result."""
         self._has_lost_runs = True
         self._store.execute("INSERT OR IGNORE INTO lost_runs VALUES (?)", (run_id,))
 

@@ -130,7 +130,7 @@ class RunServer:
             publication_id = entry.compute_publication_id()
             inputs_id = compute_inputs_id(secret, candidate.engine_version, dataset, publication_id)
             fields = (get_unix_milliseconds(), terms, run.parameters, publication_id, candidate)
-            hold = Hold(*fields, sender=self._queue.sender.id, inputs_id=inputs_id)
+            hold = Hold(*fields, sender=self._queue.sender.id, inputs_id=inputs_id, run=signed)
             submitted_at = deadline - run.deadline_milliseconds / 1000
             result = await self._queue.submit_hold(hold, submitted_at, deadline)
         if result == release.NOT_READY:

@@ -137,6 +137,8 @@ class Hold(RecordedCommand, frozen=True):
     inputs_id: str = ""
     # The year on the hub's or the leader's clock, whichever is later. 0 if it is unknown.
     clock_year: Count = 0
+    # The signed RunDocument; see released_partials.py. None in releases 0.1 and 0.2.
+    run: Signed | None = None
 
 
 # (ledger position of the debit, outcome, False for a strict claim, whose partial follows)

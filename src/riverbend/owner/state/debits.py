@@ -14,6 +14,7 @@ from riverbend.node.store import Store
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
+from riverbend.owner.state.released_partials import ReleasedPartials
 from riverbend.privacy import charges
 from riverbend.privacy.charges import Charge
 from riverbend.protocol.encoding import decode
@@ -70,6 +71,7 @@ class Debits:
         self._governance = governance
         self._budgets = budgets
         store.execute(_CHARGES_TABLE)
+        self.released_partials = ReleasedPartials(store)
         rows = store.execute(
             "SELECT position, record, state, partial, sender, inputs_id FROM outbox"
             " CROSS JOIN debits USING (position) CROSS JOIN ledger USING (position) ORDER BY 1"

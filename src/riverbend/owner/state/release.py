@@ -182,6 +182,9 @@ class ReleaseRule:
             entry = ledger.ChargedZcdpHoldEntry(**fields, charge=charge)
         debit = self._debits.add_debit(entry, hold.candidate.plaintext)
         debit.partial = hold.candidate.partial
+        if hold.run:
+            row = (debit.position, hold.run, debit.held_at, debit.partial)
+            self._debits.released_partials.add_partial(*row)
         debit.sender, debit.inputs_id = hold.sender, hold.inputs_id
         return HELD
 
@@ -210,6 +213,9 @@ class ReleaseRule:
                 has_strict_debit |= not debit.entry.is_escrow
             if is_last_message or outcome != Outcome.ACCEPTED:
                 del debits.outbox[position]
+                is_delivered = outcome == Outcome.ACCEPTED and bool(debit.partial)
+                released = debits.released_partials
+                released.record_verdict(position, is_delivered, self._ledger.position)
         if settled_ids or voided_ids:
             entry = ledger.SettlementEntry(settled_ids, voided_ids)
             needs_receipt = self._ledger.is_upgraded and (has_strict_debit or bool(voided_ids))

@@ -1,0 +1,44 @@
+"""The sealed partials that the hub has accepted, kept for a hub that loses them."""
+
+from riverbend.node.store import Store
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.hub_calls import ReturnedPartial
+
+# position is that of the debit. verdict_position is the ledger's when the delivery was confirmed.
+_TABLES = (
+    "CREATE TABLE IF NOT EXISTS sealed_partials (position INTEGER PRIMARY KEY,"
+    " verdict_position INTEGER, record BLOB)",
+    "CREATE INDEX IF NOT EXISTS released_partials ON sealed_partials (verdict_position)",
+)
+
+
+class ReleasedPartials:
+    """A partial is returned only after the hub has once confirmed its delivery."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        for statement in _TABLES:
+            store.execute(statement)
+
+    def add_partial(self, position: int, run: Signed, held_at: int, partial: bytes) -> None:
+        """Store the partial of a new debit."""
+        row = (position, encode(ReturnedPartial(run, held_at, partial)))
+        self._store.execute("INSERT INTO sealed_partials VALUES (?, NULL, ?)", row)
+
+    def record_verdict(self, position: int, is_delivered: bool, ledger_position: int) -> None:
+        """Keep the partial of a debit that has left the outbox, or erase it."""
+        if is_delivered:
+            query = "UPDATE sealed_partials SET verdict_position = ? WHERE position = ?"
+            self._store.execute(query, (ledger_position, position))
+        else:
+            self._store.execute("DELETE FROM sealed_partials WHERE position = ?", (position,))
+
+    def list_positions(self, receipt_position: int) -> list[int]:
+        """Return the debits whose delivery a hub with receipts through that position may lack."""
+        query = "SELECT position FROM sealed_partials WHERE verdict_position >= ?"
+        return sorted(position for (position,) in self._store.execute(query, (receipt_position,)))
+
+    def read_partial(self, position: int) -> ReturnedPartial:
+        """Return one of list_positions."""
+        query = "SELECT record FROM sealed_partials WHERE position = ?"
+        return decode(self._store.fetch_value(query, position), ReturnedPartial)

@@ -1,0 +1,79 @@
+"""A restored hub rebuilds requests and results from what the hospitals return."""
+
+import pytest
+
+from riverbend import ConflictError, UnavailableError
+from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.hub_calls import Answer, LostRecords, ReturnedPartial
+from riverbend.protocol.ledger import OutcomeEntry
+from tests.hub.harness import HubHarness
+from tests.hub.test_lost_history import build_query
+
+
+def return_partial(hub, owner, run, **fields):
+    """Send the partial twice, as a repeated call does, and finish the sync."""
+    hub.open_session(owner)
+    returned = ReturnedPartial(decode(run.signed, Signed), 0, owner.encode())
+    for _ in range(2):
+        hub.report(
+            owner, number=0, lost_records=LostRecords(False, ((hub.request, 0),), (returned,))
+        )
+    fields["outcomes"] = [OutcomeEntry(hub.request_id, "integrated"), *fields.get("outcomes", ())]
+    hub.report(owner, verdicts={run.id: True}, is_complete=True, **fields)
+
+
+def lose_run(backup_age):
+    hub = HubHarness().integrate()
+    backups = {"before the request": hub.empty_backup, "before the run": hub.create_backup()}
+    run = hub.admit_run()
+    hub.restore(backups.get(backup_age) or hub.create_backup())
+    return hub, run
+
+
+@pytest.mark.parametrize("backup_age", ["before the request", "before the run", "during the run"])
+@pytest.mark.parametrize("expected", ["delivered", "deadline", "request_cap"])
+@pytest.mark.parametrize("owners", ["ab", "ba"])
+def test_a_result_since_the_backup_survives(owners, expected, backup_age):
+    hub, run = lose_run(backup_age)
+    outcomes = [OutcomeEntry(run.id, "expired", ("b",))] * (expected == "deadline")
+    for owner in owners:
+        hub.reopen()
+        if owner == "a" or expected == "delivered":
+            return_partial(hub, owner, run, outcomes=outcomes)
+        else:
+            hub.reconnect("b", answers=[Answer(run.id, "request_cap")])
+    hub.reopen()
+    run = hub.admit_run()
+    assert run.is_final and run.answers == ["delivered", expected]
+    assert run.partials == [b"a", b"b" if expected == "delivered" else None]
+    assert hub.state.requests.load_quota(hub.request_id).run_count == 1
+
+
+def test_a_partial_in_the_backup_joins_a_returned_one():
+    hub = HubHarness().integrate()
+    hub.answer("a", run := hub.admit_run(), partial=b"stored")
+    hub.restore(hub.create_backup())
+    return_partial(hub, "b", run)
+    assert isinstance(hub.admit_run(), UnavailableError)
+    hub.reconnect("a")
+    assert hub.get_run(run).partials == [b"stored", b"b"]
+
+
+@pytest.mark.parametrize("debit", ["none", "held", "settled without its partial"])
+def test_a_revocation_explains_a_missing_partial_only_without_a_debit(debit):
+    hub, run = lose_run("before the run")
+    return_partial(hub, "a", run)
+    fields = {"none": {}, "held": {"answers": build_query(run)}}
+    fields = fields.get(debit, {"verdicts": {run.id: True}})
+    hub.reconnect("b", endorsements=hub.endorse("b", "revoke"), **fields)
+    hub.restore(hub.create_backup())
+    return_partial(hub, "a", run)
+    hub.reconnect("b")
+    assert hub.state.verdicts.is_lost(run.id) == (debit != "none")
+
+
+def test_no_result_is_rebuilt_without_an_abandoned_hospital():
+    hub, run = lose_run("before the run")
+    return_partial(hub, "a", run)
+    hub.set_membership("b", is_removed=True, abandons_records=True)
+    assert isinstance(hub.admit_run(), ConflictError)
