@@ -4,7 +4,9 @@ import pytest
 
 from riverbend import ConflictError, UnavailableError
 from riverbend.hub.state import commands
+from riverbend.node.store import StoreRevocations
 from riverbend.protocol.hub_calls import Answer, LostRecords, Outcome
+from riverbend.transport.identity import Identity, RevocationList
 from tests.hub.harness import STORE, HubHarness
 from tests.hub.test_lost_history import build_query
 
@@ -207,3 +209,39 @@ def test_a_restored_hospital_gets_no_refund_from_a_repeated_run():
     hub.reconnect("b", verdicts={run.id: True})
     outcome = hub.answer("b", run, decline_reason="restored", may_have_left=True)
     assert outcome == Outcome.UNKNOWN_RUN
+
+
+@pytest.mark.parametrize("is_removal_in_backup", [False, True])
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_an_admission_by_a_revoked_admin_is_undone(is_revoked, is_removal_in_backup):
+    hub = HubHarness().integrate()
+    backup = hub.create_backup()
+    hub.set_membership("b", is_removed=True)
+    outcomes = hub.record_outcomes("a")
+    hub.restore(hub.create_backup() if is_removal_in_backup else backup)
+    hub.apply(commands.DrawChangeNumber(1000))
+    hub.set_membership("b", is_removed=False, admin=Identity("x", "admin", "", b"key", "1", 0))
+    serial_numbers = frozenset(["1"] * is_revoked)
+    hub.apply(StoreRevocations(RevocationList(number=1, serial_numbers=serial_numbers)))
+    hub.open_session("a")
+    hub.report("a", outcomes=outcomes)
+    hub.record_outcomes("a")
+    for owner in "ba":
+        hub.reconnect(owner)
+    hub.record_outcomes("a")
+    assert hub.admit_run().answers == ["pending", "removed" if is_revoked else "pending"]
+
+
+def test_a_removal_that_was_undone_excludes_nobody_during_its_replay():
+    hub = HubHarness().integrate()
+    backup, outcomes = hub.create_backup(), []
+    for is_removed in (True, False):
+        hub.set_membership("b", is_removed)
+        outcomes.append(hub.record_outcomes("a"))
+    hub.restore(backup)
+    hub.open_session("a")
+    hub.report("a", outcomes=outcomes[0])
+    assert isinstance(hub.admit_run(is_key_new=True), UnavailableError)
+    hub.report("a", outcomes=outcomes[1], is_complete=True)
+    hub.reconnect("b")
+    assert hub.admit_run().answers == ["pending", "pending"]

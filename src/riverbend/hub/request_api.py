@@ -160,6 +160,8 @@ class RequestApi:
         self, _caller: Identity, call: hub_calls.ListDatasets
     ) -> list[msgspec.Raw]:
         await self._read_barrier()
+        if call.datasets is None and (error := self._state.owners.find_recovery_error()):
+            raise error
         return self._catalog.list_datasets(call.datasets)
 
     async def _get_integration(
@@ -204,12 +206,12 @@ class RequestApi:
         await self._check_owner(call.owner)
         return await self._commit_command(commands.DrawChangeNumber(get_unix_milliseconds()))
 
-    async def _set_owner_removed(self, _caller: Identity, call: hub_calls.SetOwnerRemoved) -> None:
+    async def _set_owner_removed(self, caller: Identity, call: hub_calls.SetOwnerRemoved) -> None:
         owner, state = call.owner, self._state
         await self._check_owner(owner)
         await self._commit_command(
             commands.SetOwnerMembership(
-                owner, call.is_removed, True, call.number, call.abandons_records
+                owner, call.is_removed, True, call.number, call.abandons_records, caller
             )
         )
         loop = asyncio.get_running_loop()

@@ -8,6 +8,7 @@ from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Count, Name, Signed, encode
 from riverbend.protocol.hub_calls import Report
+from riverbend.transport.identity import Identity
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -198,6 +199,7 @@ class SetOwnerMembership(Command, frozen=True):
     number: Count = 0
     # True stops waiting for what a removed hospital may know of a lost history.
     abandons_records: bool = False
+    admin: Identity | None = None
 
 
 class FinishRemoval(Command, frozen=True):

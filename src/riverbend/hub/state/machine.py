@@ -122,6 +122,9 @@ class HubState:
         self.verdicts.record_loss()
 
     def _end_recovery(self) -> None:
+        self.membership.undo_revoked_changes()
+        if any(map(self.owners.is_awaited, self.owners.records)):
+            return
         self.lost_results.rebuild_runs()
         self.owners.set_recovering(False)
         self.verdicts.resume_inherited_runs()
@@ -177,7 +180,9 @@ class HubState:
                 return self.membership.draw_number(command.started_at)
             case commands.SetOwnerMembership():
                 if command.number:
-                    self.membership.apply_change(command.owner, command.is_removed, command.number)
+                    self.membership.apply_change(
+                        command.owner, command.is_removed, command.number, command.admin
+                    )
                 else:
                     self.owners.set_removed(command.owner, command.is_removed)
                 if command.is_removed and command.abandons_records:

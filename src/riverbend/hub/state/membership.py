@@ -18,8 +18,15 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import STALE_MEMBERSHIP_MESSAGE
 from riverbend.protocol.ledger import OutcomeEntry
 from riverbend.system.errors import ConflictError
+from riverbend.transport.identity import Identity
 
 _TABLE = "CREATE TABLE IF NOT EXISTS membership_changes (owner TEXT PRIMARY KEY, record BLOB)"
+# The changes that a recovery has seen. admin is NULL for one of the backup or of a lost history.
+_RECOVERY_TABLE = """
+CREATE TABLE IF NOT EXISTS recovery_changes (
+    owner TEXT, number INTEGER, is_removed INTEGER, admin BLOB, PRIMARY KEY (owner, number)
+)
+"""
 _SUBJECT_PATTERN = re.compile(r"(.+)/([0-9]{1,17})")
 
 
@@ -63,6 +70,7 @@ class MembershipTable:
         self._notices = notices
         self._on_change = on_change
         store.execute(_TABLE)
+        store.execute(_RECOVERY_TABLE)
 
     def get_change(self, owner: str) -> MembershipChange:
         """Return the latest change of owner, which has the number 0 if there is none."""
@@ -101,7 +109,9 @@ class MembershipTable:
     def _has_other_member(self, owner: str) -> bool:
         return bool(self._owners.list_successors([owner], 1))
 
-    def apply_change(self, owner: str, is_removed: bool, number: int) -> None:
+    def apply_change(
+        self, owner: str, is_removed: bool, number: int, admin: Identity | None
+    ) -> None:
         """Make the admin's change unless it is repeated. Raise ConflictError if it is stale."""
         previous, get_setting = self.get_change(owner), self._store.get_setting
         if (previous.number, previous.is_removed) != (number, is_removed):
@@ -112,9 +122,34 @@ class MembershipTable:
                 raise ConflictError(STALE_MEMBERSHIP_MESSAGE)
             change = MembershipChange(number, is_removed, is_from_this_epoch=True)
             change.is_known_to_owner = is_removed and previous.is_known_to_owner
+            self._note_change(owner, previous.number, owner in self._owners.removed_names)
+            self._note_change(owner, number, is_removed, admin)
             self._announce_change(owner, change)
         if is_removed or not self._has_other_member(owner):
             self._set_removed(owner, is_removed, number)
+
+    def _note_change(
+        self, owner: str, number: int, is_removed: bool, admin: Identity | None = None
+    ) -> None:
+        if self._owners.is_recovering:
+            row = (owner, number, is_removed, admin and encode(admin))
+            self._store.execute("INSERT OR IGNORE INTO recovery_changes VALUES (?, ?, ?, ?)", row)
+
+    def undo_revoked_changes(self) -> None:
+        """Undo what admins changed during a recovery that has returned their revocation."""
+        valid_states, revoked_names = {}, set[str]()
+        query = "SELECT owner, is_removed, admin FROM recovery_changes ORDER BY number"
+        for owner, is_removed, admin in self._store.execute(query).fetchall():
+            if admin and self._store.revocations.is_revoked(decode(admin, Identity)):
+                revoked_names.add(owner)
+            else:
+                valid_states[owner] = bool(is_removed)
+                revoked_names.discard(owner)
+        self._store.execute("DELETE FROM recovery_changes")
+        for owner in sorted(revoked_names):
+            change = MembershipChange(self.draw_number(0), valid_states[owner])
+            self._announce_change(owner, change)
+            self._set_removed(owner, change.is_removed, change.number)
 
     def _set_removed(self, owner: str, is_removed: bool, number: int) -> None:
         if is_removed and owner not in self._owners.removed_names:
@@ -149,10 +184,16 @@ class MembershipTable:
         is_own_admission = witness == owner and owner in removed_names and not reported.is_removed
         if is_own_admission and self._has_other_member(owner):
             return
+        self._note_change(owner, *key)
         is_lost = key > (change.number, change.is_removed) and not self._owners.has_reported(
             witness
         )
         if is_lost and change.is_from_this_epoch:
+            self._store.execute(
+                "INSERT OR REPLACE INTO recovery_changes SELECT owner, ?, is_removed, admin"
+                " FROM recovery_changes WHERE owner = ? AND number = ?",
+                (reported.number + 1, owner, change.number),
+            )
             change.number = reported.number + 1
             self._announce_change(owner, change)
             return
