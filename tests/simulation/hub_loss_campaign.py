@@ -121,7 +121,7 @@ class HubLossChecker(PromiseChecker):
             super().observe_report(owner, report)
 
     def check_budget(self, owner, budget, delivered_ids):
-        """A restored hospital can recover debits past a budget that was lowered meanwhile."""
+        """Restores of both groups can lose debits and policies."""
         if not self.restore_counts[owner]:
             super().check_budget(owner, budget, delivered_ids)
 

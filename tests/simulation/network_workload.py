@@ -309,12 +309,7 @@ class NetworkWorkload:
 
     async def _call_for_run(self, researcher, run_id, call):
         earlier_answers = dict(self._checker.answers.get(run_id, {}))
-        try:
-            status = await self._call(researcher, "hub", call)
-        except ConflictError:
-            if run_id not in self._checker.lost_run_ids:
-                raise
-            return None
+        status = await self._call(researcher, "hub", call)
         self._checker.check_run_status(run_id, status, earlier_answers)
         return status
 

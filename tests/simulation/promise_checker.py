@@ -69,7 +69,7 @@ class PromiseChecker:
         # (run id, owner) of each acceptance. A removal can still refuse its delivery.
         self._accepted_keys = set()
         self._unfinished_ids = {}
-        self.lost_run_ids, self._refused_keys, self._deferred_keys = set(), set(), set()
+        self._refused_keys, self._deferred_keys = set(), set()
         self._receipted_hashes = set()
         self._sent_commitments = set()
         # By (owner, session, report number).
@@ -187,28 +187,14 @@ class PromiseChecker:
                     self._path_counts["claim on an archived run refused"] += 1
 
     def _observe_verdict(self, owner, answer, outcome, state):
-        """A run is lost only if an owner has lost a value that an earlier epoch may have shown."""
-        run_id, is_charged = answer.run_id, outcome == hub_calls.Outcome.UNKNOWN_RUN
-        if is_charged and run_id not in self.lost_run_ids:
-            is_valueless = answer.decline_reason == "restored" and answer.may_have_left
-            last_sequence = state.store.get_setting("last_inherited_sequence")
-            is_inherited = state.runs.find_entry(run_id).sequence <= last_sequence
-            assert is_valueless and is_inherited, (
-                "a debit would be settled without the hub's acceptance"
-            )
-            self.lost_run_ids.add(run_id)
-            del self._unfinished_ids[run_id]
+        run_id, is_known = answer.run_id, outcome != hub_calls.Outcome.UNKNOWN_RUN
+        assert is_known, "a debit would be settled without the hub's acceptance"
         if outcome == hub_calls.Outcome.REFUSED:
             self._refused_keys.add((run_id, owner))
             last_sequence = state.store.get_setting("last_inherited_sequence")
             # An inherited run records a decline only once its witnesses are synced.
             if answer.decline_reason and state.runs.find_entry(run_id).sequence <= last_sequence:
                 self._deferred_keys.add((run_id, owner))
-        if is_charged:
-            self._accepted_keys.add((run_id, owner))
-        elif run_id in self.lost_run_ids and outcome == hub_calls.Outcome.REFUSED:
-            assert self.answers[run_id][owner] != "delivered", "a delivered partial was refused"
-            self.answers[run_id][owner] = "refused"
 
     def _observe_admission(self, run):
         run_id = run.compute_id()
@@ -563,7 +549,7 @@ class PromiseChecker:
             }
             released = {key[0]: item for key, item in self._released_values.items() if owner in key}
             assert released.keys() <= charged.keys(), "a released partial has no debit"
-            for run_id in charged.keys() - released.keys() - self.lost_run_ids:
+            for run_id in charged.keys() - released.keys():
                 answer = self.answers[run_id][owner]
                 # A strict envelope that may have left stays charged.
                 is_strict_removal = answer == "removed" and not model.debits[run_id].hold.is_escrow
