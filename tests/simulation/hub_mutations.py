@@ -154,7 +154,7 @@ HUB_LOSS_BUGS = {
     ),
     "excluding a removed hospital that may have contributed": (
         "released partial has no debit|contributor was excluded|complete run became",
-        (VerdictRule, "_exclude_removed_owner", "self.may_have_ended(run)", "False"),
+        (VerdictRule, "_exclude_removed_owner", "(is_uncertain and", "(False and"),
     ),
     "ignoring the partials that hospitals return": (
         "result that its hospitals hold was lost",
@@ -162,6 +162,6 @@ HUB_LOSS_BUGS = {
     ),
     "ignoring a witness": (
         "refusal became a charge",
-        (VerdictRule, "apply_expiry", "in entry.excluded_owners:", "in ():"),
+        (VerdictRule, "apply_expiry", "owner in entry.excluded_owners:", "owner in ():"),
     ),
 }

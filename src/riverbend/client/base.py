@@ -119,12 +119,12 @@ class BaseClient:
         call: Call[Reply],
         hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
         ping_delay_seconds: float = DEFAULT_PING_DELAY_SECONDS,
-        awaits_transfer: bool = False,
     ) -> Reply:
         """Make one of protocol.hub_calls. A long poll's shortest wait extends its timeout.
 
-        So does a transfer in progress with awaits_transfer, for a caller with its own timeout.
+        So does the transfer of a result, which only wait_for_result reads, under its own timeout.
         """
+        awaits_transfer = isinstance(call, hub_calls.GetRunStatus) and not call.omits_partials
         is_long_poll = isinstance(call, _StatusCall) and call.wait
         timeout_seconds = self._timeout_seconds + is_long_poll * hub_calls.MAX_WAIT_SECONDS
         return await self._hub.call(

@@ -401,9 +401,7 @@ class ResearcherClient(BaseClient):
                     call = hub_calls.GetRunStatus(run_id, waits, wait_seconds)
                     hedge_seconds = wait_seconds + WAIT_MARGIN_SECONDS
                     ping_delay_seconds = max(waited_seconds / 2, _MIN_RESULT_PING_DELAY_SECONDS)
-                    status = await self.call_hub(
-                        call, hedge_seconds, ping_delay_seconds, awaits_transfer=True
-                    )
+                    status = await self.call_hub(call, hedge_seconds, ping_delay_seconds)
                     run = self._read_run(run_id, status)
                     if run.state in states:
                         break

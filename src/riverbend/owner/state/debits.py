@@ -177,6 +177,7 @@ class Debits:
     def void_debit(self, debit: Debit) -> None:
         """Refund a debit in its own year, and erase its value."""
         self._set_state(debit.position, "voided")
+        self.released_partials.erase_partial(debit.position)
         self._store.execute("DELETE FROM plaintexts WHERE position = ?", (debit.position,))
         self._budgets.add_spending(debit.entry, debit.held_at, -debit.charge.epsilon)
         self.adjust_budget(debit, spent=-1, held=0 if debit.is_settled else -1, voided=1)

@@ -31,7 +31,11 @@ class ReleasedPartials:
             query = "UPDATE sealed_partials SET verdict_position = ? WHERE position = ?"
             self._store.execute(query, (ledger_position, position))
         else:
-            self._store.execute("DELETE FROM sealed_partials WHERE position = ?", (position,))
+            self.erase_partial(position)
+
+    def erase_partial(self, position: int) -> None:
+        """Delete the partial of a debit, if it is stored."""
+        self._store.execute("DELETE FROM sealed_partials WHERE position = ?", (position,))
 
     def list_positions(self, receipt_position: int) -> list[int]:
         """Return the debits whose delivery a hub with receipts through that position may lack."""
