@@ -1,16 +1,19 @@
-# Empty cells and limits move a result beyond its interval (open)
+# Rows cut off from a few patients move a total beyond its interval (open)
 
 **Found by** a model's review of the project's own records.
 
-**Symptom.** A moving average reads public cells that have no rows, and gives 5.67 where plain SQL gives 8.5. Rows cut
-off from a few frequent patients bias a total while their cut-off count stays within its noise.
+**Symptom.** Rows cut off from a few frequent patients bias a total while their cut-off count stays within its noise.
+The report's other parts are fixed: [noised filters](bug-noised-order-intervals.md) and [empty cells](bug-empty-cells-in-aggregates.md).
 
-**Cause.** An interval covers the noise-free value of what hospitals release: every public cell, after the limits.
+**Cause.** An interval covers the noise-free value of what hospitals release, which is the total after the limits.
 
-**Status.** The part about noised filters is fixed (bug-noised-order-intervals.md). No fix was attempted for these two.
-Treating every cell that may be empty as possibly absent would cover the first, but would widen each window over small
-cells, and the documented meaning keeps empty groups. For the second, two datasets in which one patient has K + 1 or a
-million equal rows release the same distribution, so no useful interval covers both totals.
+**Why no fix exists.** Let D have 1,000 patients with one row each, and let D' differ only in that one of them has
+100,000 rows, which import admits. That is one removal and one addition. So under any release with epsilon 0.1, no
+outcome is more than e^0.2 = 1.22 times as likely for D as for D'. If 95% of results for D' state a bias or reach
+100,999, then at least 1 - 0.05 x 1.22 = 93.9% of those for D do, whose true total is 1,000. Every count of rows would be
+called biased, or have an interval 100,000 wide for each patient whom noise can hide. Privacy comes before that, and no
+choice of cut-off counts changes it. What can be said truthfully is said: each result states how many patients may have
+been cut off. A `max_rows_per_patient` that no patient exceeds, or an aggregate per patient, has no such bias.
 
-**Test.** `tests/aggregator/test_result_claims.py`, as expected failures: `test_moving_average_skips_empty_cells` and
+**Test.** `tests/aggregator/test_result_claims.py`, as an expected failure:
 `test_rows_cut_off_from_few_patients_are_covered_or_detected`.

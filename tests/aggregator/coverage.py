@@ -24,11 +24,15 @@ CELL_SIZES = {
     "mixed": [0, 0, 2, 30, 100, 101, 400, 3_000] * 4,
 }
 
+_ALL_CELL_SIZES = CELL_SIZES | {
+    "gaps": [0, 0, 700, 810, 0, 920, 1030, 1140, 0, 0, 0, 0, 1250, 1360, 1470] + [0] * 15
+}
+
 
 @functools.cache
 def create_visits(distribution):
     """Return the ages and lengths of stay of patients who each have one visit."""
-    sizes, generator = CELL_SIZES[distribution], np.random.default_rng(0)
+    sizes, generator = _ALL_CELL_SIZES[distribution], np.random.default_rng(0)
     ages = np.repeat(np.arange(len(sizes)), sizes)
     stays = generator.choice([0, 3, 9, MAX_STAY], len(ages), p=[0.2, 0.31, 0.29, 0.2])
     return ages, np.where(ages % 5 == 4, 0, stays)
@@ -55,13 +59,10 @@ def is_covered(interval, expected):
     return bool(interval) and interval[0] - tolerance <= expected <= interval[1] + tolerance
 
 
-def measure_coverage(query, distribution, epsilon, owner_count, trial_count):
-    """Return, for one random row of each trial, whether the interval of column x covers.
-
-    Column k, if there is one, identifies a row. A row whose noise-free x is NULL is not chosen.
-    """
+def prepare_query(query, distribution):
+    """Return the release, its exact partial and DuckDB's rows."""
     ages, stays = create_visits(distribution)
-    cell_count = len(CELL_SIZES[distribution])
+    cell_count = len(_ALL_CELL_SIZES[distribution])
     release = compile_sql(
         CELLS + query,
         1,
@@ -72,15 +73,23 @@ def measure_coverage(query, distribution, epsilon, owner_count, trial_count):
         database.execute("SET ieee_floating_point_ops = true")
         database.register("visits", pyarrow.table({"age": ages, "length_of_stay": stays}))
         database.execute(f"""CREATE TABLE cells AS {CELLS}
-            SELECT k, coalesce(n, 0) AS n, coalesce(s, 0)::BIGINT AS s, m, q, v
-            FROM range({cell_count}) AS keys(k) LEFT JOIN cells USING (k) ORDER BY k""")
+            SELECT k, n, s::BIGINT AS s, m, q, v FROM cells ORDER BY k""")
         rows = database.sql(query).to_arrow_table().to_pylist()
+    return release, compute_totals(release, ages, stays), rows
+
+
+def measure_coverage(query, distribution, epsilon, owner_count, trial_count):
+    """Return, for one random row of each trial, whether the interval of column x covers.
+
+    Column k, if there is one, identifies a row. A row whose noise-free x is NULL is not chosen.
+    """
+    release, totals, rows = prepare_query(query, distribution)
     expected = {
         row.get("k"): float(row["x"])
         for row in rows
         if row["x"] is not None and math.isfinite(row["x"])
     }
-    totals, generator, hits = compute_totals(release, ages, stays), np.random.default_rng(1), []
+    generator, hits = np.random.default_rng(1), []
     for _ in range(trial_count):
         partials = simulate_partials(release, totals, epsilon, owner_count, generator)
         table = combine_partials(release, partials, epsilon, {})

@@ -43,9 +43,6 @@ def test_selected_cells_have_an_interval_although_version_1_calls_them_public():
     assert combine_partials(release, [values], EPSILON, {}).intervals == [{"x": (0, 111)}]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a window reads public cells that have no rows"
-)
 def test_moving_average_skips_empty_cells():
     query = """SELECT avg(n) OVER (ORDER BY age ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) AS x
         FROM cells"""
@@ -65,13 +62,15 @@ def test_rows_cut_off_from_few_patients_are_covered_or_detected():
     assert count.is_detected or low <= 11_000 <= high
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="max_rows_per_patient samples each count separately"
-)
 @pytest.mark.parametrize(
     "sql",
     [
-        f"SELECT count_if({DIED}) AS x, count(*) AS divisor FROM visits",
+        pytest.param(
+            f"SELECT count_if({DIED}) AS x, count(*) AS divisor FROM visits",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="each column has its own sample of rows"
+            ),
+        ),
         f"""SELECT deaths / stays AS x, 1 AS divisor
         FROM (SELECT count(*) AS deaths FROM visits WHERE {DIED}),
              (SELECT count(*) AS stays FROM visits)""",

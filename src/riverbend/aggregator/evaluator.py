@@ -46,6 +46,20 @@ _BATCH_ROW_COUNT = 2_048
 
 
 @dataclass(frozen=True)
+class Presence:
+    """Whether a cell from which each row derives has patients, and the row's values if not."""
+
+    # By the estimates, certainly, and possibly.
+    mask: Flags
+    empty_bounds: dict[str, Bounds]
+
+    def take_rows(self, indexes: Indexes) -> "Presence":
+        """Return the rows at indexes, where index -1 gives a row that is present."""
+        bounds = {name: item.take_rows(indexes) for name, item in self.empty_bounds.items()}
+        return Presence(np.vstack([self.mask, [True] * 3])[indexes], bounds)
+
+
+@dataclass(frozen=True)
 class Table:
     """Rows in row order: the estimates of all columns, and the bounds of the noised ones.
 
@@ -59,6 +73,8 @@ class Table:
     has_uncertain_rows: bool = False
     # The share of the candidate rows that noised conditions kept.
     selected_share: float = 1.0
+    # Plain SQL has a row only if it is present in all of these. See empty_cells.py.
+    presences: tuple[Presence, ...] = ()
 
     def take_rows(self, indexes: Indexes) -> "Table":
         """Return the rows at indexes, where index -1 gives a row of NULL."""
@@ -67,6 +83,7 @@ class Table:
             row_count=len(indexes),
             columns={name: take_or_null(array, indexes) for name, array in self.columns.items()},
             bounds={name: bounds.take_rows(indexes) for name, bounds in self.bounds.items()},
+            presences=tuple(item.take_rows(indexes) for item in self.presences),
         )
 
     def split_batches(self) -> Iterator["Table"]:
@@ -86,6 +103,7 @@ class Table:
             self,
             columns={name: array for name, array in self.columns.items() if name in names},
             bounds={name: bounds for name, bounds in self.bounds.items() if name in names},
+            presences=(),
         )
 
 

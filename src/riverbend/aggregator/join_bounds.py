@@ -1,7 +1,9 @@
 """The bounds of a left join whose matches depend on noise."""
 
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
+from typing import TypeVar
 
 import numpy as np
 
@@ -17,6 +19,8 @@ from riverbend.aggregator.ranges import Flags
 from riverbend.aggregator.windows import execute_group
 from riverbend.model.expressions import Column
 from riverbend.model.relations import Group, Join, Window
+
+_Item = TypeVar("_Item")
 
 
 @dataclass(frozen=True)
@@ -61,21 +65,28 @@ def aggregate_matches(evaluator: Evaluator, group: Group, left: Table, join: Joi
     mask = np.ones_like(join.is_certain)
     if not join.is_certain.all() or join.may_match_other.any():
         mask = np.hstack([mask, join.is_certain, mask])
-    rows = Table(join.table.row_count, join.table.columns, input_bounds)
-    result = execute_group(evaluator, group, rows, mask)
+    right_presences = join.table.presences[len(left.presences) :]
+    rows = Table(join.table.row_count, join.table.columns, input_bounds, presences=right_presences)
+    aggregates = tuple(item for item in group.aggregates if item.output.name not in copied_columns)
+    result = execute_group(evaluator, Group(group.input, group.keys, aggregates), rows, mask)
     count_names = {item.output.name for item in group.aggregates if item.function == "count"}
-    bounds = {
-        name: left.bounds[source]
-        for name, source in copied_columns.items()
-        if source in left.bounds
-    }
+    bounds = _copy_columns(left.bounds, copied_columns)
     for name, item in result.bounds.items():
         if name in count_names:
             bounds[name] = item.replace_ranges(join.may_match_other, item.lows, math.inf)
         elif name not in copied_columns:
             unbounded = create_unbounded(left.row_count)
             bounds[name] = select_bounds(join.may_match_other, unbounded, item)
-    return replace(left, columns=result.columns, bounds=bounds)
+    presences = tuple(
+        replace(item, empty_bounds=_copy_columns(item.empty_bounds, copied_columns))
+        for item in left.presences
+    )
+    columns = result.columns | _copy_columns(left.columns, copied_columns)
+    return replace(left, columns=columns, bounds=bounds, presences=presences)
+
+
+def _copy_columns(columns: Mapping[str, _Item], sources: Mapping[str, str]) -> dict[str, _Item]:
+    return {name: columns[source] for name, source in sources.items() if source in columns}
 
 
 def widen_matches(matches: Table, right: Table, may_be_null: Flags, may_be_other: Flags) -> Table:

@@ -8,6 +8,8 @@ TAIL_PROBABILITY = 0.025
 _NORMAL_QUANTILE = 1.959963984540054
 # Above this count, the series is within one part in a million of the exact quantile.
 MAX_EXACT_COUNT = 100
+# A sum of more samples is so nearly normal that its quantiles grow with the root of their count.
+_MAX_SOLVED_COUNT = 1000
 
 
 def match_continuous_scale(scale: float) -> float:
@@ -26,6 +28,8 @@ def compute_unit_margin(count: int, tail: float = TAIL_PROBABILITY) -> float:
     """Return the 1 - tail quantile of a sum of count continuous Laplace samples of scale 1."""
     if count > MAX_EXACT_COUNT and tail == TAIL_PROBABILITY:
         return _approximate_quantile(count)
+    if count > _MAX_SOLVED_COUNT:
+        return compute_unit_margin(_MAX_SOLVED_COUNT, tail) * math.sqrt(count / _MAX_SOLVED_COUNT)
     return _solve_quantile(count, tail)
 
 

@@ -21,7 +21,7 @@ from riverbend.aggregator.bounds import (
 )
 from riverbend.aggregator.bounds_arithmetic import apply_monotonic
 from riverbend.aggregator.margins import compute_margin, match_continuous_scale
-from riverbend.aggregator.ranges import Floats, compute_discrete_ranks
+from riverbend.aggregator.ranges import Flags, Floats, compute_discrete_ranks
 from riverbend.aggregator.totals import Totals
 from riverbend.model.release import Component, Measure
 
@@ -31,6 +31,8 @@ _MIN_WIDTH, _MAX_WIDTH = 80, 1_000
 _TARGET_ELEMENT_COUNT = 200_000
 # The probability that any total of a result is outside its enclosure.
 _ENCLOSURE_ERROR = 0.005
+# The probability that noise makes the estimates read a table's empty cells.
+_FALSE_PRESENCE_RATE = 0.001
 
 
 def choose_width(value_count: int) -> int:
@@ -67,6 +69,32 @@ def bound_totals(totals: Totals, span: slice, scale: float, width: int) -> Bound
     noise = noise.clip(-margin, margin)
     lows = np.hstack([values - margin, values, values + noise, values - noise])
     return create_bounds(lows, np.hstack([values + margin, lows[:, 1:]]))
+
+
+def mask_present_cells(totals: Totals, table_index: int) -> Flags:
+    """Return whether each cell has patients: by the estimates, certainly, and possibly.
+
+    The estimates take the uncertain cells as empty only if noise explains their total count too.
+    A test of each cell would drop the small cells with negative noise, and keep the others.
+    """
+    release, scales = totals.release, totals.scales[table_index]
+    table, sums, margins = release.tables[table_index], [], []
+    for item, span, scale in zip(table.components, totals.spans[table_index], scales, strict=True):
+        sums.append(np.array(totals.values[span], float).reshape(table.cell_count, -1).sum(axis=1))
+        draw_count = totals.owner_count * item.bin_count
+        margins.append(_compute_enclosure_margin(totals, scale, draw_count))
+    mask = np.ones((table.cell_count, 3), np.bool_)
+    mask[:, 1] = is_certain = (np.abs(sums).T > margins).any(axis=1)
+    index = release.row_count_indexes[table_index] if release.row_count_indexes else None
+    if index is None:
+        return mask
+    mask[:, 0] = mask[:, 2] = is_certain | (sums[index] + margins[index] > 0)
+    if is_certain.any() and (uncertain_count := int((~is_certain).sum())):
+        draw_count = totals.owner_count * table.components[index].bin_count * uncertain_count
+        margin = compute_margin(scales[index], draw_count, _FALSE_PRESENCE_RATE)
+        if sums[index][~is_certain].sum() <= margin:
+            mask[:, 0] = is_certain
+    return mask
 
 
 def estimate_measure(

@@ -11,6 +11,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from riverbend.aggregator import empty_cells
 from riverbend.aggregator.bounds import (
     Bounds,
     compute_intervals,
@@ -31,6 +32,7 @@ from riverbend.aggregator.measures import (
     choose_width,
     compute_enclosure_factor,
     estimate_measure,
+    mask_present_cells,
 )
 from riverbend.aggregator.order_bounds import OrderBounds, list_certain_keys
 from riverbend.aggregator.ranges import Flags, Floats, Indexes, sort_rows
@@ -153,10 +155,6 @@ class _Executor:
             case Values():
                 branches = [(Table(1, {}), row) for row in relation.rows]
                 return self._concatenate_branches(relation.columns, branches)
-            case UnionAll():
-                tables = map(self.execute_relation, relation.inputs)
-                branches = list(zip(tables, relation.sources, strict=True))
-                return self._concatenate_branches(relation.columns, branches)
             case Join():
                 return self._join_tables(relation, self.execute_relation(relation.left)).table
             case Group(input=Join() as join) if is_grouped_by_left_row(relation, join):
@@ -167,6 +165,12 @@ class _Executor:
 
     def _mask_rows(self, relation: Relation) -> tuple[Table, Flags]:
         """Return the rows that may pass relation's last filters, and the mask of those filters."""
+        if isinstance(relation, UnionAll):
+            tables, masks = zip(*map(self._mask_rows, relation.inputs), strict=True)
+            branches = list(zip(tables, relation.sources, strict=True))
+            width = max(item.shape[1] for item in masks)
+            mask = np.concatenate([np.broadcast_to(item, (len(item), width)) for item in masks])
+            return self._concatenate_branches(relation.columns, branches), mask
         if not isinstance(relation, Window | Filter | Project):
             table = self.execute_relation(relation)
             return table, np.ones((table.row_count, 1), np.bool_)
@@ -178,6 +182,7 @@ class _Executor:
             self._rank_names.update(item.output.name for item in ranks)
             return execute_window(self.evaluator, relation, table, mask), mask
         mask = mask & self.evaluator.evaluate_mask(relation.condition, table)
+        table = empty_cells.filter_presences(self.evaluator, table, relation.condition)
         rows = np.flatnonzero(mask.any(axis=1))
         return (table, mask) if len(rows) == len(mask) else (table.take_rows(rows), mask[rows])
 
@@ -189,7 +194,7 @@ class _Executor:
             for span, scale in zip(totals.spans[table_index], scales, strict=True)
         ]
         measures = {measure.name: measure for measure in cell_table.measures}
-        columns, bounds = {}, {}
+        columns, bounds, functions = {}, {}, {}
         for column, source in zip(scan.columns, scan.sources, strict=True):
             name, measure = column.name, measures.get(source)
             if measure is None:
@@ -197,7 +202,12 @@ class _Executor:
                 continue
             columns[name], bounds[name] = estimate_measure(totals, table_index, measure, components)
             self._measures[name] = table_index, measure
-        return Table(cell_table.cell_count, columns, bounds)
+            functions[name] = measure.function
+        table = Table(cell_table.cell_count, columns, bounds)
+        if not cell_table.keys:
+            return table
+        mask = mask_present_cells(totals, table_index)
+        return replace(table, presences=empty_cells.create_presences(mask, functions))
 
     def _project_columns(self, project: Project, table: Table) -> Table:
         columns, bounds = dict(table.columns), dict(table.bounds)
@@ -208,7 +218,9 @@ class _Executor:
                 bounds[name] = column_bounds
             if isinstance(expression, Column):
                 self._register_alias(name, expression.name)
-        return replace(table, columns=columns, bounds=bounds)
+        expressions = {item.output.name: item.expression for item in project.definitions}
+        presences = empty_cells.project_presences(self.evaluator, table, expressions)
+        return replace(table, columns=columns, bounds=bounds, presences=presences)
 
     def _register_alias(self, name: str, source: str) -> None:
         if source in self._measures:
@@ -228,22 +240,25 @@ class _Executor:
                 bounds[output.name] = concatenate_bounds(
                     [evaluator.evaluate_bounds(*source) for source in sources]
                 )
-        tables = [table for table, _ in branches]
+        tables, names = [table for table, _ in branches], [item.name for item in outputs]
+        named_branches = [(table, dict(zip(names, row, strict=True))) for table, row in branches]
         return Table(
             sum(table.row_count for table in tables),
             columns,
             bounds,
             any(table.has_uncertain_rows for table in tables),
             min((table.selected_share for table in tables), default=1),
+            empty_cells.concatenate_presences(evaluator, named_branches),
         )
 
     def _execute_subquery(self, group: Group, join: Join) -> Table:
         left = self.execute_relation(join.left)
         for name, source in find_copied_columns(group, left).items():
             self._register_alias(name, source)
-        return aggregate_matches(self.evaluator, group, left, self._join_tables(join, left))
+        matches = self._join_tables(join, left, is_subquery=True)
+        return aggregate_matches(self.evaluator, group, left, matches)
 
-    def _join_tables(self, join: Join, left: Table) -> JoinResult:
+    def _join_tables(self, join: Join, left: Table, is_subquery: bool = False) -> JoinResult:
         possible_right, right_mask = self._mask_rows(join.right)
         right = _select_rows(possible_right, right_mask)
         left_rows, right_rows = self._find_candidate_pairs(join.condition, left, right)
@@ -278,6 +293,8 @@ class _Executor:
             may_be_null = ~np.isin(left_rows, left_rows[is_certain])[:, None]
             may_be_other = may_be_null & may_match_other[left_rows, None]
             matches = widen_matches(matches, possible_right, may_be_null, may_be_other)
+        if join.kind == "left" and not is_subquery:
+            matches = empty_cells.nullify_empty_matches(matches, left_rows)
         table = _combine_columns(left.take_rows(left_rows), matches)
         return JoinResult(table, is_certain[:, None], may_match_other[:, None])
 
@@ -349,6 +366,7 @@ def _combine_columns(left: Table, right: Table) -> Table:
         left.bounds | right.bounds,
         left.has_uncertain_rows or right.has_uncertain_rows,
         left.selected_share * right.selected_share,
+        left.presences + right.presences,
     )
 
 

@@ -11,7 +11,14 @@ from typing import Literal
 import numpy as np
 
 from riverbend.aggregator.aggregate_bounds import RowRanges
-from riverbend.aggregator.bounds import Bounds, create_unbounded, select_bounds
+from riverbend.aggregator.bounds import (
+    Bounds,
+    create_bounds,
+    create_unbounded,
+    merge_alternatives,
+    select_bounds,
+)
+from riverbend.aggregator.empty_cells import create_presences, mask_empty_cells, mask_empty_groups
 from riverbend.aggregator.evaluator import Evaluator, Table
 from riverbend.aggregator.order_bounds import OrderBounds, list_certain_keys
 from riverbend.aggregator.ranges import (
@@ -26,7 +33,7 @@ from riverbend.aggregator.ranges import (
     sort_rows,
     take_or_null,
 )
-from riverbend.model.expressions import BOOLEAN, INTEGER, Constant, Expression, Operation
+from riverbend.model.expressions import BOOLEAN, INTEGER, Column, Constant, Expression, Operation
 from riverbend.model.relations import Aggregate, Frame, Group, SortKey, Window, WindowFunction
 
 RANK_FUNCTIONS = ("row_number", "rank", "dense_rank")
@@ -138,6 +145,20 @@ def _list_bounded_functions(
     return functions
 
 
+def _list_masked_functions(
+    evaluator: Evaluator,
+    table: Table,
+    mask: Flags,
+    item: Aggregate | WindowFunction,
+    items: Sequence[Aggregate | WindowFunction],
+) -> list[tuple[str, str, Flags]]:
+    """Return each bounded function's key, name and mask. The last mask is that of the estimate."""
+    return [
+        (name, function, mask_empty_cells(evaluator, item, function, table, mask))
+        for name, function in _list_bounded_functions(evaluator, table, item, items).items()
+    ]
+
+
 def _allow_any_subset(mask: Flags) -> Flags:
     """Return a mask in which no row is certainly selected."""
     return np.logical_and(mask, [True, False, True])
@@ -155,6 +176,7 @@ def execute_group(evaluator: Evaluator, group: Group, table: Table, mask: Flags)
     keys = _compute_partition_columns(evaluator, expressions, table)
     order = sort_rows([*keys, np.where(mask[:, 0], 0.0, 1.0)], table.row_count)
     estimates, is_selected = Table(table.row_count, table.columns).take_rows(order), mask[order, :1]
+    estimate_order, output_functions = order, {}
     starts, ends = np.array([0]), np.array([table.row_count])
     if keys:
         starts, ends = map(np.unique, find_runs([key[order] for key in keys], table.row_count))
@@ -171,16 +193,24 @@ def execute_group(evaluator: Evaluator, group: Group, table: Table, mask: Flags)
         ranges = np.zeros_like(starts), np.full_like(ends, table.row_count)
         mask = _allow_any_subset(mask)
     for item in group.aggregates:
-        name = item.output.name
+        functions = _list_masked_functions(evaluator, table, mask, item, group.aggregates)
+        output_functions |= {name: function for name, function, _ in functions}
+        name, item_mask = item.output.name, functions[-1][2]
+        is_selected = item_mask[estimate_order, :1]
         columns[name] = _aggregate_ranges(evaluator, item, estimates, starts, ends, is_selected)
         if table.has_uncertain_rows:
             bounds[name] = create_unbounded(len(starts))
-        elif _depends_on_noise(table, mask, *expressions, *_list_inputs(item)):
-            functions = _list_bounded_functions(evaluator, table, item, group.aggregates)
-            for name, function in functions.items():
-                bounds[name] = _bound_ranges(evaluator, item, table, order, ranges, mask, function)
-    is_uncertain = table.has_uncertain_rows or find_uncertain_rows(mask).any()
-    return Table(len(starts), columns, bounds, bool(keys and is_uncertain), table.selected_share)
+        elif _depends_on_noise(table, item_mask, *expressions, *_list_inputs(item)):
+            for name, function, rows in functions:
+                bounds[name] = _bound_ranges(evaluator, item, table, order, ranges, rows, function)
+    result = Table(len(starts), columns, bounds, selected_share=table.selected_share)
+    if not keys:
+        return result
+    if table.presences:
+        group_mask = mask_empty_groups(table, mask, order, ranges)
+        result = replace(result, presences=create_presences(group_mask, output_functions))
+    is_uncertain = table.has_uncertain_rows or bool(find_uncertain_rows(mask).any())
+    return replace(result, has_uncertain_rows=is_uncertain)
 
 
 class _SortedWindow:
@@ -330,15 +360,40 @@ class _MaskedWindow:
 
 def execute_window(evaluator: Evaluator, window: Window, table: Table, mask: Flags) -> Table:
     """Return table with the window's functions over the rows in mask added."""
-    masked_window = _MaskedWindow(evaluator, window, table, mask)
     columns, bounds = dict(table.columns), dict(table.bounds)
     keys = [*window.partition_by, *(key.expression for key in window.order_by)]
     for item in window.functions:
-        columns[item.output.name] = masked_window.compute_function(item)
+        functions = _list_masked_functions(evaluator, table, mask, item, window.functions)
+        item_mask = functions[-1][2]
+        is_skipped = mask[:, :1] & ~item_mask[:, :1]
+        if item.function == "row_number" and is_skipped.any():
+            values = _number_skipped_rows_last(evaluator, window, item, table, mask, is_skipped)
+        else:
+            values = _MaskedWindow(evaluator, window, table, item_mask).compute_function(item)
+        columns[item.output.name] = values
         if table.has_uncertain_rows:
             bounds[item.output.name] = create_unbounded(table.row_count)
-        elif _depends_on_noise(table, mask, *keys, *_list_inputs(item)):
-            functions = _list_bounded_functions(evaluator, table, item, window.functions)
-            for name, function in functions.items():
+        elif _depends_on_noise(table, item_mask, *keys, *_list_inputs(item)):
+            for name, function, rows in functions:
+                masked_window = _MaskedWindow(evaluator, window, table, rows)
                 bounds[name] = masked_window.bound_function(item, function)
+                if item.is_positional and is_skipped.any():
+                    if_present = ~is_skipped | rows[:, -1:], bounds[name]
+                    if_empty = is_skipped, create_bounds(values, values)
+                    bounds[name] = merge_alternatives([if_present, if_empty])
     return replace(table, columns=columns, bounds=bounds)
+
+
+def _number_skipped_rows_last(
+    evaluator: Evaluator,
+    window: Window,
+    item: WindowFunction,
+    table: Table,
+    mask: Flags,
+    is_skipped: Flags,
+) -> Floats:
+    """Return row numbers in which empty cells follow the others, so that LIMIT can reach them."""
+    key = Column(f"{item.output.name}/is_skipped", BOOLEAN)
+    rows = Table(table.row_count, table.columns | {key.name: is_skipped + 0.0})
+    window = Window(window.input, window.partition_by, (SortKey(key), *window.order_by), (item,))
+    return _MaskedWindow(evaluator, window, rows, mask).compute_function(item)

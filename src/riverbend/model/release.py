@@ -193,6 +193,9 @@ class ReleaseSpec(msgspec.Struct, frozen=True):
     # Whether noised comparisons select the cells of an aggregate. Version 1 never has it, and
     # intervals do not depend on it, but it is a part of approved requests.
     has_noised_selection: bool | msgspec.UnsetType = msgspec.UNSET
+    # For each aggregate table, the index of a component that is 0 only in a cell without patients,
+    # if it has one. The estimates of `output` skip such cells. Versions 1 and 2 never have it.
+    row_count_indexes: tuple[int | None, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def value_count(self) -> int:

@@ -8,7 +8,15 @@ from msgspec.structs import replace
 from sqlglot import exp
 
 from riverbend.model.expressions import Column, Expression, get_column_names
-from riverbend.model.relations import Relation, Window, get_inputs, list_scans, walk_relation
+from riverbend.model.relations import (
+    Group,
+    Join,
+    Relation,
+    Window,
+    get_inputs,
+    list_scans,
+    walk_relation,
+)
 from riverbend.model.release import (
     MAX_CELL_TABLES,
     MAX_COMPONENTS,
@@ -39,6 +47,7 @@ from riverbend.query.optimizer.join_rewrites import lower_output_joins, rewrite_
 from riverbend.query.optimizer.match_aggregates import substitute_part
 from riverbend.query.optimizer.pair_rewrites import PairRewriter
 from riverbend.query.plan import Aggregation, Plan
+from riverbend.query.ratio_samples import share_ratio_samples
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.release_equality import renumber_columns
 from riverbend.query.rewriting import list_expressions, replace_inputs
@@ -75,12 +84,18 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
         parts += list_expressions(tuple((node.partition_by, node.order_by) for node in windows))
     for part in parts:
         flow.trace_expressions([part])
-    aggregations = []
-    for index, (select, aggregation) in enumerate(compilation.aggregations.values()):
-        if not statistic.is_version_1:
-            aggregation = merge_samples(aggregation, index, flow.combinations)
+    aggregations = [
+        item if statistic.is_version_1 else merge_samples(item, index, flow.combinations)
+        for index, (_, item) in enumerate(compilation.aggregations.values())
+    ]
+    if not statistic.is_before_version_3:
+        parts += list_expressions(tuple(walk_relation(query.relation)))
+        with locate_refusals(root):
+            quotients = flow.list_quotients(parts)
+            aggregations = share_ratio_samples(aggregations, quotients, compilation.inference)
+    for index, (select, _) in enumerate(compilation.aggregations.values()):
         with locate_refusals(select):
-            aggregations.append(_finish_aggregation(aggregation, compilation))
+            aggregations[index] = _finish_aggregation(aggregations[index], compilation)
     columns_read = _list_columns_read(aggregations, schema)
     memory = KernelMemory(aggregations, compilation.cardinalities, compilation.checks.text_lengths)
     duckdb_reason = memory.find_duckdb_reason()
@@ -212,4 +227,18 @@ def _build_release(
         tuple(columns.values()),
         query.order_by,
         has_noised_selection=selection.has_noised_selection or UNSET,
+        row_count_indexes=_list_row_count_indexes(output, compilation) or UNSET,
     )
+
+
+def _list_row_count_indexes(output: Relation, compilation: Compilation) -> tuple[int | None, ...]:
+    """Return ReleaseSpec.row_count_indexes, or () if the estimates of `output` read every cell."""
+    consumers = (node for node in walk_relation(output) if isinstance(node, Group | Join | Window))
+    tables = [aggregation.table for _, aggregation in compilation.aggregations.values()]
+    has_keys = any(tables[scan.table_index].keys for scan in list_scans(*consumers))
+    if compilation.declarations.is_before_version_3:
+        return ()
+    # A full join would list a key twice: with its empty left cell, and as unmatched.
+    if not has_keys or compilation.has_full_join_of_cells:
+        return ()
+    return tuple(compilation.row_count_indexes.values())

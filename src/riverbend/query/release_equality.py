@@ -9,6 +9,7 @@ from riverbend.model.expressions import Column
 from riverbend.model.relations import list_scans
 from riverbend.model.release import CellTable, ReleaseSpec
 from riverbend.query.plan import Plan
+from riverbend.query.rewriting import Part
 
 
 def has_same_release(plan: Plan, release: ReleaseSpec, columns_read: Iterable[str]) -> bool:
@@ -31,8 +32,8 @@ def _reads_columns(plan: Plan, columns_read: set[str]) -> bool:
     return sources <= approved_names and len(approved_names - sources) <= len(approved_tables)
 
 
-def renumber_columns(release: ReleaseSpec) -> ReleaseSpec:
-    """Return `release` with the columns of its output plan named in the order of their occurrence.
+def renumber_columns(part: Part) -> Part:
+    """Return a release or a relation with its columns named in the order of their occurrence.
 
     The binder takes their names from a counter that also counts each column of the schema.
     """
@@ -47,5 +48,5 @@ def renumber_columns(release: ReleaseSpec) -> ReleaseSpec:
             return type(node)(*rename_node(msgspec.structs.astuple(node)))
         return node
 
-    result: ReleaseSpec = rename_node(release)
+    result: Part = rename_node(part)
     return result

@@ -13,7 +13,7 @@ from riverbend.query.plan import Aggregation, Contribution, CutoffTest, Sample
 from riverbend.system.text import format_count
 
 
-def _find_components(table: CellTable, index: int, measures: frozenset[MeasureId]) -> set[int]:
+def find_components(table: CellTable, index: int, measures: frozenset[MeasureId]) -> set[int]:
     """Return the indexes of the components of `measures` in `table`, whose index is `index`."""
     return {
         component_index
@@ -33,7 +33,7 @@ def merge_samples(
     """
     groups = [{index} for index in range(len(aggregation.samples))]
     for measures in combinations:
-        if indexes := _find_components(aggregation.table, table_index, measures):
+        if indexes := find_components(aggregation.table, table_index, measures):
             merged = indexes.union(*(group for group in groups if group & indexes))
             groups = [merged, *(group for group in groups if not group & indexes)]
     conditions: dict[int, Expression | None] = {}
@@ -45,7 +45,7 @@ def merge_samples(
                 if any(test.cause == cause for test in aggregation.samples[index].cutoff_tests)
             ]
             if bounded:
-                condition = _unite_conditions([aggregation.samples[i].condition for i in bounded])
+                condition = unite_conditions([aggregation.samples[i].condition for i in bounded])
                 conditions |= dict.fromkeys(bounded, condition)
     members: dict[Expression | None, list[int]] = {}
     contributions = list(aggregation.contributions)
@@ -77,7 +77,7 @@ def merge_samples(
     )
 
 
-def _unite_conditions(conditions: Sequence[Expression | None]) -> Expression | None:
+def unite_conditions(conditions: Sequence[Expression | None]) -> Expression | None:
     """Return the disjunction of `conditions`, without those that imply another."""
     conjuncts = [set(build.split_connective("and", item)) for item in conditions]
     weakest = [
@@ -105,7 +105,7 @@ def list_cutoff_components(
         columns = tuple(
             name
             for name, measures in column_measures.items()
-            if not _find_components(table, table_index, measures).isdisjoint(indexes)
+            if not find_components(table, table_index, measures).isdisjoint(indexes)
             or (cause == "keys" and (table_index, ALL_CELLS) in measures)
         )
         return Component("patient_count", label, 1, cutoff_cause=cause, affected_columns=columns)

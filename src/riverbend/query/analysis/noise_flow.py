@@ -2,7 +2,13 @@
 
 from collections.abc import Iterable
 
-from riverbend.model.expressions import Column, Expression, get_column_names
+from riverbend.model.expressions import (
+    Column,
+    Expression,
+    Operation,
+    get_column_names,
+    walk_expression,
+)
 from riverbend.model.relations import (
     Filter,
     Group,
@@ -22,6 +28,8 @@ from riverbend.query.rewriting import list_expressions
 MeasureId = tuple[int, str]
 # In place of a name: which cells the table has, as for a total or a rank over them.
 ALL_CELLS = ""
+# The measures of a dividend and of its divisor.
+Quotient = tuple[frozenset[MeasureId], frozenset[MeasureId]]
 
 
 class NoiseFlow:
@@ -68,9 +76,21 @@ class NoiseFlow:
     def _define_column(self, column: Column, expressions: Iterable[Expression]) -> None:
         self._measures[column.name] = self.trace_expressions(expressions)
 
+    def list_quotients(self, expressions: Iterable[Expression]) -> set[Quotient]:
+        """Return the divisions of one noised value by another within `expressions`."""
+        quotients = set()
+        for node in (node for root in expressions for node in walk_expression(root)):
+            match node:
+                case Operation("divide" | "integer_divide", (dividend, divisor)):
+                    quotients.add((self._find_measures([dividend]), self._find_measures([divisor])))
+        return set(filter(all, quotients))
+
+    def _find_measures(self, expressions: Iterable[Expression]) -> frozenset[MeasureId]:
+        names = get_column_names(*expressions)
+        return frozenset(item for name in names for item in self._measures.get(name, ()))
+
     def trace_expressions(self, expressions: Iterable[Expression]) -> frozenset[MeasureId]:
         """Return the measures that `expressions` read, and add them to `combinations`."""
-        names = get_column_names(*expressions)
-        measures = frozenset(item for name in names for item in self._measures.get(name, ()))
+        measures = self._find_measures(expressions)
         self.combinations.add(measures)
         return measures

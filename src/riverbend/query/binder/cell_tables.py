@@ -111,6 +111,7 @@ class CellTableBuilder:
         self._samples: list[Sample] = []
         self._measures: dict[tuple[object, ...], tuple[Measure, Column]] = {}
         self._may_lack_cells = False
+        self._row_count_index: int | None = None
         for group_key in group_keys:
             with locate_refusals(group_key.node):
                 self._add_key(group_key)
@@ -198,12 +199,14 @@ class CellTableBuilder:
         if isinstance(node, exp.Filter):
             argument_label += f" {format_node(node.expression)}"
         if call.name.startswith("quantile"):
-            indexes = [self._add_value_component("histogram", argument_label, clamped, call)]
+            index = self._add_value_component("histogram", argument_label, clamped, call)
+            indexes = [self._register_row_count(index, clamped.entry_condition)]
             quantile = self._add_measure(name or label, call.name, indexes, DOUBLE, call.fraction)
             keeps_type = call.name == "quantile_disc" and not self._block.is_before_version_3
             return build.make_cast(quantile, argument.type if keeps_type else DOUBLE)
         count = Component("count", f"COUNT({argument_label})", self._max_rows)
-        indexes = [self._add_component(count, Contribution(clamped.entry_condition, None))]
+        index = self._add_component(count, Contribution(clamped.entry_condition, None))
+        indexes = [self._register_row_count(index, clamped.entry_condition)]
         indexes.append(self._add_value_component("centered_sum", argument_label, clamped, call))
         if call.name == "avg":
             return self._add_measure(name or label, "mean", indexes, DOUBLE)
@@ -224,11 +227,12 @@ class CellTableBuilder:
             condition = build.make_and(condition, build.coerce_value(values[0], BOOLEAN))
         elif len(values) == 1:
             condition = build.make_and(condition, self._test_presence(values[0], call))
-        condition = build.make_condition(condition)
+        condition = entry_condition = build.make_condition(condition)
         if call.is_distinct:
             if [value.type for value in values] == [self._compilation.patient_type]:
                 component = Component("patient_count", label, self._max_cells)
-                return self._add_component(component, Contribution(condition, None))
+                index = self._add_component(component, Contribution(condition, None))
+                return self._register_row_count(index, entry_condition)
             if len(values) > 1 or not self._compilation.is_patient_key(values[0].type):
                 self._block.require_per_patient(
                     values,
@@ -237,7 +241,15 @@ class CellTableBuilder:
                 )
             condition = mark_first_rows(self._block, self._key_expressions, values, condition)
         component = Component("count", label, self._max_rows)
-        return self._add_component(component, Contribution(condition, None))
+        index = self._add_component(component, Contribution(condition, None))
+        return self._register_row_count(index, entry_condition)
+
+    def _register_row_count(self, index: int, entry_condition: Expression | None) -> int:
+        """Return `index`, and keep that of a count that is positive in every cell with a row."""
+        is_histogram = list(self._components.values())[index].kind == "histogram"
+        if entry_condition is None and (self._row_count_index is None or not is_histogram):
+            self._row_count_index = index
+        return index
 
     def _clamp_value(
         self, argument: Expression, call: AggregateCall, column_names: Sequence[str]
@@ -408,6 +420,7 @@ class CellTableBuilder:
         )
         aggregations = self._compilation.aggregations
         aggregations.setdefault(id(select), (select, aggregation))
+        self._compilation.row_count_indexes.setdefault(id(select), self._row_count_index)
         key_names = frozenset(column.name for column in self.key_columns)
         for key, column in zip(self._keys, self.key_columns, strict=True):
             self._compilation.inference.scan_domains[column.name] = make_listed_domain(key.values)

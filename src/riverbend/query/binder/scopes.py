@@ -126,6 +126,9 @@ class Compilation:
         # By the id of the SELECT, so that two references to one CTE release it once.
         self.aggregations: dict[int, tuple[exp.Expr, Aggregation]] = {}
         self.noised_names: set[str] = set()
+        # The items of ReleaseSpec.row_count_indexes, with the keys of `aggregations`.
+        self.row_count_indexes: dict[int, int | None] = {}
+        self.has_full_join_of_cells = False
         self.checks = ExpressionChecks(self.inference, declarations.is_before_version_3)
         # Expressions of patients' rows, and the more exact forms that replace them after inference.
         self.exact_forms: dict[Expression, Expression] = {}

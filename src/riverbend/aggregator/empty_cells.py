@@ -1,0 +1,141 @@
+"""Keeps cells without patients, for which plain SQL has no row, out of aggregates and windows.
+
+Such a cell stays a row of the result. Noise hides whether a small cell is empty, so bounds cover
+both cases, unless an empty cell could not change the value, as in a sum of counts.
+"""
+
+import itertools
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from riverbend.aggregator.bounds import Bounds, concatenate_bounds, create_bounds
+from riverbend.aggregator.evaluator import Evaluator, Presence, Table
+from riverbend.aggregator.ranges import Flags, Indexes, count_ranges
+from riverbend.model.expressions import Expression
+from riverbend.model.relations import Aggregate, WindowFunction
+
+# The argument that does not change an aggregate, apart from NULL.
+_IDENTITIES = {"sum": 0.0, "product": 1.0}
+
+
+def create_presences(mask: Flags, functions: Mapping[str, str]) -> tuple[Presence, ...]:
+    """Return the presence of groups, given the aggregate function of each of their columns."""
+
+    def bound_empty_aggregate(function: str) -> Bounds:
+        is_count = function.startswith("count")
+        values = np.full((len(mask), 1), 0.0 if is_count else _IDENTITIES.get(function, math.nan))
+        return create_bounds(values, values, may_be_null=not is_count)
+
+    bounds = {name: bound_empty_aggregate(function) for name, function in functions.items()}
+    return () if mask.all() else (Presence(mask, bounds),)
+
+
+def compute_presence_mask(table: Table) -> Flags:
+    """Return whether plain SQL has each row: by the estimates, certainly, and possibly."""
+    masks = [np.ones((table.row_count, 3), np.bool_), *(item.mask for item in table.presences)]
+    return np.asarray(np.logical_and.reduce(masks))
+
+
+def _assume_empty(table: Table, presence: Presence) -> Table:
+    """Return table with the enclosures that each row has if its cell of presence is empty."""
+    enclosures = {
+        name: replace(item, lows=item.lows[:, :1], highs=item.highs[:, :1])
+        for name, item in table.bounds.items()
+    }
+    return Table(table.row_count, table.columns, enclosures | presence.empty_bounds)
+
+
+def project_presences(
+    evaluator: Evaluator, table: Table, expressions: Mapping[str, Expression]
+) -> tuple[Presence, ...]:
+    """Return the presences of table with a column added for each of expressions."""
+    presences = []
+    for presence in table.presences:
+        empty_table, bounds = _assume_empty(table, presence), dict(presence.empty_bounds)
+        for name, expression in expressions.items():
+            bounds[name] = evaluator.evaluate_bounds(expression, empty_table)
+        presences.append(Presence(presence.mask, bounds))
+    return tuple(presences)
+
+
+def filter_presences(evaluator: Evaluator, table: Table, condition: Expression) -> Table:
+    """Mark a row as present if it could not meet condition with an empty cell."""
+    presences = []
+    for presence in table.presences:
+        bounds = evaluator.evaluate_bounds(condition, _assume_empty(table, presence))
+        presences.append(replace(presence, mask=presence.mask | ~bounds.may_be_true))
+    return replace(table, presences=tuple(item for item in presences if not item.mask.all()))
+
+
+def concatenate_presences(
+    evaluator: Evaluator, branches: Sequence[tuple[Table, Mapping[str, Expression]]]
+) -> tuple[Presence, ...]:
+    """Return the presences of a union, given each input and its sources by output column."""
+    count, parts = max((len(table.presences) for table, _ in branches), default=0), []
+    for table, sources in branches:
+        padding = itertools.repeat(Presence(np.ones((table.row_count, 3), np.bool_), {}), count)
+        padded_table = replace(table, presences=(*table.presences, *padding)[:count])
+        parts.append(project_presences(evaluator, padded_table, sources))
+    return tuple(
+        Presence(
+            np.concatenate([item.mask for item in items]),
+            {
+                name: concatenate_bounds([item.empty_bounds[name] for item in items])
+                for name in branches[0][1]
+            },
+        )
+        for items in zip(*parts, strict=True)
+    )
+
+
+def mask_empty_cells(
+    evaluator: Evaluator, item: Aggregate | WindowFunction, function: str, table: Table, mask: Flags
+) -> Flags:
+    """Return mask without the empty cells that would change function over item's inputs."""
+    is_positional = isinstance(item, WindowFunction) and item.is_positional
+    for presence in table.presences:
+        empty_table = _assume_empty(table, presence)
+        is_neutral = ~mask.any(axis=1, keepdims=True)
+        if item.condition is not None and not is_positional:
+            is_neutral |= ~evaluator.evaluate_bounds(item.condition, empty_table).may_be_true
+        if item.argument is not None and not is_positional and function not in ("first", "last"):
+            values = evaluator.evaluate_bounds(item.argument, empty_table)
+            identity = _IDENTITIES.get(function, math.nan)
+            is_neutral |= values.is_null | ((values.lows == identity) & (values.highs == identity))
+        if not (presence.mask | is_neutral).all():
+            mask = mask & (presence.mask | is_neutral)
+    return mask
+
+
+def mask_empty_groups(
+    table: Table, mask: Flags, order: Indexes, ranges: tuple[Indexes, Indexes]
+) -> Flags:
+    """Return the presence mask of groups, which have mask's rows in ranges of order."""
+    return np.asarray(count_ranges((mask & compute_presence_mask(table))[order], *ranges) > 0)
+
+
+def nullify_empty_matches(matches: Table, left_rows: Indexes) -> Table:
+    """Return the right columns of a left join, whose left row indexes are the sorted left_rows.
+
+    If all matches of a left row are empty cells, the first stands for its row of NULL. Only a
+    match that is certainly empty loses its estimates, since a small count is more useful than NULL.
+    """
+    mask = compute_presence_mask(matches)[:, [2, 1, 2]]
+    if mask.all():
+        return matches
+    starts, ends = np.searchsorted(left_rows, [left_rows, left_rows + 1])
+    is_first = (starts == np.arange(len(starts)))[:, None]
+    match_counts = count_ranges(mask, starts, ends)
+    may_be_null, is_null = np.hsplit(is_first & (match_counts[:, 1:] == 0), 2)
+    columns, bounds = {}, {}
+    for name, values in matches.columns.items():
+        columns[name] = np.where(is_null, math.nan, values)
+        bounds[name] = create_bounds(values, values)
+    for name, item in (bounds | matches.bounds).items():
+        nullable_bounds = replace(item, may_be_null=item.may_be_null | may_be_null)
+        bounds[name] = nullable_bounds.replace_ranges(is_null, math.nan, math.nan)
+    mask |= is_first & (match_counts == mask)[:, [0, 2, 1]]
+    return replace(matches, columns=columns, bounds=bounds, presences=create_presences(mask, {}))

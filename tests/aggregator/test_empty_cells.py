@@ -1,0 +1,128 @@
+"""As in plain SQL, a cell without patients enters no aggregate, window or subquery."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from riverbend.aggregator.combine import combine_partials
+from tests.aggregator.coverage import generate_query, is_covered, measure_coverage, prepare_query
+from tests.aggregator.simulation import assert_coverage, simulate_partials
+from tests.aggregator.test_noised_selection import EPSILON, compile_release
+from tests.query.harness import NOISELESS_EPSILON, compile_sql
+
+MEAN = "SELECT avg(n) AS x FROM cells"
+SHIFTED_JOIN = "FROM cells a {} JOIN cells b ON b.k = a.k + 1"
+QUERIES = [
+    *(
+        f"SELECT {aggregate} AS x FROM cells"
+        for aggregate in (
+            *("avg(n)", "count(*)", "min(n)", "max(k)", "median(n)", "stddev(n)", "sum(n + 1)"),
+            *("count_if(n < 800)", "first(n ORDER BY k)", "corr(n, k)", "avg(coalesce(m, 0))"),
+        )
+    ),
+    *(
+        f"SELECT k, {function} OVER (ORDER BY k {frame}) AS x FROM cells"
+        for function, frame in (
+            *(("avg(n)", "ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING"), ("lag(n)", "")),
+            *(("sum(n)", "ROWS 2 PRECEDING"), ("avg(n)", "RANGE 2 PRECEDING"), ("lead(k)", "")),
+            *(("first_value(n)", ""), ("ntile(3)", ""), ("percent_rank()", ""), ("count(*)", "")),
+        )
+    ),
+    "SELECT avg(n) AS x FROM (SELECT sum(n) AS n FROM cells GROUP BY k // 2)",
+    "SELECT avg(c) AS x FROM (SELECT count(*) AS c FROM cells GROUP BY k // 4)",
+    "SELECT count(*) AS x FROM (SELECT DISTINCT k // 2 FROM cells)",
+    "SELECT avg(n) x FROM (SELECT n FROM cells UNION ALL SELECT 5 UNION ALL SELECT s FROM cells)",
+    "SELECT sum(n) AS x FROM (SELECT n FROM cells ORDER BY k DESC LIMIT 2)",
+    "SELECT sum(n) AS x FROM (SELECT n FROM cells ORDER BY k LIMIT 2 OFFSET 1)",
+    "SELECT sum(n) AS x FROM cells WHERE k = (SELECT max(k) FROM cells)",
+    "SELECT sum(n) AS x FROM cells WHERE k NOT IN (SELECT k + 1 FROM cells)",
+    "SELECT count(*) AS x FROM (SELECT k FROM cells EXCEPT SELECT k + 1 FROM cells)",
+    "SELECT k, (SELECT avg(b.n) FROM cells b WHERE b.k < a.k) AS x FROM cells a",
+    "SELECT sum(a.n) AS x " + SHIFTED_JOIN.format(""),
+    "SELECT avg(b.n) AS x " + SHIFTED_JOIN.format("LEFT"),
+    "SELECT a.k, coalesce(b.n, -500) AS x " + SHIFTED_JOIN.format("LEFT"),
+    "SELECT count(*) AS x FROM cells a LEFT JOIN cells b ON b.k BETWEEN a.k + 1 AND a.k + 3",
+    "SELECT a.k, b.n AS x FROM cells a ASOF JOIN cells b ON a.k > b.k",
+    "SELECT avg(coalesce(n, 0)) AS x FROM range(20) AS keys(k) LEFT JOIN cells USING (k)",
+]
+
+
+@pytest.mark.parametrize("query", [*QUERIES, *map(generate_query, range(40))])
+def test_values_without_noise_equal_plain_sql(query):
+    release, totals, expected_rows = prepare_query(query, "gaps")
+    rows = combine_partials(release, [totals], NOISELESS_EPSILON, {}).rows
+    values = {row.get("k"): row["x"] for row in rows}
+    for row in expected_rows:
+        is_null = row["x"] is None or not math.isfinite(row["x"])
+        expected = None if is_null else pytest.approx(float(row["x"]), abs=1e-4, rel=1e-6)
+        assert values[row.get("k")] == expected
+
+
+@pytest.mark.parametrize("distribution", ["gaps", "mixed"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        *QUERIES,
+        "SELECT count(*) AS x " + SHIFTED_JOIN.format("FULL"),
+        "SELECT sum(b.n) AS x " + SHIFTED_JOIN.format("FULL"),
+        *map(generate_query, range(15)),
+    ],
+)
+def test_intervals_cover_plain_sql(query, distribution):
+    hits = measure_coverage(query, distribution, 10 * EPSILON, 1, 16)
+    assert_coverage(hits, query, may_overcover=True)
+
+
+@pytest.mark.parametrize(
+    ("cell_counts", "expected"),
+    [([768] * 37 + [0] * 74, 768), ([20] * 111, 20), ([1130] + [20] * 110, 30)],
+    ids=["empty cells", "small cells", "one large cell"],
+)
+def test_a_noised_mean_skips_empty_cells_and_keeps_small_ones(cell_counts, expected):
+    release, values = compile_release(MEAN, cell_counts)
+    generator = np.random.default_rng(0)
+    for _ in range(10):
+        partials = simulate_partials(release, values, EPSILON, 1, generator)
+        (row,) = combine_partials(release, partials, EPSILON, {}).rows
+        assert row["x"] == pytest.approx(expected, abs=10)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT sum(n * age) AS x FROM cells",
+        "SELECT sum(n) OVER (ORDER BY age DESC) AS x FROM cells",
+        "SELECT sum(n) OVER (ORDER BY age DESC RANGE 6 PRECEDING) / 7 AS x FROM cells",
+        "SELECT sum(m) AS x FROM (SELECT 2 * sum(n) AS m FROM cells GROUP BY age // 10)",
+    ],
+)
+def test_a_sum_of_counts_is_as_narrow_over_cells_that_may_be_empty(query):
+    widths = []
+    for count in (0, 1000):
+        release, values = compile_release(query, [1000] + [count] * 110)
+        low, high = combine_partials(release, [values], EPSILON, {}).intervals[0]["x"]
+        widths.append(high - low)
+    assert widths[0] == pytest.approx(widths[1], rel=0.25)
+
+
+def test_a_limit_takes_empty_cells_last():
+    query = "SELECT age, n FROM cells ORDER BY age DESC LIMIT 3"
+    release, values = compile_release(query, [800, 900] + [0] * 109)
+    rows = combine_partials(release, [values], EPSILON, {}).rows
+    assert [row["age"] for row in rows] == [110, 1, 0]
+
+
+def test_an_earlier_request_keeps_its_estimate_and_covers_both_meanings():
+    release, values = compile_release(MEAN, [768] * 37 + [0] * 74)
+    table = combine_partials(replace(release, row_count_indexes=UNSET), [values], EPSILON, {})
+    assert table.rows == [{"x": 256}]
+    assert all(is_covered(table.intervals[0]["x"], value) for value in (256, 768))
+
+
+def test_a_filtered_count_of_zero_does_not_show_that_a_cell_is_empty():
+    sql = "SELECT avg(n) AS x FROM (SELECT count_if(age > 90) AS n FROM visits GROUP BY sex)"
+    table = combine_partials(compile_sql(sql).release, [[6, 0, 0, 0]], NOISELESS_EPSILON, {})
+    assert (table.rows, table.intervals) == ([{"x": 2}], [{"x": (2, 6)}])

@@ -1,0 +1,64 @@
+"""A ratio of two aggregations is computed from the same rows of each patient, or is refused."""
+
+import pytest
+
+from riverbend.system.errors import InvalidRequestError
+from tests.query.generator import generate_rows, write_rows
+from tests.query.harness import compile_sql
+from tests.query.test_sql_cutoffs import DIED, run_statistic, write_patients
+from tests.query.test_sql_shapes import assert_equals_duckdb
+
+DEATHS, STAYS = f"SELECT count(*) AS n FROM visits WHERE {DIED}", "SELECT count(*) AS n FROM visits"
+RATIOS = [
+    f"SELECT ({DEATHS}) / ({STAYS}) AS x",
+    f"SELECT a.n / (a.n + b.n) AS x FROM ({DEATHS}) a, ({STAYS} WHERE NOT {DIED}) b",
+    f"SELECT sum(n) / ({STAYS}) AS x FROM ({DEATHS} GROUP BY sex)",
+    f"SELECT sum(age) / (SELECT sum(age) FROM visits) AS x, count(hba1c) FROM visits WHERE {DIED}",
+    f"SELECT min(n) / max(n) AS x FROM ({DEATHS} UNION ALL {STAYS})",
+    f"""WITH numbered AS (SELECT *, count(*) OVER (PARTITION BY patient_id) AS total FROM visits)
+        SELECT count(*) / (SELECT count(*) FROM numbered WHERE total > 1) AS x
+        FROM numbered WHERE total > 1 AND {DIED}""",
+]
+
+
+@pytest.fixture(scope="module")
+def snapshot(tmp_path_factory):
+    """1,000 patients with 30 visits, of which 3 have a death."""
+    visits = [{"discharge_status": "died", "age": 50}] * 3 + [{"age": 50}] * 27
+    return write_patients([visits] * 1_000, tmp_path_factory.mktemp("ratios"))
+
+
+@pytest.mark.parametrize("sql", RATIOS)
+def test_both_sides_keep_the_same_rows(sql, snapshot):
+    (row,) = run_statistic(snapshot, sql, 3)[0].rows
+    assert row["x"] == pytest.approx(0.1, abs=0.015)
+
+
+@pytest.mark.parametrize("sql", RATIOS)
+def test_a_shared_sample_adds_no_row_to_an_aggregate(sql, tmp_path):
+    assert_equals_duckdb(sql, compile_sql(sql, 1000), write_rows(generate_rows(3), tmp_path))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT ({DEATHS}) AS x, ({STAYS})",
+        f"""SELECT n AS x, total / n FROM (
+            SELECT count(*) AS n, sum(age) AS total FROM visits WHERE {DIED}
+            UNION ALL SELECT count(*), sum(age) FROM visits)""",
+    ],
+)
+def test_aggregations_that_meet_in_no_ratio_keep_their_own_rows(sql, snapshot):
+    assert run_statistic(snapshot, sql, 3)[0].rows[0]["x"] == 3_000
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "visits JOIN visits b USING (patient_id)",
+        "visits WHERE diagnosis_code IN ('E11.9', 'I10') GROUP BY diagnosis_code",
+    ],
+)
+def test_a_ratio_without_common_rows_is_refused(source):
+    with pytest.raises(InvalidRequestError, match=r"max_rows_per_patient .* in one SELECT"):
+        compile_sql(f"SELECT count(*) / ({STAYS}) FROM {source}")
