@@ -19,6 +19,6 @@ code. For unknown ones, `engine/recovery.py` bisects to the patients whose rows 
 cut-off count includes her, but a release without that count has no noised value that could tell the researcher.
 Recovery also takes time that padding does not cover.
 
-**Cost.** None without an error. The depth limit applies to approved requests too, on any data.
+**Cost.** None without an error. The depth limit [spares earlier requests](bug-limits-stop-approved-requests.md).
 
 **Tests.** `tests/engine/test_error_recovery.py`.

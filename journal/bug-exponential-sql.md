@@ -15,8 +15,10 @@ A second model tester showed that DuckDB's filter pushdown inlines such steps to
 columns more than once now ends in `OFFSET 0`, below which DuckDB pushes nothing.
 
 That tester also found that the 50,000 terms changed the release of a request that 0.2 had approved (13 such steps
-above a join), so that its runs were declined. Statistics before version 3 now give up only past 2,000,000 terms,
-and compile as slowly as in 0.2 up to there.
+above a join), so that its runs were declined. Statistics before version 3 now give up only past 2,000,000 terms.
+Up to there the compiler visits each shared node once, and projects the repeated parts again at the end: 0.2 s for 14
+steps, where 0.2 took 5 to 36 s. Projecting them before the row limits were chosen changed the release, since 0.2's
+memory estimate counts every repetition.
 
 **Cost.** A nested connective is evaluated on all rows of its input, and not only under a mask.
 

@@ -11,7 +11,7 @@ second to compile, which happens only for a block with a selected row.
 That covers numeric errors in the DuckDB executor as well. A regular expression may have 20,000 bytes with its
 repetitions expanded, where a Unicode class counts as 1,500. Compiling took about 1 to 3 µs for each such byte.
 
-**Cost.** The limit on patterns applies to approved requests too. Time that the estimate omits is a class of bugs, and
+**Cost.** Earlier requests are exempt, and [padded instead](bug-limits-stop-approved-requests.md). Time that the estimate omits is a class of bugs, and
 nothing here proves that it has no other member.
 
 **Tests.** `test_the_work_of_duckdb_does_not_double_with_each_step` in `tests/engine/test_repeated_subexpressions.py`,

@@ -25,8 +25,6 @@ from tests.query.harness import (
 PATHS = sorted((Path(__file__).parent / "statistics").rglob("*.toml"))
 # A window over the cells gives values to empty cells, which plain DuckDB does not have.
 FILLED_CELL_NAMES = {"blood_pressure_histogram", "icd_chapters"}
-# A frame also reads empty cells. Both tested years lack week 53, so plain DuckDB is given that row.
-EMPTY_CELL_EDITS = {"respiratory_surveillance": ("\n)\n", " UNION ALL SELECT 53, 0, 0)\n")}
 TRIAL_COUNT = 300
 with_each_statistic = pytest.mark.parametrize("path", PATHS, ids=lambda path: path.stem)
 
@@ -85,8 +83,7 @@ def test_statistic_equals_duckdb_on_the_pooled_rows(path, is_last, snapshots, po
     parameters = choose_parameters(draft, is_last)
     partials = compute_partials(remove_bound(plan), snapshots, parameters)
     table = combine_without_noise(plan, partials, parameters)
-    sql = draft.statistic.sql.replace(*EMPTY_CELL_EDITS.get(path.stem, ("", "")))
-    column_names, expected_rows = run_plain(pooled_database, sql, parameters)
+    column_names, expected_rows = run_plain(pooled_database, draft.statistic.sql, parameters)
     assert partials.any() and expected_rows
     assert table.columns == column_names
     bin_width = get_bin_width(plan, table)

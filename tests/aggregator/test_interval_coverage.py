@@ -125,3 +125,16 @@ def test_quotient_whose_divisor_may_be_near_zero_is_unbounded():
 def test_mean_of_cells_that_may_be_absent_stays_within_their_values():
     table = combine_counts("SELECT avg(n) AS x FROM cells WHERE n >= 5000", [5_000] * 111)
     assert table.intervals[0]["x"] == pytest.approx((5_000, 5_000), rel=0.1)
+
+
+@pytest.mark.parametrize("epsilon", [4, 7, 10])
+def test_interval_covers_a_total_of_many_cells_whose_noise_is_mostly_zero(epsilon):
+    sql = """SELECT sum(n) AS x FROM (SELECT cost, count(*) AS n
+        FROM (SELECT max(total_cost)::INT AS cost FROM visits GROUP BY patient_id) GROUP BY 1)"""
+    release = compile_sql(sql, keys={"cost": {"min": 1, "max": 10_000}}).release
+    generator, units, hits = np.random.default_rng(0), epsilon * 10**9, []
+    for _ in range(30):
+        partials = simulate_partials(release, 100, units, 1, generator)
+        low, high = combine_partials(release, partials, units, {}).intervals[0]["x"]
+        hits.append(low <= 1_000_000 <= high)
+    assert_coverage(hits, sql, may_overcover=True)

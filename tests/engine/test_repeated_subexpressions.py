@@ -98,7 +98,6 @@ def test_a_large_expression_of_version_2_keeps_its_table_of_cut_off_counts():
     assert len(compile_score_with_version_2().release.tables) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its release depends on the inlining")
 def test_version_2_does_not_inline_a_large_expression():
     roots = list_expressions(compile_score_with_version_2().aggregations[0])
     assert sum(1 for root in roots for _ in walk_expression(root)) <= MAX_EXPRESSION_NODES

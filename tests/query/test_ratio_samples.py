@@ -9,7 +9,10 @@ from tests.query.test_sql_cutoffs import DIED, run_statistic, write_patients
 from tests.query.test_sql_shapes import assert_equals_duckdb
 
 DEATHS, STAYS = f"SELECT count(*) AS n FROM visits WHERE {DIED}", "SELECT count(*) AS n FROM visits"
+PATIENTS = "SELECT count(DISTINCT patient_id) AS n FROM visits"
 RATIOS = [
+    f"SELECT n / ({STAYS}) AS x FROM ({DEATHS} GROUP BY discharge_status)",
+    f"SELECT count(*) / ({STAYS}) AS x FROM (SELECT {DIED} AS died FROM visits) WHERE died",
     f"SELECT ({DEATHS}) / ({STAYS}) AS x",
     f"SELECT a.n / (a.n + b.n) AS x FROM ({DEATHS}) a, ({STAYS} WHERE NOT {DIED}) b",
     f"SELECT sum(n) / ({STAYS}) AS x FROM ({DEATHS} GROUP BY sex)",
@@ -52,13 +55,19 @@ def test_aggregations_that_meet_in_no_ratio_keep_their_own_rows(sql, snapshot):
     assert run_statistic(snapshot, sql, 3)[0].rows[0]["x"] == 3_000
 
 
+def test_a_row_outside_the_declared_keys_stays_in_the_sample(snapshot):
+    sql = f"SELECT discharge_status, count(*) / ({STAYS}) AS x FROM visits GROUP BY 1"
+    (row,) = run_statistic(snapshot, sql, 3, keys={"discharge_status": ["died"]})[0].rows
+    assert row["x"] == pytest.approx(0.1, abs=0.015)
+
+
 @pytest.mark.parametrize(
-    "source",
+    "sql",
     [
-        "visits JOIN visits b USING (patient_id)",
-        "visits WHERE diagnosis_code IN ('E11.9', 'I10') GROUP BY diagnosis_code",
+        f"SELECT count(*) / ({STAYS}) FROM visits JOIN visits b USING (patient_id)",
+        f"SELECT a.n / b.n FROM ({PATIENTS} GROUP BY age) a, ({PATIENTS} GROUP BY age // 10) b",
     ],
 )
-def test_a_ratio_without_common_rows_is_refused(source):
+def test_a_ratio_without_common_rows_is_refused(sql):
     with pytest.raises(InvalidRequestError, match=r"max_rows_per_patient .* in one SELECT"):
-        compile_sql(f"SELECT count(*) / ({STAYS}) FROM {source}")
+        compile_sql(sql, 3)

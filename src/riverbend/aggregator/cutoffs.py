@@ -6,13 +6,18 @@ import msgspec
 
 from riverbend.aggregator.margins import compute_margin
 from riverbend.model.release import CutoffCause, ReleaseSpec
+from riverbend.model.statistic import Statistic
 from riverbend.privacy.sensitivity import compute_noise_scales
 
 VERSION_1_NOTICE = (
     "This request was written for Riverbend 0.1, which does not count the patients whom "
     "max_rows_per_patient, [bounds] or the join limit cut off, so any value may be biased, far "
-    "beyond its interval. The intervals also leave out rounding and overflow. To correct this, "
-    "submit it with a higher revision."
+    "beyond its interval. The intervals also leave out rounding, overflow and the errors of 0.1's "
+    "SQL compiler. To correct this, submit it with a higher revision."
+)
+VERSION_2_NOTICE = (
+    "This request keeps the rules of Riverbend 0.2, under which its SQL can give another result "
+    "than DuckDB, beyond its intervals. To correct this, submit it with a higher revision."
 )
 # The probability that noise alone makes a result state that it is biased.
 _FALSE_DETECTION_RATE = 1e-4
@@ -87,10 +92,15 @@ def combine_cutoff_counts(
     return counts
 
 
-def list_cutoff_notices(counts: Sequence[CutoffCount], is_version_1: bool = False) -> list[str]:
-    """Return the sentences that go with every form of a result, the detected counts first."""
-    if is_version_1:
+def list_version_notices(statistic: Statistic) -> list[str]:
+    """Return the notice of a statistic that keeps the SQL rules of an earlier release."""
+    if statistic.is_version_1:
         return [VERSION_1_NOTICE]
+    return [VERSION_2_NOTICE] if statistic.is_before_version_3 else []
+
+
+def list_cutoff_notices(counts: Sequence[CutoffCount]) -> list[str]:
+    """Return the sentences that go with every form of a result, the detected counts first."""
     # Each grouping set has its own count of one limit. The largest one stands for all.
     groups: dict[tuple[object, ...], list[CutoffCount]] = {}
     for count in counts:

@@ -31,6 +31,8 @@ _MIN_WIDTH, _MAX_WIDTH = 80, 1_000
 _TARGET_ELEMENT_COUNT = 200_000
 # The probability that any total of a result is outside its enclosure.
 _ENCLOSURE_ERROR = 0.005
+# Below this scale, rounded continuous noise has another variance than discrete noise.
+_MIN_CONTINUOUS_SCALE = 2
 # The probability that noise makes the estimates read a table's empty cells.
 _FALSE_PRESENCE_RATE = 0.001
 
@@ -62,9 +64,15 @@ def bound_totals(totals: Totals, span: slice, scale: float, width: int) -> Bound
     values = np.array(totals.values[span], "<f8")[:, None]
     generator = default_rng([span.start, zlib.crc32(values.tobytes())])
     shape = len(values), (width - FIRST_REPLICATE) // 2
-    # A sum of Laplace samples is normal, with a variance that has a gamma distribution.
-    noise = np.sqrt(2 * generator.standard_gamma(totals.owner_count, shape))
-    noise = np.rint(noise * generator.standard_normal(shape) * match_continuous_scale(scale))
+    if scale < _MIN_CONTINUOUS_SCALE:
+        probability = -math.expm1(-1 / scale)
+        noise = np.subtract(
+            *generator.negative_binomial(totals.owner_count, probability, (2, *shape))
+        )
+    else:
+        # A sum of Laplace samples is normal, with a variance that has a gamma distribution.
+        noise = np.sqrt(2 * generator.standard_gamma(totals.owner_count, shape))
+        noise = np.rint(noise * generator.standard_normal(shape) * match_continuous_scale(scale))
     margin = _compute_enclosure_margin(totals, scale, totals.owner_count)
     noise = noise.clip(-margin, margin)
     lows = np.hstack([values - margin, values, values + noise, values - noise])
@@ -84,7 +92,7 @@ def mask_present_cells(totals: Totals, table_index: int) -> Flags:
         draw_count = totals.owner_count * item.bin_count
         margins.append(_compute_enclosure_margin(totals, scale, draw_count))
     mask = np.ones((table.cell_count, 3), np.bool_)
-    mask[:, 1] = is_certain = (np.abs(sums).T > margins).any(axis=1)
+    mask[:, 1] = is_certain = (margins < np.abs(sums).T).any(axis=1)
     index = release.row_count_indexes[table_index] if release.row_count_indexes else None
     if index is None:
         return mask

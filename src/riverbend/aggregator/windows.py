@@ -176,7 +176,7 @@ def execute_group(evaluator: Evaluator, group: Group, table: Table, mask: Flags)
     keys = _compute_partition_columns(evaluator, expressions, table)
     order = sort_rows([*keys, np.where(mask[:, 0], 0.0, 1.0)], table.row_count)
     estimates, is_selected = Table(table.row_count, table.columns).take_rows(order), mask[order, :1]
-    estimate_order, output_functions = order, {}
+    estimate_order, output_functions = order, dict[str, str]()
     starts, ends = np.array([0]), np.array([table.row_count])
     if keys:
         starts, ends = map(np.unique, find_runs([key[order] for key in keys], table.row_count))

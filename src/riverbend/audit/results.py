@@ -7,7 +7,12 @@ from typing import Any
 import msgspec
 
 from riverbend.aggregator.combine import CombinedTable, combine_partials
-from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
+from riverbend.aggregator.cutoffs import (
+    CutoffCount,
+    combine_cutoff_counts,
+    list_cutoff_notices,
+    list_version_notices,
+)
 from riverbend.aggregator.verification import verify_partial
 from riverbend.audit.lines import (
     FORMAT_VERSION,
@@ -163,7 +168,7 @@ class ResultVerification:
         for count in counts:
             check_rendering(self._read_line("a cut-off count", "cutoff"), _write_cutoff(count))
         interval_notes = self._verify_rows(table, request)
-        notices = list_cutoff_notices(counts, request.draft.statistic.is_version_1)
+        notices = list_version_notices(request.draft.statistic) + list_cutoff_notices(counts)
         notices = [*notices, *interval_notes]
         note = "Exclusions are not signed: only a hospital's own ledger shows that it sent nothing."
         return ResultReport(

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import logging
 import numbers
 import os
 import sys
@@ -18,6 +19,7 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from msgspec.structs import replace
 
 from riverbend.aggregator.combiner import Combiner
+from riverbend.aggregator.cutoffs import list_version_notices
 from riverbend.client import models
 from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient, check_timeout
 from riverbend.client.result import Result
@@ -40,6 +42,7 @@ from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
     PermissionDeniedError,
+    RiverbendError,
     UnavailableError,
 )
 from riverbend.system.text import check_prose, quote_value
@@ -47,6 +50,7 @@ from riverbend.system.text import check_prose, quote_value
 if TYPE_CHECKING:
     from riverbend.client.estimates import DryRun, RequestCheck
 
+_logger = logging.getLogger(__name__)
 Epsilon = str | Decimal | int | float
 _MAX_OWN_RUN_COUNT = 1000
 _RUN_PAGE_SIZE = 1000
@@ -65,6 +69,16 @@ class ResearcherClient(BaseClient):
     def _own_runs(self) -> dict[str, Signed]:
         """The runs that this client signed and has not read, by id. They need no verification."""
         return {}
+
+    @functools.cached_property
+    def _version_notices(self) -> dict[str, list[str]]:
+        """The notices of the requests of version 2 that this client has compiled, by id."""
+        return {}
+
+    @functools.cached_property
+    def warned_request_ids(self) -> set[str]:
+        """The requests whose version notice the user has seen."""
+        return set()
 
     @functools.cached_property
     def _partial_key(self) -> X25519PrivateKey:
@@ -210,6 +224,27 @@ class ResearcherClient(BaseClient):
         limits.check_run(run)
         return run
 
+    async def _load_version_notices(self, request_id: str) -> list[str]:
+        """Return the notice of a request whose SQL the present rules may compile differently."""
+        draft = (await self._load_request(request_id))[1].request.draft
+        notices = self._version_notices.get(request_id, list_version_notices(draft.statistic))
+        if notices and not draft.statistic.is_version_1 and request_id not in self._version_notices:
+            from riverbend.client.reviews import has_current_plan
+
+            # A paid result is shown, with the notice, even if the schemas are unavailable.
+            with contextlib.suppress(RiverbendError):
+                schemas = [item.schema for item in await self.list_datasets(draft.datasets)]
+                is_current = await asyncio.to_thread(has_current_plan, draft.statistic, schemas)
+                notices = self._version_notices[request_id] = [] if is_current else notices
+        return notices
+
+    async def _log_version_notices(self, request_id: str) -> None:
+        """Warn once per request. Without a handler, logging prints to standard error."""
+        notices = await self._load_version_notices(request_id)
+        if notices and request_id not in self.warned_request_ids:
+            self.warned_request_ids.add(request_id)
+            _logger.warning("request %s: %s", request_id, *notices)
+
     async def _send_run(
         self, run: RunDocument, started_at: float, is_key_new: bool, non_text_names: Sequence[str]
     ) -> hub_calls.RunStatus:
@@ -248,6 +283,7 @@ class ResearcherClient(BaseClient):
                 guess = msgspec.structs.replace(run, parameters=encoded)
                 return await self._send_run(guess, started_at, is_key_new, non_text_names)
         run = await self._complete_run(run, parameters)
+        await self._log_version_notices(run.request_id)
         return await self._send_run(run, started_at, is_key_new, ())
 
     async def submit_run(
@@ -429,6 +465,6 @@ class ResearcherClient(BaseClient):
         document = decode(status.run.payload, RunDocument)
         if document != limits.fill_defaults(document):
             raise PermissionDeniedError(f"the hub changed the datasets or epsilon of run {run_id}")
-        return Result(
-            run, status, signed_request, limits.request, verifier, self._partial_key, self.combiner
-        )
+        notices = await self._load_version_notices(run.request_id)
+        arguments = signed_request, limits.request, verifier, self._partial_key, self.combiner
+        return Result(run, status, *arguments, notices)

@@ -1,6 +1,7 @@
 """A run's result: its verified partials, and their combination."""
 
 import functools
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -40,6 +41,7 @@ class Result:
 
     cutoff_counts estimates how many patients each limit of the request affected, and
     cutoff_notices says so in sentences. Both are empty if no limit can affect any patient.
+    cutoff_notices also says if the request keeps SQL rules that a later release corrected.
     """
 
     def __init__(
@@ -51,6 +53,7 @@ class Result:
         verifier: Verifier,
         partial_key: X25519PrivateKey,
         combiner: Combiner,
+        version_notices: Sequence[str],
     ) -> None:
         self.run = run
         self.state = run.state
@@ -83,8 +86,8 @@ class Result:
             table = combiner.combine_partials(self._build_combination(partials))
             self.rows, self.intervals = table.rows, table.intervals
         self.cutoff_counts = combine_cutoff_counts(request.release, partials, self._epsilon)
-        is_version_1 = bool(partials) and request.draft.statistic.is_version_1
-        self.cutoff_notices = list_cutoff_notices(self.cutoff_counts, is_version_1)
+        self._version_notices = list(version_notices) if partials else []
+        self.cutoff_notices = self._version_notices + list_cutoff_notices(self.cutoff_counts)
 
     def _build_combination(self, partials: list[list[int]]) -> Combination:
         release, domains = self.request.release, self.request.draft.statistic.parameters
@@ -107,15 +110,15 @@ class Result:
     def to_pandas(self) -> "pandas.DataFrame":
         """Return the rows as a data frame. This needs the notebook extra.
 
-        An exclusion, a likely cut-off or a request from 0.1 adds a column, which pandas' own
-        exports keep.
+        An exclusion, a likely cut-off or an earlier release's SQL rules add a column, which
+        pandas' own exports keep.
         """
         try:
             import pandas
         except ImportError as error:
             message = "to_pandas() needs pandas: pip install 'riverbend[notebook]'"
             raise ImportError(message) from error
-        may_be_biased = self.request.draft.statistic.is_version_1 or any(
+        may_be_biased = bool(self._version_notices) or any(
             count.low > 0 for count in self.cutoff_counts
         )
         cells = self.caveats._replace(is_cutoff_detected=may_be_biased).get_warning_cells()

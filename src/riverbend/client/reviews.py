@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from riverbend.aggregator.cutoffs import list_version_notices
 from riverbend.aggregator.description import describe_release
 from riverbend.client.models import Dataset, Request
 from riverbend.model.release import CellTable, ReleaseSpec
@@ -26,6 +27,8 @@ class Review(NamedTuple):
 
     summary: list[str]
     warnings: list[str]
+    # Whether the SQL is accepted, with the plan that the newest version of statistics gives it.
+    has_current_plan: bool = True
 
 
 def review_request(request: Request, datasets: Sequence[Dataset], hospital: str) -> Review:
@@ -49,7 +52,7 @@ def add_other_warnings(
         if other != schema:
             for warning in _review_encoded(encode(statistic), encode(other)).warnings:
                 messages.setdefault(warning, f"With the schema of {dataset}: {warning}")
-    return Review(review.summary, list(messages.values()))
+    return review._replace(warnings=list(messages.values()))
 
 
 @functools.lru_cache(maxsize=256)
@@ -60,9 +63,11 @@ def _review_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Review:
     try:
         plan = compile_statistic(statistic, schema)
     except InvalidRequestError as error:
-        return Review(["Nothing with the present schema, which refuses its SQL."], [str(error)])
+        summary = ["Nothing with the present schema, which refuses its SQL."]
+        return Review(summary, [str(error)], has_current_plan=False)
     review = review_plan(plan, schema, statistic.parameters)
     if statistic.is_before_version_3:
+        is_same = False
         release_name = f"Riverbend {'0.1' if statistic.is_version_1 else '0.2'}"
         try:
             newest_plan = compile_statistic(replace(statistic, version=3), schema)
@@ -71,12 +76,16 @@ def _review_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Review:
         else:
             is_same = has_same_release(newest_plan, plan.release, plan.columns_read)
             is_same &= newest_plan.aggregations == plan.aggregations
-            if not is_same and not statistic.is_version_1:
-                review.warnings.append(
-                    f"This request keeps the rules of {release_name}, under which its SQL can give "
-                    "another result than DuckDB. A higher revision gets the corrected rules."
-                )
+            if statistic.is_version_1 or not is_same:
+                review.warnings.extend(list_version_notices(statistic))
+        return review._replace(has_current_plan=is_same and not statistic.is_version_1)
     return review
+
+
+def has_current_plan(statistic: Statistic, schemas: Sequence[Schema]) -> bool:
+    """Return whether there are schemas, and version 3 has statistic's plan for each of them."""
+    reviews = [_review_encoded(encode(statistic), encode(schema)) for schema in schemas]
+    return bool(reviews) and all(review.has_current_plan for review in reviews)
 
 
 def review_plan(

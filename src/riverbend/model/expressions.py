@@ -166,15 +166,21 @@ def walk_expression(expression: Expression) -> Iterator[Expression]:
             stack.extend(node.arguments)
 
 
+def list_distinct_nodes(*expressions: Expression | None) -> list[Expression]:
+    """Return the nodes of `expressions`, visiting an object once however many nodes share it."""
+    nodes: dict[int, Expression] = {}
+    stack = list(expressions)
+    while stack:
+        if (node := stack.pop()) is not None and id(node) not in nodes:
+            nodes[id(node)] = node
+            if isinstance(node, Operation | Call):
+                stack.extend(node.arguments)
+    return list(nodes.values())
+
+
 def get_column_names(*expressions: Expression | None) -> set[str]:
     """Return the names of the columns that `expressions` read."""
-    return {
-        node.name
-        for expression in expressions
-        if expression is not None
-        for node in walk_expression(expression)
-        if isinstance(node, Column)
-    }
+    return {node.name for node in list_distinct_nodes(*expressions) if isinstance(node, Column)}
 
 
 def is_shifted_date(operation: Operation) -> bool:

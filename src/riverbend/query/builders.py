@@ -371,12 +371,16 @@ def substitute_expressions(
     expression: Expression, replacements: Mapping[Expression, Expression]
 ) -> Expression:
     """Return `expression` with the outermost occurrences of the keys of `replacements` replaced."""
-    if expression in replacements:
-        return replacements[expression]
-    if not isinstance(expression, Operation | Call):
-        return expression
-    arguments = [substitute_expressions(item, replacements) for item in expression.arguments]
-    return replace_arguments(expression, arguments)
+    results: dict[int, Expression] = {}
+
+    def substitute_node(node: Expression) -> Expression:
+        if node in replacements:
+            return replacements[node]
+        if id(node) not in results and isinstance(node, Operation | Call):
+            results[id(node)] = replace_arguments(node, map(substitute_node, node.arguments))
+        return results.get(id(node), node)
+
+    return substitute_node(expression)
 
 
 def replace_arguments(expression: Operation | Call, arguments: Iterable[Expression]) -> Expression:

@@ -46,6 +46,7 @@ from riverbend.query.optimizer import passes as optimizer
 from riverbend.query.optimizer.join_rewrites import lower_output_joins, rewrite_patient_joins
 from riverbend.query.optimizer.match_aggregates import substitute_part
 from riverbend.query.optimizer.pair_rewrites import PairRewriter
+from riverbend.query.optimizer.shared_expressions import project_shared_expressions
 from riverbend.query.plan import Aggregation, Plan
 from riverbend.query.ratio_samples import share_ratio_samples
 from riverbend.query.refusals import RefusalError, locate_refusals
@@ -84,10 +85,16 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
         parts += list_expressions(tuple((node.partition_by, node.order_by) for node in windows))
     for part in parts:
         flow.trace_expressions([part])
-    aggregations = [
-        item if statistic.is_version_1 else merge_samples(item, index, flow.combinations)
-        for index, (_, item) in enumerate(compilation.aggregations.values())
-    ]
+    aggregations = []
+    for index, (select, aggregation) in enumerate(compilation.aggregations.values()):
+        if not statistic.is_version_1:
+            aggregation = merge_samples(aggregation, index, flow.combinations)
+        if not statistic.is_before_version_3:
+            with locate_refusals(select):
+                compilation.checks.overflow.check_operator_casts(aggregation.input)
+        if compilation.exact_forms:
+            aggregation = _apply_exact_forms(aggregation, compilation.exact_forms)
+        aggregations.append(aggregation)
     if not statistic.is_before_version_3:
         parts += list_expressions(tuple(walk_relation(query.relation)))
         with locate_refusals(root):
@@ -104,6 +111,7 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     cardinalities, texts = compilation.cardinalities, compilation.checks.text_lengths
     arguments = cost_class, duckdb_reason is not None, statistic.is_version_1
     aggregations = [add_row_limits(item, cardinalities, texts, *arguments) for item in aggregations]
+    aggregations = list(map(project_shared_expressions, aggregations))
     patient_seconds = estimate_patient_seconds(
         aggregations, cardinalities, compilation.inference, *arguments
     )
@@ -152,10 +160,6 @@ def _check_size(compilation: Compilation, output: Relation) -> None:
 
 def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> Aggregation:
     is_before_version_3 = compilation.declarations.is_before_version_3
-    if not is_before_version_3:
-        compilation.checks.overflow.check_operator_casts(aggregation.input)
-    if compilation.exact_forms:
-        aggregation = _apply_exact_forms(aggregation, compilation.exact_forms)
     relation = aggregation.input
     # Turning a left join into an inner or anti join exposes more constants to a second pass.
     for _ in range(2):
@@ -166,7 +170,8 @@ def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> A
     relation = rewrite_patient_joins(optimizer.prune_columns(relation, names), compilation)
     compilation.cardinalities.check_patient_work(relation)
     aggregation = replace(aggregation, input=relation)
-    check_plan_depth(aggregation)
+    if not is_before_version_3:
+        check_plan_depth(aggregation)
     # A request of version 1 keeps its joins, since they decide which patients it leaves out.
     if not compilation.declarations.is_version_1:
         rewriter = PairRewriter(

@@ -6,6 +6,7 @@ MAX_NESTING = 32
 # The depth of the syntax tree or of an expression; a chain of AND or of OR counts once.
 MAX_DEPTH = 128
 # The longest chain of expressions and operators over patients' rows, through all CTEs.
+# Like MAX_REGEXP_SIZE, it applies from version 3, since earlier requests were approved without it.
 MAX_PLAN_DEPTH = 600
 # Enough for any SQL within the limits, so that acceptance does not depend on the caller's depth.
 RECURSION_LIMIT = 10_000

@@ -8,12 +8,14 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from riverbend.model.expressions import Column, Expression
-from riverbend.model.relations import Filter, get_columns
-from riverbend.model.release import CutoffCause
+from riverbend.model.expressions import Constant, Expression
+from riverbend.model.relations import Filter, Project, Relation, get_columns
+from riverbend.model.release import CutoffCause, Key
 from riverbend.query import builders as build
+from riverbend.query.analysis.domains import Domain
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.noise_flow import ALL_CELLS, Quotient
+from riverbend.query.optimizer.shared_expressions import count_nodes
 from riverbend.query.plan import Aggregation, Contribution, Sample
 from riverbend.query.refusals import RefusalError
 from riverbend.query.release_equality import renumber_columns
@@ -21,40 +23,117 @@ from riverbend.query.samples import find_components, unite_conditions
 
 # The index of an aggregation, and that of one of its samples.
 _SampleId = tuple[int, int]
+# Each aggregation of a ratio evaluates the conditions of all, with their projections inlined.
+_MAX_INLINED_NODES = 5_000
 
 
 class _Operand:
-    """A sample, as a condition on the input of its aggregation's last filters."""
+    """An aggregation whose last filters have become a condition, so that it can sample more."""
 
-    def __init__(self, aggregation: Aggregation, sample_index: int) -> None:
+    def __init__(self, aggregation: Aggregation) -> None:
         self.aggregation = aggregation
-        self.source, self.filter = aggregation.input, build.make_and()
-        while isinstance(self.source, Filter):
-            self.filter = build.make_and(self.source.condition, self.filter)
+        self.source = aggregation.input
+        self._definitions: dict[Expression, Expression] = {}
+        self._keys = list(aggregation.keys)
+        chain = []
+        while isinstance(self.source, Filter | Project):
+            chain.append(self.source)
             self.source = self.source.input
-        self.condition = build.make_and(self.filter, aggregation.samples[sample_index].condition)
+        self._rows: Relation = self.source
+        self._filter = build.make_and()
+        for node in reversed(chain):
+            if isinstance(node, Filter):
+                self._filter = build.make_and(self._filter, node.condition)
+                continue
+            self._rows = replace(node, input=self._rows)
+            for item in node.definitions:
+                inlined = build.substitute_expressions(item.expression, self._definitions)
+                self._definitions[item.output] = inlined
 
-    def translate_expression(self, expression: Expression, origin: "_Operand") -> Expression:
-        """Return an expression of the source of `origin` as one of this, equal source."""
-        names: dict[Expression, Column] = dict(
-            zip(get_columns(origin.source), get_columns(self.source), strict=True)
+    def get_condition(self, sample_index: int) -> Expression:
+        """Return the test for a row of one of the aggregation's own samples."""
+        return build.make_and(self._filter, self.aggregation.samples[sample_index].condition)
+
+    def translate_expression(self, expression: Expression, target: "_Operand") -> Expression:
+        """Return `expression` over the source of `target`, which differs only in column names."""
+        inlined = build.substitute_expressions(expression, self._definitions)
+        if count_nodes(inlined) > _MAX_INLINED_NODES:
+            raise _create_refusal()
+        pairs = zip(get_columns(self.source), get_columns(target.source), strict=True)
+        return build.substitute_expressions(inlined, dict(pairs))
+
+    def list_partial_keys(self, inference: DomainInference) -> list[int]:
+        """Return the indexes of the keys for which an unfiltered row may have no cell."""
+        return [
+            index
+            for index, key in enumerate(self.aggregation.table.keys)
+            if not _has_all_values(key, inference.infer_domain(self._keys[index], self._rows))
+        ]
+
+    def complete_key(self, index: int) -> None:
+        """Give a row without a cell the key's first value, and let it contribute nothing."""
+        if self.aggregation.counts_without_cell:
+            raise _create_refusal()
+        expression, key = self._keys[index], self.aggregation.table.keys[index]
+        options = [Constant(value, key.type) for value in key.values if value is not None]
+        is_null = build.make_is_null(expression) if None in key.values else None
+        has_cell = build.make_connective("or", [build.make_in(expression, options), is_null])
+        self._keys[index] = build.make_case(has_cell, expression, Constant(key.values[0], key.type))
+        self._filter = build.make_and(self._filter, has_cell)
+
+    def build_aggregation(self, conditions: Mapping[int, Expression | None]) -> Aggregation:
+        """Give the samples `conditions`, by index. A row that they add contributes nothing."""
+        contributions, samples = list(self.aggregation.contributions), []
+        for index, sample in enumerate(self.aggregation.samples):
+            own_condition = self.get_condition(index)
+            for component_index in sample.component_indexes:
+                item = contributions[component_index]
+                entry_condition = build.make_condition(own_condition, item.condition)
+                contributions[component_index] = Contribution(entry_condition, item.value)
+            tests = tuple(
+                replace(test, condition=build.make_and(own_condition, test.condition))
+                if test.condition
+                else test
+                for test in sample.cutoff_tests
+            )
+            condition = conditions.get(index, build.make_condition(own_condition))
+            samples.append(Sample(condition, sample.component_indexes, tests))
+        condition = unite_conditions([item.condition for item in samples])
+        return replace(
+            self.aggregation,
+            input=self._rows if condition is None else Filter(self._rows, condition),
+            keys=tuple(self._keys),
+            contributions=tuple(contributions),
+            samples=tuple(samples),
         )
-        return build.substitute_expressions(expression, names)
+
+
+def _has_all_values(key: Key, domain: Domain) -> bool:
+    values = domain.list_values(key.type)
+    return values is not None and {*values, *[None] * domain.is_nullable} <= set(key.values)
 
 
 def share_ratio_samples(
     aggregations: Sequence[Aggregation], quotients: Collection[Quotient], inference: DomainInference
 ) -> list[Aggregation]:
     """Return `aggregations` with one condition for the samples of each quotient, or refuse it."""
-    conditions: list[dict[int, Expression]] = [{} for _ in aggregations]
     causes: tuple[CutoffCause, ...] = ("rows", "groups")
-    for cause in causes:
-        for group in _group_samples(aggregations, quotients, cause):
-            operands = [_Operand(aggregations[table], index) for table, index in group]
-            shared = _unite_operands(operands, cause, inference)
-            for (table, index), condition in zip(group, shared, strict=True):
-                conditions[table][index] = condition
-    return list(map(_widen_samples, aggregations, conditions))
+    groups = [
+        (cause, item) for cause in causes for item in _group_samples(aggregations, quotients, cause)
+    ]
+    operands = {table: _Operand(aggregations[table]) for _, group in groups for table, _ in group}
+    for cause, group in groups:
+        _align_operands([operands[table] for table, _ in group], cause, inference)
+    conditions: dict[int, dict[int, Expression | None]] = {table: {} for table in operands}
+    for _, group in groups:
+        members = [(operands[table], operands[table].get_condition(i)) for table, i in group]
+        for table, index in group:
+            parts = (item.translate_expression(test, operands[table]) for item, test in members)
+            conditions[table][index] = unite_conditions(list(map(build.make_condition, parts)))
+    return [
+        operands[table].build_aggregation(conditions[table]) if table in operands else item
+        for table, item in enumerate(aggregations)
+    ]
 
 
 def _group_samples(
@@ -82,63 +161,33 @@ def _group_samples(
     return sorted(map(sorted, groups))
 
 
-def _unite_operands(
+def _align_operands(
     operands: Sequence[_Operand], cause: CutoffCause, inference: DomainInference
-) -> list[Expression]:
-    """Return the test for a row of any of `operands`, over the source of each one."""
+) -> None:
+    """Ensure that one condition gives `operands` the same rows, or cells, to choose from."""
     if len({renumber_columns(item.source) for item in operands}) > 1:
         raise _create_refusal()
-    conditions, selecting_keys = [], set()
-    for operand in operands:
-        parts = [operand.translate_expression(item.condition, item) for item in operands]
-        condition = build.make_and(unite_conditions([build.make_condition(item) for item in parts]))
-        conditions.append(condition)
-        # A row without a cell leaves the sample, and a count of patients samples her cells.
-        keys = set()
-        aggregation = operand.aggregation
-        for expression, key in zip(aggregation.keys, aggregation.table.keys, strict=True):
-            domain = inference.infer_domain(expression, operand.source, condition)
-            values, nulls = domain.list_values(key.type), [None] * domain.is_nullable
-            if cause == "groups" or values is None or not {*values, *nulls} <= set(key.values):
-                shared_expression = operands[0].translate_expression(expression, operand)
-                keys.add((shared_expression, frozenset(key.values)))
-        selecting_keys.add(frozenset(keys))
-    if len(selecting_keys) > 1:
-        raise _create_refusal()
-    return conditions
-
-
-def _widen_samples(aggregation: Aggregation, conditions: Mapping[int, Expression]) -> Aggregation:
-    """Give the samples `conditions`, by index. A row that they add contributes nothing."""
-    operands = [_Operand(aggregation, index) for index in range(len(aggregation.samples))]
-    if all(condition == operands[index].condition for index, condition in conditions.items()):
-        return aggregation
-    contributions, samples = list(aggregation.contributions), []
-    for index, (operand, sample) in enumerate(zip(operands, aggregation.samples, strict=True)):
-        for component_index in sample.component_indexes:
-            item = contributions[component_index]
-            entry_condition = build.make_condition(operand.condition, item.condition)
-            contributions[component_index] = Contribution(entry_condition, item.value)
-        tests = tuple(
-            replace(test, condition=build.make_and(operand.condition, test.condition))
-            if test.condition
-            else test
-            for test in sample.cutoff_tests
+    # A row without a cell leaves the sample, and a count of patients chooses among her cells.
+    key_sets = set()
+    for item in operands:
+        expressions, keys = item.aggregation.keys, item.aggregation.table.keys
+        indexes = range(len(keys)) if cause == "groups" else item.list_partial_keys(inference)
+        key_sets.add(
+            frozenset(
+                (item.translate_expression(expressions[i], operands[0]), frozenset(keys[i].values))
+                for i in indexes
+            )
         )
-        condition = build.make_condition(conditions.get(index, operand.condition))
-        samples.append(Sample(condition, sample.component_indexes, tests))
-    source, condition = operands[0].source, unite_conditions([item.condition for item in samples])
-    return replace(
-        aggregation,
-        input=source if condition is None else Filter(source, condition),
-        contributions=tuple(contributions),
-        samples=tuple(samples),
-    )
+    if len(key_sets) > 1 and cause == "groups":
+        raise _create_refusal()
+    for item in operands if len(key_sets) > 1 else ():
+        for index in item.list_partial_keys(inference):
+            item.complete_key(index)
 
 
 def _create_refusal() -> RefusalError:
     return RefusalError(
-        "it divides aggregates of SELECTs that read different rows or keys, and "
+        "it divides aggregates of SELECTs that differ in more than WHERE, and "
         "max_rows_per_patient would cut off each separately, so that 3 of 30 could become 3 of 3; "
         "compute both in one SELECT, as in COUNT(*) FILTER (WHERE ...) / COUNT(*), if necessary "
         "over a UNION ALL of their rows, or aggregate per patient first"

@@ -8,7 +8,6 @@ import logging
 import os
 import signal
 import socket
-import sys
 import time
 from dataclasses import dataclass
 from typing import NoReturn
@@ -18,6 +17,7 @@ from numpy.typing import NDArray
 
 from riverbend.engine.recovery import execute_with_recovery
 from riverbend.engine.scalars.binder import Parameters
+from riverbend.engine.stack import raise_stack_limits
 from riverbend.engine.version import ENGINE_VERSION
 from riverbend.model.request_file import validate_draft
 from riverbend.model.statistic import decode_parameters
@@ -30,7 +30,6 @@ from riverbend.privacy.noise import add_noise, derive_randomness
 from riverbend.protocol.documents import RunDocument, extract_signed_part
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import seal_values
-from riverbend.query.limits import RECURSION_LIMIT
 from riverbend.storage.checksums import get_checksum_path
 from riverbend.storage.format import SnapshotError
 from riverbend.system.configuration import NodeConfig
@@ -227,6 +226,5 @@ class _Worker:
 
 if __name__ == "__main__":
     lower_priority()
-    # Executing a plan recurses as deeply as compiling it.
-    sys.setrecursionlimit(max(sys.getrecursionlimit(), RECURSION_LIMIT))
+    raise_stack_limits()
     run_template(_Worker)

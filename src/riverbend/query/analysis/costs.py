@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from riverbend.model.expressions import (
     TEXT,
     Call,
-    walk_expression,
+    list_distinct_nodes,
 )
 from riverbend.model.relations import (
     Filter,
@@ -54,7 +54,7 @@ class CostAnalysis:
         roots = (root for part in parts for root in list_expressions(part))
         return any(
             not tables.has_table(node)
-            for node in dict.fromkeys(node for root in roots for node in walk_expression(root))
+            for node in dict.fromkeys(node for root in roots for node in list_distinct_nodes(root))
             if isinstance(node, Call) and TEXT in (node.type, node.arguments[-1].type)
         )
 

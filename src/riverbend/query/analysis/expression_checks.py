@@ -26,7 +26,7 @@ class ExpressionChecks:
     def __init__(self, inference: DomainInference, is_before_version_3: bool) -> None:
         self.text_lengths = TextLengthCheck(inference)
         self.overflow = OverflowCheck(inference, is_before_version_3)
-        self._patterns = PatternCheck(inference)
+        self._patterns = PatternCheck(inference, limits_size=not is_before_version_3)
         self._measurements: dict[int, _Measurement] = {}
         self._used_node_count = 0
 

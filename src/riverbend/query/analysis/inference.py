@@ -15,6 +15,7 @@ from riverbend.model.expressions import (
     Operation,
     Parameter,
     ValueType,
+    list_distinct_nodes,
     walk_expression,
 )
 from riverbend.model.relations import (
@@ -80,7 +81,7 @@ class DomainInference:
         self._parameter_domains = parameter_domains
         self._is_before_version_3 = is_before_version_3
         self._facts: dict[int, tuple[Relation, _RowFacts]] = {}
-        self._list_nodes = functools.cache(lambda root: dict.fromkeys(walk_expression(root)))
+        self._list_nodes = functools.cache(lambda root: dict.fromkeys(list_distinct_nodes(root)))
         self._step_count = 0
 
     def infer_domain(
@@ -89,6 +90,20 @@ class DomainInference:
         """Return the domain of `expression` over the rows of `relation` that meet `condition`."""
         facts = _RowFacts({}) if relation is None else self._get_facts(relation)
         return self._infer(expression, facts if condition is None else facts.assume(condition))
+
+    def infer_coarse_domain(self, expression: Expression, relation: Relation) -> Domain:
+        """Return a superset of the domain from its operands' ranges, visiting each node once."""
+
+        @functools.cache
+        def infer_node(node: Expression) -> Domain:
+            if not isinstance(node, Operation | Call):
+                return self.infer_domain(node, relation)
+            if is_operation(node, "case"):
+                results = (*node.arguments[1::2], node.arguments[-1])
+                return unite_domains(list(map(infer_node, results)), node.type)
+            return self._derive_domain(node, list(map(infer_node, node.arguments)))
+
+        return infer_node(expression)
 
     def _charge_steps(self, count: int) -> None:
         self._step_count += count
@@ -229,6 +244,9 @@ class DomainInference:
             return domain
         domains = [self._infer(item, facts, is_narrowed) for item in expression.arguments]
         self._charge_steps(100)
+        return self._derive_domain(expression, domains)
+
+    def _derive_domain(self, expression: Operation | Call, domains: Sequence[Domain]) -> Domain:
         domain = derive_range(expression, domains)
         may_fail = not self._is_before_version_3 and may_leave_type_range(expression, domains)
         return domain.allow_null() if may_fail else domain
@@ -377,9 +395,12 @@ def is_rejecting_null(condition: Expression, target: Expression) -> bool:
 
 
 def _is_propagating_null(expression: Expression, target: Expression) -> bool:
-    if expression == target:
-        return True
-    if isinstance(expression, Operation) and expression.operator in NULL_SKIPPING_OPERATORS:
-        return False
-    arguments = expression.arguments if isinstance(expression, Operation | Call) else ()
-    return any(_is_propagating_null(argument, target) for argument in arguments)
+    stack, visited_ids = [expression], set()
+    while stack:
+        if (node := stack.pop()) == target:
+            return True
+        skips_null = isinstance(node, Operation) and node.operator in NULL_SKIPPING_OPERATORS
+        if isinstance(node, Operation | Call) and not skips_null and id(node) not in visited_ids:
+            visited_ids.add(id(node))
+            stack += node.arguments
+    return False

@@ -14,7 +14,7 @@ from riverbend.model.expressions import (
     Expression,
     Operation,
     get_column_names,
-    walk_expression,
+    list_distinct_nodes,
 )
 from riverbend.model.relations import (
     Filter,
@@ -75,7 +75,7 @@ class KernelMemory:
             *parts,
             *((item, self._count_held_rows(item)) for item in relations),
         ):
-            nodes = {node for item in list_expressions(part) for node in walk_expression(item)}
+            nodes = {node for item in list_expressions(part) for node in list_distinct_nodes(item)}
             vectors = [node for node in nodes if get_column_names(node)]
             byte_count = sum(_VALUE_BYTES.get(node.type.kind, 8) for node in vectors)
             steps.append(
@@ -124,5 +124,5 @@ class KernelMemory:
 
 
 def _reads_one_text(call: Call) -> bool:
-    columns = {node for node in walk_expression(call) if isinstance(node, Column)}
+    columns = {node for node in list_distinct_nodes(call) if isinstance(node, Column)}
     return [column.type for column in columns] == [TEXT]

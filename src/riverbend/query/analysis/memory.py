@@ -75,6 +75,8 @@ class MemoryAnalysis:
         # The bytes of the intermediate results of all expressions: for one row, and for all rows.
         self._scratch_row_bytes = self._scratch_bytes = 0
         self._expression_bytes = 0
+        # The characters, bytes and scratch bytes of each expression that has been measured.
+        self._measurements: dict[Expression, tuple[int, int, int]] = {}
 
     def compute_patient_bytes(self) -> int:
         """Return the bound. It omits scratch vectors that fit in MAX_SCRATCH_BYTES."""
@@ -120,6 +122,11 @@ class MemoryAnalysis:
             return 0, 0
         if isinstance(expression, Column):
             return self._text_sizes.get(expression.name, (0, 0))
+        if expression in self._measurements:
+            length, byte_count, scratch_bytes = self._measurements[expression]
+            self._expression_bytes += scratch_bytes
+            return length, byte_count
+        earlier_bytes = self._expression_bytes
         arguments = expression.arguments if isinstance(expression, Operation | Call) else ()
         sizes = [self._measure_text(argument) for argument in arguments]
         length = byte_count = 0
@@ -132,6 +139,7 @@ class MemoryAnalysis:
             # An operation only chooses a text. A call builds one in an arena that doubles.
             built_bytes = 2 * byte_count if isinstance(expression, Call) else 0
             self._expression_bytes += _TEXT_HEADER_BYTES + built_bytes
+        self._measurements[expression] = length, byte_count, self._expression_bytes - earlier_bytes
         return length, byte_count
 
     def _define_columns(self, relation: Relation) -> None:

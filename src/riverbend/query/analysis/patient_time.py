@@ -36,6 +36,7 @@ from riverbend.query.analysis.costs import sorts_rows
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.join_search import is_searched
 from riverbend.query.analysis.lookup_tables import LookupTables
+from riverbend.query.analysis.pattern_checks import measure_regexp
 from riverbend.query.plan import Aggregation, CostClass
 from riverbend.query.rewriting import list_expressions
 
@@ -74,6 +75,8 @@ _MAX_CACHED_ROW_COUNT = 2**17
 _KERNEL_CALL_TIME, _DUCKDB_CALL_TIME = 500, 2_000_000
 # Per character of a text, and for a regular expression also per element of the pattern.
 _CHARACTER_TIME = 10
+# To compile a regular expression, per byte with its repetitions expanded.
+_REGEXP_BYTE_TIME = 1000
 # The characters of a stored code, and the most repetitions that DuckDB accepts in a pattern.
 _CODE_LENGTH, _MAX_REPETITION_COUNT = 8, 1000
 # The units for which engine/scalars/calls.py evaluates a date function without DuckDB.
@@ -145,6 +148,7 @@ class _PatientTime:
         time = self._estimate_expression_time(self._aggregation, self._count_rows(relation))
         # Each lookup table has an entry for a code that only she has.
         time += sum(map(self._estimate_text_time, self._lengths))
+        time += sum(map(self._estimate_compilation_time, self._lengths))
         return (time + sum(map(self._estimate_operator_time, walk_relation(relation)))) / 1e9
 
     def _measure_text(self, node: Expression) -> int:
@@ -174,6 +178,13 @@ class _PatientTime:
         if isinstance(argument, Constant):
             return (argument.value,)
         return self._inference.infer_domain(argument, None).list_values(argument.type) or (None,)
+
+    def _estimate_compilation_time(self, node: Expression) -> int:
+        """Return the time to compile a pattern that only a request before version 3 may have."""
+        if not (isinstance(node, Call) and node.function.startswith("regexp")):
+            return 0
+        size = max(measure_regexp(str(item)) for item in self._list_values(node.arguments[1]))
+        return size * _REGEXP_BYTE_TIME * (size > limits.MAX_REGEXP_SIZE)
 
     def _estimate_text_time(self, node: Expression) -> int:
         """Return the time of one evaluation that grows with the lengths of its text and pattern."""

@@ -37,8 +37,9 @@ _UNICODE_CLASS_SIZE = 1500
 class PatternCheck:
     """Tries each public argument of a function with every value that it can take."""
 
-    def __init__(self, inference: DomainInference) -> None:
+    def __init__(self, inference: DomainInference, limits_size: bool = True) -> None:
         self._inference = inference
+        self._limits_size = limits_size
         self._checked_calls: set[Call] = set()
 
     def check_arguments(self, expression: Expression) -> None:
@@ -57,7 +58,7 @@ class PatternCheck:
         if expression.function in ("like_escape", "ilike_escape"):
             _check_like_patterns(options[1])
             _check_escapes(options[1], options[2], expression.function == "ilike_escape")
-        if expression.function.startswith("regexp"):
+        if expression.function.startswith("regexp") and self._limits_size:
             _check_regexp_sizes(options[1])
         rows = itertools.islice(itertools.product(*options), limits.MAX_PATTERNS + 1)
         calls = dict.fromkeys(_make_sample_call(expression, row) for row in rows)
@@ -69,7 +70,9 @@ class PatternCheck:
                 "formats, counting each value of a parameter; use LIKE or IN"
             )
         try:
-            results = evaluate_constants(new_calls, {}) if new_calls else []
+            # No signal interrupts DuckDB while it binds a statement, so each is short.
+            chunks = (new_calls[index : index + 8] for index in range(0, len(new_calls), 8))
+            results = [value for chunk in chunks for value in evaluate_constants(chunk, {})]
         except InvalidRequestError as error:
             raise RefusalError(f"its pattern or format is invalid ({error}); correct it") from None
         if None in results and expression.function != "strptime":
@@ -104,14 +107,14 @@ def _check_like_patterns(patterns: Iterable[Value]) -> None:
 def _check_regexp_sizes(patterns: Iterable[Value]) -> None:
     """Bound the time to compile each pattern, which an executor spends only if it has a row."""
     for pattern in patterns:
-        if _measure_regexp(str(pattern)) > limits.MAX_REGEXP_SIZE:
+        if measure_regexp(str(pattern)) > limits.MAX_REGEXP_SIZE:
             raise RefusalError(
                 f"with its repetitions expanded, the pattern {quote_value(pattern)} is over the "
                 f"limit of {limits.MAX_REGEXP_SIZE} bytes; write + or * in place of {{n}}"
             )
 
 
-def _measure_regexp(pattern: str) -> int:
+def measure_regexp(pattern: str) -> int:
     """Return the bytes of `pattern` after each counted repetition is expanded."""
     # For each open group, the size of each of its items.
     groups = [[0]]

@@ -76,7 +76,7 @@ def bind_list(block: QueryBlock, node: exp.Expr) -> list[Expression]:
 def make_list_test(block: QueryBlock, value: Expression, items: list[Expression]) -> Expression:
     """Return whether a list of `items` contains `value`. Unlike IN (...), it ignores NULL items."""
     test = build.make_in(value, items)
-    if block.is_before_version_3 or (items and not any(map(block.is_nullable, items))):
+    if block.is_before_version_3 or not any(map(block.is_nullable, items)):
         return test
     return build.make_case(build.make_is_present(value), build.make_is_true(test))
 
@@ -121,6 +121,8 @@ def _generate_series(block: QueryBlock, node: exp.Expr) -> list[Expression]:
     months, days = (evaluate_constant(part, description) for part in step)
     if not (isinstance(stop, int) and isinstance(months, int) and isinstance(days, int)):
         raise RefusalError("its arguments must not be NULL")
+    if not (months or days or block.is_before_version_3):
+        raise RefusalError("its step must not be 0")
     first_term = decode_value(start, value_type)
     if months and (days or (isinstance(first_term, datetime.date) and first_term.day > 28)):
         # DuckDB adds each step to the previous term, so a day that one month lacks stays reduced.
@@ -138,7 +140,10 @@ def _generate_series(block: QueryBlock, node: exp.Expr) -> list[Expression]:
     values = itertools.takewhile(
         lambda value: isinstance(value, int) and (value - stop) * direction < excess, candidates
     )
-    return [Constant(value, value_type) for value in values]
+    terms: list[Expression] = [Constant(value, value_type) for value in values]
+    if not block.is_before_version_3:
+        _check_row_count(len(terms))
+    return terms
 
 
 def bind_variable_series(block: QueryBlock, node: exp.Expr) -> tuple[BoundQuery, Expression]:

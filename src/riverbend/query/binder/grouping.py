@@ -28,6 +28,8 @@ class SelectItem(NamedTuple):
 
     name: str
     node: exp.Expr
+    # Whether `name` is an alias, which takes precedence over earlier items. Never before version 3.
+    overrides_name: bool = False
 
 
 def find_select_aggregates(select: exp.Expr) -> list[exp.Expr]:
@@ -44,9 +46,9 @@ def find_item(items: Sequence[SelectItem], node: exp.Expr) -> SelectItem | None:
             raise RefusalError(f"a column position must be from 1 to {len(items)}", node)
         return items[int(node.name) - 1]
     is_name = isinstance(node, exp.Column) and not node.table
-    return next(
-        (item for item in items if is_name and item.name.lower() == node.name.lower()), None
-    )
+    matches = [item for item in items if is_name and item.name.lower() == node.name.lower()]
+    aliases = [item for item in reversed(matches) if item.overrides_name]
+    return next(iter(aliases or matches), None)
 
 
 def apply_grouping(block: QueryBlock, select: exp.Expr, items: Sequence[SelectItem]) -> None:

@@ -29,8 +29,10 @@ from riverbend.model.relations import (
     get_output_names,
 )
 from riverbend.query import builders as build
+from riverbend.query.analysis.domains import Domain
 from riverbend.query.analysis.inference import DomainInference, is_rejecting_null
 from riverbend.query.analysis.join_search import is_searched
+from riverbend.query.optimizer.shared_expressions import MAX_REPEATED_NODES, count_nodes
 from riverbend.query.optimizer.simplification import simplify_expression
 from riverbend.query.rewriting import Part, list_expressions, map_expressions
 
@@ -181,12 +183,18 @@ class MatchAggregates:
                 )
         if function == "sum":
             # A partial sum must not overflow.
-            domain = self._inference.infer_domain(argument, self._join)
-            if not domain.is_bounded or max(-domain.low, domain.high) > 2**31:
+            domains = self._list_domains(argument)
+            if not any(item.is_bounded and max(-item.low, item.high) <= 2**31 for item in domains):
                 return None
         elif function not in ("min", "max"):
             return None
         return Aggregate(aggregate.output, function, self._reduce_pairs(aggregate, argument))
+
+    def _list_domains(self, argument: Expression) -> Iterator[Domain]:
+        """Yield ever narrower domains. Full inference doubles its work with each inlined CASE."""
+        if count_nodes(argument) > MAX_REPEATED_NODES:
+            yield self._inference.infer_coarse_domain(argument, self._join)
+        yield self._inference.infer_domain(argument, self._join)
 
     def _reduce_pairs(self, aggregate: Aggregate, argument: Expression) -> Expression:
         """Return a sum or an extreme over each left row's pairs."""
@@ -229,7 +237,7 @@ class MatchAggregates:
         return ()
 
     def _is_nullable(self, expression: Expression) -> bool:
-        return self._inference.infer_domain(expression, self._join).is_nullable
+        return all(item.is_nullable for item in self._list_domains(expression))
 
 
 def _is_comparison(expression: Expression) -> TypeGuard[Operation]:

@@ -13,7 +13,6 @@ from riverbend.model.expressions import (
     DATE,
     Expression,
     Operation,
-    walk_expression,
 )
 from riverbend.model.relations import (
     Filter,
@@ -39,8 +38,9 @@ from riverbend.query.optimizer.match_aggregates import (
     get_read_names,
     substitute_part,
 )
+from riverbend.query.optimizer.shared_expressions import count_nodes
 from riverbend.query.plan import Aggregation
-from riverbend.query.rewriting import Part, list_expressions, map_expressions, replace_inputs
+from riverbend.query.rewriting import Part, map_expressions, replace_inputs
 
 
 def _ignores_repeats(consumer: Aggregation | Group | Join) -> bool:
@@ -189,8 +189,7 @@ class PairRewriter:
                 consumer, {item.output: item.expression for item in project.definitions}
             )
             # Each projection that reads a column twice doubles the size.
-            nodes = (node for root in list_expressions(consumer) for node in walk_expression(root))
-            if any(itertools.islice(nodes, self._max_inlined_nodes, None)):
+            if count_nodes(consumer) > self._max_inlined_nodes:
                 return
         for join in joins:
             yield consumer, MatchAggregates(join, self._inference, self._numbers)

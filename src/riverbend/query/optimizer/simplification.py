@@ -31,9 +31,19 @@ def simplify_expression(
     expression: Expression, constants: Mapping[Expression, Expression]
 ) -> Expression:
     """Return `expression` simplified, with the columns in `constants` replaced by their values."""
-    if not isinstance(expression, Operation | Call):
-        return constants.get(expression, expression)
-    arguments = [simplify_expression(argument, constants) for argument in expression.arguments]
+    results: dict[int, Expression] = {}
+
+    def simplify_node(node: Expression) -> Expression:
+        if not isinstance(node, Operation | Call):
+            return constants.get(node, node)
+        if id(node) not in results:
+            results[id(node)] = _simplify_root(node, list(map(simplify_node, node.arguments)))
+        return results[id(node)]
+
+    return simplify_node(expression)
+
+
+def _simplify_root(expression: Operation | Call, arguments: list[Expression]) -> Expression:
     simplified = build.replace_arguments(expression, arguments)
     if isinstance(expression, Operation):
         simplified = _simplify_operation(expression, arguments) or simplified
