@@ -285,18 +285,21 @@ class CertificateAuthority:
                 raise NotFoundError(f"no certificate was issued to a member of {group!r}")
             names, subjects = (*names, *member_names), [*subjects, f"O={group}"]
         additions, issue_limit = [], time.time_ns()
+        revoked_keys = self._read_revocations().public_keys
         for name in dict.fromkeys(names):
             issued = self.list_certificates(name)
             if not issued:
                 raise NotFoundError(f"no certificate was issued to {name!r}")
             issue_limit = max(issue_limit, *(read_issue_time(c.serial_number) + 1 for c in issued))
             kept_key = _get_newest_key(name, issued) if keep_newest_key else None
-            additions += [
-                _start_entry(certificate)
-                for certificate in issued
-                if not _is_revoked(certificate, revocation_list)
-                and read_identity(certificate).public_key != kept_key
-            ]
+            for certificate in issued:
+                if (key := read_identity(certificate).public_key) == kept_key:
+                    continue
+                if not _is_revoked(certificate, revocation_list):
+                    additions.append(_start_entry(certificate.serial_number, key))
+                elif key not in revoked_keys:
+                    # Release 0.2 listed no keys, and a list is newer only by its serial numbers.
+                    additions.append(_start_entry(x509.random_serial_number(), key))
         certificate_count = len(additions)
         if subjects and not keep_newest_key:
             limits = msgspec.json.encode(dict.fromkeys(subjects, issue_limit)).decode()
@@ -324,7 +327,7 @@ class CertificateAuthority:
         """Return each member's newest certificate, in name order, and whether it is revoked."""
         revocation_list = self._load_revocation_list()
         names = sorted(path.stem for path in (self.directory / "issued").glob("*.pem"))
-        certificates = [self.list_certificates(name)[-1] for name in names]
+        certificates = [item for name in names for item in self.list_certificates(name)[-1:]]
         return [(item, _is_revoked(item, revocation_list)) for item in certificates]
 
     def _get_record_path(self, name: str) -> Path:
@@ -409,12 +412,10 @@ def _create_serial_number(issue_time: int) -> int:
     return issue_time << SERIAL_RANDOM_BIT_COUNT | secrets.randbits(SERIAL_RANDOM_BIT_COUNT)
 
 
-def _start_entry(certificate: x509.Certificate) -> x509.RevokedCertificateBuilder:
+def _start_entry(serial_number: int, public_key: bytes) -> x509.RevokedCertificateBuilder:
     """The key also revokes the renewals that a restored directory lacks, or makes later."""
-    now = datetime.datetime.now(datetime.UTC)
-    key = x509.SubjectKeyIdentifier(read_identity(certificate).public_key)
-    builder = x509.RevokedCertificateBuilder(certificate.serial_number, now)
-    return builder.add_extension(key, critical=False)
+    builder = x509.RevokedCertificateBuilder(serial_number, datetime.datetime.now(datetime.UTC))
+    return builder.add_extension(x509.SubjectKeyIdentifier(public_key), critical=False)
 
 
 def _is_revoked(
