@@ -1,12 +1,12 @@
 # Answer time reveals a patient whom an import admits
 
-Found by the model-written [second review of privacy](second-review-of-privacy.md). It is partly fixed.
+Found by the model-written [second review of privacy](second-review-of-privacy.md).
 
 **How it showed.** Padding covered 4,096 rows, and an import admits 100,000. Such a patient was told apart with an AUC of 1.00.
 
 **Cause.** The estimate p was for 4,096 rows. Covering more was thought to need 0.25 s for every linear plan.
 
-**Fix.** That was a wrong guess: only the costliest plan of a class scales so. Five patients of 100,000 rows, each concentrated on
+**First fix.** That was a wrong guess: only the costliest plan of a class scales so. Five patients of 100,000 rows, each concentrated on
 other filters, were added to 111 example and benchmark statistics. The costliest added 0.19 ms on average, and more than p in 36.
 The estimate is now also made for 100,000 rows, plus 0.4 ms to read them, and counts up to 0.6 ms. She then exceeds p in 7
 statistics, by a factor of at most 4.8, where it was 12.
@@ -17,9 +17,24 @@ an independent model tester found that 63 to 80 of 500 runs of one example then 
 **Cost.** The mean p of those statistics rose from 0.17 to 0.53 ms. The shortest padded time rose from 2.6 or 11 ms to between 17
 and 25 ms.
 
-**What remains.** A plan with a sort or a costly function still reveals her. Without a limit, one text function per row would be
-padded for seconds, and a burst of 500 runs would miss its deadline even on 24 workers. Refusing her at import rejects supported
-data, and leaving her out changes approved results. Padding by the snapshot's largest patient would show her to everyone.
+**Second fix.** A plan with a sort or a costly function still revealed her. p now covers every patient whom the plan includes. Up to 9 ms
+that is 100,000 rows, which holds for all 150 request files in the repository. A costlier plan gets a public limit on stored rows, and a noised count of
+the patients past it. Those patients get blocks of their own, since a kernel may evaluate a whole block. Requests from 0.1 and 0.2 must release
+what was approved, so they are padded in full. The estimate gained two measured terms: a sort by a wide value (7.7 ms for 100,000 costs,
+against 2 ms), and further aggregates over pairs (a deviation took 0.41 s, against 0.11 s).
 
-**Tests.** `tests/privacy/test_large_patients.py`, in which `test_padding_covers_the_largest_patient_in_a_costly_function` is an
-expected failure.
+| Option | Why not |
+|---|---|
+| Pad every plan in full | One text function per row would take seconds, and a burst of 500 would miss its deadline even on 24 workers |
+| A row limit from 0.6 ms | Half of the examples would leave out patients with some 10,000 rows |
+| Refuse her at import | It rejects supported data |
+| Pad by the snapshot's largest patient | It shows her to everyone |
+
+**Its cost.** A plan with a window or a sort is padded to at least 84 ms, where it was 25 ms, so three workers may not finish 500 runs of it
+in 30 s. A costly request from 0.1 or 0.2 is padded up to 24 times as long; a new revision gets the row limit instead. A later change of the
+estimate must keep the limits of version 3, since they are part of a release.
+
+**What remains.** A request from 0.1 over pairs would be padded for hours, and a limit would change what was approved. The other uncovered
+channels have expected failures in `tests/privacy/test_uncovered_channels.py`, except the processor's caches, which no deterministic test shows.
+
+**Tests.** `tests/privacy/test_large_patients.py` and `tests/privacy/test_stored_row_limits.py`.

@@ -25,7 +25,10 @@ bound once, so later scans verified none of its partitions. The test that random
 **Cost.** On 16 million rows and a busy machine, the examples' mean scan took 1.8 ms for one run and 5.0 ms for four. Verification
 adds 5.2 ms to either. The checksums take a thousandth of the snapshot's space.
 
-**What remains.** Damage that appears and disappears again within one scan is noticed only if it changes the file's times.
+**What remains.** Damage that appears and disappears again within one scan is noticed only if it changes the file's times. No
+check before or after a scan can tell that history from one without damage, so the scan would have to read a private, verified copy. That was measured on 144 MiB: 6 ms to
+verify in place, 180 ms with a private mapping, and 25 ms with a reused buffer, which the engine's fixed addresses do not allow. A burst of 500 runs reads
+up to 3 TB, so with private mappings 32 cores would need about 110 s for a deadline of 30 s. An expected failure shows it.
 
 **Tests.** `tests/owner/test_snapshot_damage.py`, whose first case changes neither size nor times, and
 `tests/owner/test_scan_verification.py`.

@@ -12,7 +12,10 @@ and sealing. A slow compilation was hedged on up to three workers, and then plan
 scan does not depend on the data. Her further compilations, their hedges and planning in advance start only within the long jobs'
 two thirds.
 
-**Cost.** On three workers, a compilation is hedged only once. A researcher's first compilation always starts, so slow ones of
-several researchers, or one beside long jobs, can still take every worker.
+A researcher's first compilation still always started, so those of several researchers took every worker. Every task now compiles for at most 0.4 s of CPU time.
+One that needs longer is repeated on a quarter of the workers. No signal interrupts DuckDB while it binds a statement, which took
+9 s for 500 patterns, so patterns are checked eight at a time.
 
-**Test.** `tests/owner/test_worker_shares.py`.
+**Cost.** A slow compilation wastes 0.4 s on each replica, and waits for the other slow ones.
+
+**Tests.** `tests/owner/test_worker_shares.py` and `tests/owner/test_worker_limits.py`.

@@ -67,7 +67,7 @@ def test_leader_finishes_a_started_long_job_before_it_stops(cluster):
 def start_run(snapshot_id, snapshot_ids, replies, slots=None):
     """Return a driver whose one worker gives replies, its run's task, and its log commands."""
     state, workers, commands = mock.Mock(slots=slots), mock.Mock(worker_count=1), []
-    state.budgets.year = YEAR
+    state.budgets.year, workers.memory_shares = YEAR, [2**30]
     state.governance.requests = {("request", DATASET): SimpleNamespace(block_position=0)}
     state.governance.datasets = {DATASET: SimpleNamespace(snapshot_id="new")}
     snapshots = SimpleNamespace(

@@ -1,5 +1,6 @@
 """A scan's values depend only on bytes that are verified after it."""
 
+import contextlib
 import mmap
 import os
 import random
@@ -117,3 +118,23 @@ def test_damage_that_is_overwritten_before_the_verification_fails_the_scan(tmp_p
             os.pwrite(file.fileno(), segment.mapping[:64], 0)
     with pytest.raises(UnavailableError, match="changed during the scan"):
         verify_mean_age(verifier)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check reads the bytes again")
+def test_damage_that_vanishes_within_a_scan_gives_no_wrong_value(tmp_path):
+    verifier = open_verifier(tmp_path)
+    plan = compile_statistic(make_statistic("SELECT sum(age) FROM visits"), load_schema("visits"))
+    prepared, segment = prepare_statistic(plan, verifier.snapshot), verifier.snapshot.segments[0]
+    expected, arrays = prepared.execute({}).tolist(), segment.description.arrays
+    start = next(array.byte_offset for name, array in arrays.items() if name.startswith("age"))
+    with segment.path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        # Like a faulty read from a disk, later writes to a dirty page leave the file's times.
+        mapping[start : start + 64] = content = mapping[start : start + 64]
+        verifier = ScanVerifier(verifier.snapshot.directory, tmp_path / "checksums")
+        prepared = prepare_statistic(plan, verifier.snapshot)
+        mapping[start : start + 64] = bytes(64)
+        values = prepared.execute({}).tolist()
+        mapping[start : start + 64] = content
+        with contextlib.suppress(SnapshotError):
+            verifier.verify_scan(plan, prepared, 0, 1)
+            assert values == expected

@@ -136,7 +136,6 @@ def test_request_of_version_1_over_sorted_pairs_meets_the_default_deadline():
     assert hospital.get_wait(work) < 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each one's first always starts")
 def test_slow_compilations_of_several_researchers_leave_a_worker_for_runs():
     hospital = HospitalModel()
     for index in range(len(hospital.workers)):

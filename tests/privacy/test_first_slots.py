@@ -8,6 +8,7 @@ from riverbend.engine import executor
 from riverbend.engine.reference import executor as reference
 from riverbend.engine.scalars import calls
 from riverbend.model.request_file import load_request_draft
+from riverbend.model.schema import load_schema
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import PlanCache
 from riverbend.protocol.encoding import encode
@@ -45,9 +46,14 @@ def snapshot(tmp_path_factory):
 def largest_patient_seconds(request, monkeypatch):
     """Return the value to which a patient with over 4,096 rows may raise an estimate."""
     if request.param == "real_estimate":
-        return 0.0006
-    monkeypatch.setattr(patient_time, "_MAX_LARGEST_PATIENT_SECONDS", 0)
+        return 0.004
+    ignore_largest_patient(monkeypatch)
     return 0
+
+
+def ignore_largest_patient(monkeypatch):
+    monkeypatch.setattr(patient_time, "_READ_SECONDS", 0)
+    monkeypatch.setattr(patient_time, "MAX_PATIENT_ROW_COUNT", 4096)
 
 
 def compile_count(source):
@@ -94,6 +100,7 @@ def test_the_examples_keep_the_slots_of_their_cost_classes(snapshot, largest_pat
         plan = compile_statistic(load_request_draft(path).statistic, snapshot.schema)
         seconds = _CLASS_SECONDS[plan.cost_class]
         assert seconds <= plan.patient_seconds <= max(seconds, largest_patient_seconds), path
+        assert not any(item.limits_stored_rows for item in plan.aggregations), path
 
 
 @pytest.mark.parametrize(
@@ -109,15 +116,19 @@ def test_the_examples_keep_the_slots_of_their_cost_classes(snapshot, largest_pat
     ],
 )
 def test_a_constant_table_is_costly_only_if_its_rows_overlap(condition, largest_patient_seconds):
-    def compute_slot_ratio(entries):
+    def estimate_seconds(entries):
         source = f"""(SELECT median(high * age) AS m FROM visits
             JOIN (VALUES {", ".join(map(str, entries))}) t(code, low, high) ON {condition}
             GROUP BY patient_id) WHERE m > 1"""
-        plan = compile_count(source)
-        return plan.patient_seconds / max(_CLASS_SECONDS[plan.cost_class], largest_patient_seconds)
+        # Version 2 gets no row limit, which would shorten the time.
+        statistic = replace(make_statistic(f"SELECT count(*) FROM {source}"), version=2)
+        return compile_statistic(statistic, load_schema("visits")).patient_seconds
 
-    assert compute_slot_ratio((f"E{100 + i}", i, i) for i in range(40)) == 1
-    assert compute_slot_ratio((f"E{i // 39}", 0, i) for i in range(40)) > 2
+    seconds = estimate_seconds((f"E{100 + i}", i, i) for i in range(40))
+    # The largest patient's time is that of one sort.
+    sort_seconds = pytest.approx(0.0021, rel=0.05)
+    assert seconds == (sort_seconds if largest_patient_seconds else _CLASS_SECONDS["linear"])
+    assert estimate_seconds((f"E{i // 39}", 0, i) for i in range(40)) > 2 * seconds
 
 
 @pytest.mark.parametrize(
@@ -139,6 +150,7 @@ def test_a_slow_pattern_on_a_padded_code_gets_a_longer_slot(test):
     ],
 )
 def test_the_estimate_includes_each_call_of_duckdb(template, snapshot, monkeypatch):
+    ignore_largest_patient(monkeypatch)
     plan, expressions = compile_count(f"visits WHERE {template.format(ANY_DATE)}"), []
 
     def record_call(expression, columns, evaluate=calls.evaluate_with_duckdb):

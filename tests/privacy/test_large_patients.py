@@ -1,16 +1,12 @@
 """What answer times and failures reveal about a patient with many rows."""
 
-import multiprocessing
-import resource
 import time
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
 from riverbend.engine.executor import prepare_statistic
-from riverbend.engine.recovery import execute_with_recovery
 from riverbend.engine.synthetic import generate_batches
 from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
@@ -30,12 +26,8 @@ MEASURED_SECONDS = {
     "weekday_profile": 0.00023,
     "pressure_and_hba1c_covariance": 0.00038,
     "missed_diagnosis_lookback": 0.00056,
+    "admission_after_emergency_discharge": 0.00112,
 }
-UNCOVERED_CASE = pytest.param(
-    "admission_after_emergency_discharge",
-    0.00112,
-    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="p is limited to 0.6 ms"),
-)
 PAIR_SQL = """SELECT count(*) FROM (SELECT {}(a.total_cost - b.total_cost) AS m
     FROM visits a JOIN visits b USING (patient_id) WHERE a.age + b.age > 3 GROUP BY patient_id
 ) WHERE m > 1"""
@@ -53,7 +45,7 @@ def write_patient(directory, row_count):
     return directory / write_snapshot(table.to_batches(), SCHEMA, directory)
 
 
-@pytest.mark.parametrize(("name", "seconds"), [*MEASURED_SECONDS.items(), UNCOVERED_CASE])
+@pytest.mark.parametrize(("name", "seconds"), MEASURED_SECONDS.items())
 def test_padding_covers_the_largest_patient_in_an_ordinary_statistic(name, seconds):
     [path] = ROOT.glob(f"benchmarks/*/*/{name}.toml")
     plan = compile_statistic(load_request_draft(path).statistic, SCHEMA)
@@ -71,7 +63,6 @@ def test_waits_outside_the_scan_do_not_change_the_time_of_a_long_job():
     assert measure_wait(0.002) == measure_wait(0.04) < 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="p covers 100,000 rows up to 0.6 ms")
 def test_padding_covers_the_largest_patient_in_a_costly_function(tmp_path):
     terms = "+".join(f"pow(total_cost + {index}, age / 100)" for index in range(40))
     plan = compile_plan(f"SELECT count(*) FROM visits WHERE 1 < {terms}")
@@ -102,30 +93,5 @@ def test_forty_statistics_do_not_reveal_a_covered_patient():
     assert compute_accuracy(log_ratios, statistic_count=40) < 0.61
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the estimate is no upper bound")
 def test_estimate_covers_the_measured_time_of_a_deviation_over_pairs():
     assert compile_plan(PAIR_SQL.format("stddev")).patient_seconds >= 0.33
-
-
-def try_scan_with_little_memory(directories):
-    """Return whether the scan of each snapshot succeeds with 16 MiB more than the first needed."""
-    plan, outcomes = compile_plan(PAIR_SQL.format("median")), []
-    statistics = [prepare_statistic(plan, open_snapshot(item)) for item in directories]
-    execute_with_recovery(statistics[0], [{}])
-    byte_count = int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
-    resource.setrlimit(resource.RLIMIT_AS, (byte_count + (16 << 20),) * 2)
-    for statistic in statistics:
-        try:
-            outcomes.append(bool(execute_with_recovery(statistic, [{}])))
-        except (MemoryError, ImportError):
-            outcomes.append(False)
-    return outcomes
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no memory is reserved for a scan")
-def test_lack_of_memory_does_not_reveal_a_patient(tmp_path):
-    directories = [write_patient(tmp_path, row_count) for row_count in (1, 1500)]
-    with multiprocessing.get_context("spawn").Pool(1) as pool:
-        call = pool.apply_async(try_scan_with_little_memory, [directories])
-        with_small_patient, with_large_patient = call.get(120)
-    assert with_small_patient == with_large_patient

@@ -49,7 +49,7 @@ def execute_everywhere(plan, snapshot, part_count=1):
         (f"{COUNT} WHERE (SELECT sum(a.age * b.age % 7) {MATCHES}) > 1", 1500),
         (
             f"SELECT COUNT(*) FROM (SELECT {SLIDING_COUNT} AS n FROM visits) WHERE n > 1",
-            MAX_PATIENT_ROW_COUNT,
+            16_384,
         ),
         (f"{COUNT} WHERE a.age = 1 OR EXISTS (SELECT 1 {MATCHES})", 4096),
         (SELF_JOIN, 1500),

@@ -128,7 +128,11 @@ class HospitalModel:
             return
         time = self.now + OVERHEAD_SECONDS + self.other_seconds.get(attempt.job.works[0], 0.0)
         if isinstance(task, tasks.PlanStatistic):
-            self._schedule(time, self.scheduler.finish_attempt, attempt, None, time)
+            outcome = None
+            if 0 < task.max_compilation_seconds < time - self.now:
+                outcome = tasks.SlowCompilationError()
+                time = self.now + task.max_compilation_seconds
+            self._schedule(time, self.scheduler.finish_attempt, attempt, outcome, time)
             return
         needed_seconds = self.compute_scan_seconds(task, self._has_patient)
         needed_seconds += self.extra_seconds.get(attempt.worker, 0.0) * (not task.exact_parts)

@@ -28,7 +28,10 @@ _EXPLANATIONS: dict[CutoffCause, tuple[str, str]] = {
     "clamping": ("it was cut off at that range", "Widen [bounds]"),
     "rounding": ("its other digits were cut off", "Narrow [bounds], or lower max_rows_per_patient"),
     "keys": ("those rows were cut off from totals and ranks over the groups", "Extend [keys]"),
-    "join": ("all their rows were cut off", "Filter or aggregate before joining, or use EXISTS"),
+    "join": (
+        "all their rows were cut off",
+        "Filter or aggregate before joining, use EXISTS, or use fewer costly functions",
+    ),
 }
 
 

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.engine import _kernels as kernels
-from riverbend.engine.memory import limit_static_cache
+from riverbend.engine.memory import FULL_MEMORY_BYTES, limit_static_cache
 from riverbend.engine.operators.aggregation import Aggregation
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.cells import create_key_indexes
@@ -48,11 +48,14 @@ class _Scan(NamedTuple):
 class PreparedStatistic:
     """A plan on one snapshot. It keeps lookup tables that no parameter affects, but no results."""
 
-    def __init__(self, plan: Plan, snapshot: Snapshot) -> None:
+    def __init__(
+        self, plan: Plan, snapshot: Snapshot, memory_bytes: int = FULL_MEMORY_BYTES
+    ) -> None:
         if snapshot.patient_count > MAX_PATIENT_COUNT:
             raise SnapshotError(f"{snapshot.directory} has more than {MAX_PATIENT_COUNT} patients")
         self.plan = plan
         self.snapshot = snapshot
+        self._memory_share = min(memory_bytes / FULL_MEMORY_BYTES, 1)
         self._storage = get_storage(snapshot)
         self._key_indexes = [create_key_indexes(item.table) for item in plan.aggregations]
         self._static_cache: StaticCache = {}
@@ -96,6 +99,7 @@ class PreparedStatistic:
         values: list[list[NDArray[np.int64]]] = [[] for _ in batch]
         cutoff_counts: list[list[int]] = [[] for _ in batch]
         ranges = self._storage.split_patients(patients.start, patients.stop)
+        max_row_count = max(int(self.plan.max_block_row_count * self._memory_share), 1)
         for index in range(len(self.plan.aggregations)):
             aggregations = self._bind_aggregations(index, batch)
             # Runs that read very different shares of the rows need blocks of different sizes.
@@ -104,12 +108,12 @@ class PreparedStatistic:
                 cost_class = round(math.log2(min(max(item.source.cost, 1 / 32), 8)) / 2)
                 groups.setdefault(cost_class, []).append(item)
             for cost_class, group in groups.items():
-                scan = _Scan(group, {}, self.plan.max_block_row_count, self._get_target_bytes())
+                scan = _Scan(group, {}, max_row_count, self._get_target_bytes())
                 self._scan_ranges(scan, index, cost_class, ranges)
             for run_index, aggregation in enumerate(aggregations):
                 values[run_index] += aggregation.collect_values()
                 cutoff_counts[run_index] += aggregation.collect_cutoff_counts()
-        limit_static_cache(self, self._static_cache)
+        limit_static_cache(self, self._static_cache, self._memory_share)
         return [
             np.concatenate([*arrays, np.array(counts, np.int64)])
             for arrays, counts in zip(values, cutoff_counts, strict=True)
@@ -132,7 +136,13 @@ class PreparedStatistic:
         row_count = self._block_row_counts.get(key) or max(
             int(FIRST_BLOCK_ROW_COUNT / 4**cost_class), 1
         )
+        aggregation = self.plan.aggregations[index]
         for segment, first, end in ranges:
+            if aggregation.limits_stored_rows:
+                # A kernel may evaluate all rows of a block, so larger patients get their own.
+                boundary = segment.count_small_patients(aggregation.max_row_product)
+                _add_range(scan, segment, max(first, boundary), end, row_count)
+                end = min(end, boundary)
             if first < end:
                 # The next segment starts with small patients, so it takes the first block's size.
                 row_count = _add_range(scan, segment, first, end, row_count)
@@ -215,6 +225,8 @@ def _add_block(scan: _Scan, segment: SegmentVectors, first: int, end: int) -> in
     return length * scan.target_block_bytes * call_count // (TARGET_CALL_COUNT * max(byte_count, 1))
 
 
-def prepare_statistic(plan: Plan, snapshot: Snapshot) -> PreparedStatistic:
-    """Return plan, ready to execute on snapshot."""
-    return PreparedStatistic(plan, snapshot)
+def prepare_statistic(
+    plan: Plan, snapshot: Snapshot, memory_bytes: int = FULL_MEMORY_BYTES
+) -> PreparedStatistic:
+    """Return plan, ready to execute on snapshot in a process that may use memory_bytes."""
+    return PreparedStatistic(plan, snapshot, memory_bytes)

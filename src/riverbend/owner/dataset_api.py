@@ -99,7 +99,12 @@ class DatasetApi:
     ) -> tasks.PeerStatus:
         is_ready = self._replica.is_active and self._workers.is_ready()
         worker_count = self._workers.worker_count if is_ready else 0
-        return tasks.PeerStatus(worker_count, self._snapshots.list_snapshot_ids(), time.time())
+        return tasks.PeerStatus(
+            worker_count,
+            self._snapshots.list_snapshot_ids(),
+            time.time(),
+            self._workers.memory_shares,
+        )
 
     async def _read_chunk(self, _caller: Identity, call: tasks.ReadSnapshotChunk) -> bytes:
         return await self._snapshots.read_chunk(call)

@@ -13,6 +13,7 @@ from riverbend.owner.api import OwnerApi
 from riverbend.owner.budget_monitoring import build_budget_metrics, list_escrow_warnings
 from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.driver import ComputeDriver
+from riverbend.owner.compute.memory_shares import DEFAULT_BYTES_PER_WORKER
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.leader.debit_queue import DebitQueue
@@ -27,6 +28,7 @@ from riverbend.protocol.hub_calls import BudgetStatus
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import PermissionDeniedError, RiverbendError
+from riverbend.system.memory_limits import read_memory_bytes
 from riverbend.system.monitoring import Metric, Sample, create_gauge
 from riverbend.system.processes import ForkServer
 from riverbend.transport.group import GroupClient
@@ -55,7 +57,8 @@ class OwnerNode(Node):
         self.snapshots = SnapshotStore(config)
         self.peers = Peers(config, self.credentials, self.replica)
         code = ApprovedCode(lambda *key: self.state.governance.read_integrated_request(*key))
-        self.workers = WorkerSupervisor(self._template, code, config.worker_count or count_cores())
+        default_count = min(count_cores(), max(read_memory_bytes() // DEFAULT_BYTES_PER_WORKER, 1))
+        self.workers = WorkerSupervisor(self._template, code, config.worker_count or default_count)
         witness = Witness(Path(config.witness_directory), f"{config.group}:sent", config.name)
         self.debit_queue = DebitQueue(self.state, self.replica, Sender(witness))
         defer_command = self.debit_queue.defer_command

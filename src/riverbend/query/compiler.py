@@ -1,5 +1,6 @@
 """Compiles a statistic's SQL to a checked plan."""
 
+import functools
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 
@@ -35,6 +36,7 @@ from riverbend.query.analysis.noised_selection import SelectionAnalysis
 from riverbend.query.analysis.patient_time import estimate_patient_seconds
 from riverbend.query.analysis.plan_depth import check_plan_depth
 from riverbend.query.analysis.row_limits import add_row_limits
+from riverbend.query.analysis.time_limits import add_time_limits
 from riverbend.query.binder.declarations import Declarations
 from riverbend.query.binder.expressions import bind_expression
 from riverbend.query.binder.normalization import normalize_query
@@ -112,18 +114,21 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     arguments = cost_class, duckdb_reason is not None, statistic.is_version_1
     aggregations = [add_row_limits(item, cardinalities, texts, *arguments) for item in aggregations]
     aggregations = list(map(project_shared_expressions, aggregations))
-    patient_seconds = estimate_patient_seconds(
-        aggregations, cardinalities, compilation.inference, *arguments
+    estimate_seconds = functools.partial(
+        estimate_patient_seconds, cardinalities, compilation.inference, *arguments
     )
+    if not statistic.is_before_version_3:
+        aggregations = list(add_time_limits(aggregations, estimate_seconds))
     release = _build_release(query, aggregations, compilation)
     return Plan(
         tuple(aggregations),
         release if statistic.is_before_version_3 else renumber_columns(release),
         columns_read,
         cost_class,
-        patient_seconds,
+        estimate_seconds(aggregations),
         duckdb_reason,
         max(limits.MAX_PATIENT_BYTES // 2 // memory.row_bytes, 1),
+        min(memory.patient_bytes, limits.MAX_PATIENT_BYTES),
     )
 
 

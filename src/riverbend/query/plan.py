@@ -102,6 +102,8 @@ class Aggregation(msgspec.Struct, frozen=True):
     max_unchecked_rows: int = MAX_PATIENT_ROW_COUNT
     counts_without_cell: bool = False
     counts_left_out: bool = False
+    # Whether row_limits are on the stored rows of each table, because each row is costly.
+    limits_stored_rows: bool = False
     byte_coefficients: tuple[int, ...] = ()
 
     def resolve_row_limits(self) -> Iterator[tuple[list[Relation], int]]:
@@ -131,6 +133,8 @@ class Plan(msgspec.Struct, frozen=True):
     duckdb_reason: str | None
     # A block of the kernels has at most about this many stored rows, or else one patient.
     max_block_row_count: int
+    # The most memory that the plan's executor needs for one patient.
+    patient_bytes: int
 
 
 def walk_plan(plan: Plan) -> Iterator[object]:

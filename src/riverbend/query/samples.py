@@ -119,6 +119,8 @@ def list_cutoff_components(
         components.append(create_component("keys", "a row outside the declared keys", ()))
     if aggregation.counts_left_out:
         label = "too many rows for a join or for memory"
+        if aggregation.limits_stored_rows:
+            label = "too many rows for this SQL's cost per row"
         components.append(create_component("join", label, range(len(table.components))))
     return components
 

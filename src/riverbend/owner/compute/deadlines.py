@@ -1,6 +1,7 @@
 """Predicts which queued runs of very long jobs would miss their deadlines."""
 
 import heapq
+import math
 from collections.abc import Sequence
 
 from riverbend.owner.compute.jobs import MIN_OVERHEAD_SHARE, Work
@@ -23,9 +24,9 @@ def count_late_runs(
         assert work.slot
         part_count, seconds = work.slot.split_scan(1, 0.0, 1)
         seconds = add_overhead(seconds - reduction * work.slot.get_optional_seconds())
-        new_times = times.copy()
-        for _ in range(part_count):
-            heapq.heapreplace(new_times, end_time := new_times[0] + seconds)
+        new_times, round_count = times.copy(), math.ceil(part_count / worker_count)
+        for _ in range(min(part_count, worker_count)):
+            heapq.heapreplace(new_times, end_time := new_times[0] + seconds * round_count)
         if end_time > work.deadline:
             late_count += 1
         else:
@@ -35,6 +36,8 @@ def count_late_runs(
 
 def choose_reduction(works: Sequence[Work], end_times: Sequence[float], worker_count: int) -> float:
     """Return the least reduction of the margins with which the most of works are in time."""
+    if not count_late_runs(works, end_times, worker_count, 0):
+        return 0
     return min(_REDUCTIONS, key=lambda item: count_late_runs(works, end_times, worker_count, item))
 
 

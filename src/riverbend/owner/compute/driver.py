@@ -13,6 +13,7 @@ from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.jobs import Attempt, Release, StoreOverrun, Work, WorkerId
+from riverbend.owner.compute.memory_shares import describe_shortage
 from riverbend.owner.compute.scheduler import Scheduler
 from riverbend.owner.compute.slots import Slot
 from riverbend.owner.compute.supervisor import WorkerSupervisor
@@ -96,8 +97,10 @@ class ComputeDriver:
         """Tell the scheduler which workers there are now, this replica's first."""
         worker_count = self._workers.worker_count * self._workers.is_ready()
         replicas = [("", worker_count, self._snapshots.list_snapshot_ids())]
+        self._scheduler.memory_shares = shares = {"": self._workers.memory_shares}
         for peer in self._peers.list_peers():
             if status := peer.status:
+                shares[peer.endpoint.address] = status.memory_shares
                 replicas.append((peer.endpoint.address, status.worker_count, status.snapshot_ids))
         snapshot_ids = {
             WorkerId(replica, index): ids
@@ -136,6 +139,7 @@ class ComputeDriver:
         digest = self._code.get_request(run.request_id, task.dataset).code_digest
         key = _SlotKey(self._state.budgets.year, task.dataset, digest, task.snapshot_id)
         slot = self._slots.get(key) or await self._load_slot(key, run.request_id, run.researcher)
+        self._check_memory(slot)
         parameters = encode(run.parameters)
         work = Work(task, run.researcher, arrival_time, deadline, key.snapshot_id, slot, parameters)
         candidate: Candidate = await self._run_dataset_work(work, run.request_id, task.dataset)
@@ -193,6 +197,14 @@ class ComputeDriver:
                 async with asyncio.timeout(_PLANNING_TIMEOUT_SECONDS):
                     await asyncio.gather(*map(plan, workers), return_exceptions=True)
 
+    def _check_memory(self, slot: Slot) -> None:
+        """Raise ExecutionError, before any row is read, if no worker has the memory for a plan."""
+        if slot.min_memory_bytes > (max_bytes := max(self._workers.memory_shares)):
+            statuses = (peer.status for peer in self._peers.list_peers() if peer.status)
+            max_bytes = max([max_bytes, *(n for item in statuses for n in item.memory_shares)])
+            if slot.min_memory_bytes > max_bytes:
+                raise tasks.ExecutionError(describe_shortage(slot.min_memory_bytes, max_bytes))
+
     async def _load_slot(self, key: _SlotKey, request_id: str, researcher: str) -> Slot:
         async with self._planning_locks.setdefault(key, asyncio.Lock()):
             if key not in self._slots:
@@ -213,6 +225,7 @@ class ComputeDriver:
             seconds, count = get_slot(key.code_digest + _SLOT_KEY_SUFFIX)
             slot = Slot(limits.patient_seconds, limits.max_run_count, seconds, count, count > 0)
             _, slot.earlier_overrun_count = get_slot(key.code_digest)
+            slot.min_memory_bytes = limits.min_memory_bytes
             slot.setup_seconds, _ = get_slot(key.code_digest + _SETUP_KEY_SUFFIX)
             self._slots[key], self._slot_keys[slot] = slot, key
 

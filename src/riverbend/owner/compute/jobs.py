@@ -101,6 +101,8 @@ class Job:
     lost_attempt_count: int = 0
     # The replicas that have answered with an error.
     failed_replicas: set[str] = field(default_factory=set)
+    # The replicas that lack the plan, and could not compile it within a short job.
+    slow_replicas: set[str] = field(default_factory=set)
     # When another attempt is due.
     hedge_time: float = math.inf
     first_finished: "Attempt | None" = None

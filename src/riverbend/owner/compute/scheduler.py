@@ -8,7 +8,7 @@ import bisect
 import math
 import random
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -34,6 +34,8 @@ _BATCH_FACTOR = 12
 # Jobs that are longer than a duration, even when split, may occupy this share of the workers.
 _LONG_JOB_SECONDS, _VERY_LONG_JOB_SECONDS = 0.4, 4.0
 _LONG_JOB_SHARES = {_VERY_LONG_JOB_SECONDS: 1 / 4, _LONG_JOB_SECONDS: 2 / 3}
+# A compilation that does not fit a short job is repeated with this much CPU time.
+_MAX_COMPILATION_SECONDS = 90.0
 # A calibration scans the first of this many parts.
 _CALIBRATION_PART_COUNT = 1024
 # With more parts than this, each one that overruns also adds half a margin to the slot.
@@ -69,6 +71,8 @@ class Scheduler:
         self.wake_time = math.inf
         # In order of preference, with the snapshots that each can read. The caller sets this.
         self.workers: Mapping[WorkerId, frozenset[str]] = {}
+        # By replica, the bytes of each worker. The caller sets this too.
+        self.memory_shares: Mapping[str, Sequence[int]] = {}
         # Once the caller sets this, a long batch starts only if a running job would outlast it.
         self.is_draining = False
         self._generator = generator
@@ -79,6 +83,8 @@ class Scheduler:
         self._jobs: list[Job] = []
         # When each busy worker becomes idle: math.inf until it replies.
         self._idle_times: dict[WorkerId, float] = {}
+        # The workers whose task may compile slowly, until they reply.
+        self._compiling_workers: set[WorkerId] = set()
         self._virtual_clocks: dict[str, float] = {}
         self._hedge_seconds = _HEDGE_SECONDS
         self._contention = ContentionDetector()
@@ -103,6 +109,14 @@ class Scheduler:
         Another error may be the fault of one replica, so it counts only if a majority has one.
         """
         job, batch = attempt.job, attempt.job.batch
+        self._compiling_workers.discard(attempt.worker)
+        if isinstance(outcome, tasks.SlowCompilationError):
+            self._charge_researchers(job, now - attempt.start_time)
+            if attempt.task.max_compilation_seconds < _MAX_COMPILATION_SECONDS:
+                job.slow_replicas.add(attempt.worker.replica)
+                self._drop_attempt(attempt, now)
+                return
+            outcome = UnavailableError(str(outcome))
         if isinstance(outcome, UnavailableError):
             self._drop_attempt(attempt, now + _LOSS_BACKOFF_SECONDS)
             job.lost_attempt_count += 1
@@ -362,7 +376,12 @@ class Scheduler:
             for worker, snapshot_ids in self.workers.items()
             if (work.snapshot_id in snapshot_ids or not work.snapshot_id)
             and work.required_worker in (None, worker)
+            and (not work.slot or self._has_memory(worker, work.slot))
         ]
+
+    def _has_memory(self, worker: WorkerId, slot: Slot) -> bool:
+        shares = self.memory_shares.get(worker.replica)
+        return not shares or shares[worker.worker_index] >= slot.min_memory_bytes
 
     def _list_idle_workers(self, work: Work) -> list[WorkerId]:
         return [worker for worker in self._list_workers(work) if worker not in self._idle_times]
@@ -380,6 +399,8 @@ class Scheduler:
             return
         if untried_replicas := self._list_untried_replicas(job):
             workers = [worker for worker in workers if worker.replica in untried_replicas]
+        if job.slow_replicas and not self._may_compile_slowly():
+            workers = [worker for worker in workers if worker.replica not in job.slow_replicas]
         if workers:
             replicas = {attempt.worker.replica for attempt in job.attempts}
             self._start_attempt(job, min(workers, key=lambda worker: worker.replica in replicas))
@@ -463,6 +484,12 @@ class Scheduler:
         max_count = self._count_workers(_LONG_JOB_SHARES[_LONG_JOB_SECONDS])
         return not (own_count or work.required_worker) or own_count + long_count < max_count
 
+    def _may_compile_slowly(self) -> bool:
+        """Slow compilations have a quarter of the workers, within the share of the long jobs."""
+        max_count = self._count_workers(_LONG_JOB_SHARES[_VERY_LONG_JOB_SECONDS])
+        has_capacity = self._count_spare_workers(_LONG_JOB_SECONDS) > 0
+        return has_capacity and len(self._compiling_workers) < max_count
+
     def _must_wait(self, batch: Batch) -> bool:
         """Tell whether the batch would take workers or cores that shorter jobs need."""
         if not (slot := batch.slot):
@@ -494,6 +521,7 @@ class Scheduler:
         """Return how many more jobs of over min_seconds fit their share. It can be negative."""
         jobs = (job for job in self._jobs if job.batch.single_job_seconds > min_seconds)
         count = sum(len(job.attempts) for job in jobs)
+        count += len(self._compiling_workers) * (min_seconds == _LONG_JOB_SECONDS)
         return self._count_workers(_LONG_JOB_SHARES[min_seconds]) - count
 
     def _has_long_job_capacity(self, seconds: float, is_urgent: bool) -> bool:
@@ -634,6 +662,11 @@ class Scheduler:
         if isinstance(task, tasks.ComputePartials):
             deadline = max(self._now if work.has_ended else work.deadline for work in job.works)
             task = replace(task, timeout_seconds=max(deadline - self._now, 0.0))
+        max_seconds = _LONG_JOB_SECONDS
+        if worker.replica in job.slow_replicas:
+            self._compiling_workers.add(worker)
+            max_seconds = _MAX_COMPILATION_SECONDS
+        task = replace(task, max_compilation_seconds=max_seconds)
         job.attempts.append(attempt := Attempt(job, worker, task, self._now))
         self._effects.append(attempt)
         self._charge_researchers(job, seconds)

@@ -16,7 +16,7 @@ _SCALE_STEP, _FIRST_LEVEL = 1.5, 4
 _MIN_MARGIN_SCALES, _MARGIN_SCALES = 7, 12
 # Above this patient_seconds, a few levels take a margin past a deadline. So the first two levels
 # use most of that sum, and noise alone causes an overrun in only 1 of 10,000 and 75,000 scans.
-_COSTLY_PATIENT_SECONDS = 0.0006
+_COSTLY_PATIENT_SECONDS = 0.0012
 _FIRST_COSTLY_LEVELS, _COSTLY_SCALE_STEP = ((3.5, 12), (6.5, 14)), 5
 # The noise is negative with probability exp(-NOISE_SHIFT), and is then replaced with 0.
 NOISE_SHIFT = 16
@@ -68,6 +68,8 @@ class Slot:
     used_workers: set[tuple[str, int]] = field(default_factory=set)
     # The year's overruns under releases before 0.3, which had other noise levels.
     earlier_overrun_count: int = 0
+    # The memory that a worker needs for the plan, whatever the data.
+    min_memory_bytes: int = 0
     # The time that each part of a run takes however few its rows, as for lookup tables.
     setup_seconds: float = 0.0
     # The value of seconds when setup_seconds was last measured.

@@ -5,11 +5,15 @@ import functools
 import logging
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from riverbend.node.children import RESTART_DELAY_SECONDS, ChildTemplate
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
+from riverbend.owner.compute.memory_shares import divide_memory
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import UnavailableError
+from riverbend.system.memory_limits import read_memory_bytes
 from riverbend.transport.rpc import Connection
 
 _logger = logging.getLogger(__name__)
@@ -27,6 +31,7 @@ class WorkerSupervisor:
 
     def __init__(self, template: ChildTemplate, code: ApprovedCode, worker_count: int) -> None:
         self.worker_count = worker_count
+        self.memory_shares = divide_memory(read_memory_bytes(), worker_count)
         self.on_change: Callable[[], None] = lambda: None
         self.on_damage: Callable[[str], None] = lambda _: None
         self.on_crash: Callable[[str], None] = lambda _: None
@@ -58,7 +63,9 @@ class WorkerSupervisor:
         cpu_seconds = (
             task.max_cpu_seconds if isinstance(task, tasks.ComputePartials) else _PLANNING_SECONDS
         )
+        assignment = replace(assignment, memory_bytes=self.memory_shares[worker_index])
         timeout_seconds = _SILENCE_SECONDS + _SILENCE_FACTOR * cpu_seconds
+        timeout_seconds += task.max_compilation_seconds
         loop = asyncio.get_running_loop()
         timer = loop.call_later(timeout_seconds, self._kill_worker, connection, timeout_seconds)
         reply = connection.call(encode(assignment))

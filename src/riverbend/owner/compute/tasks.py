@@ -10,6 +10,7 @@ import msgspec
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic
+from riverbend.owner.compute.memory_shares import MAX_WORKER_BYTES
 from riverbend.owner.state.commands import Candidate, NoiseSecret
 from riverbend.protocol.calls import Call
 from riverbend.protocol.documents import RequestDocument
@@ -30,6 +31,10 @@ class DamagedSnapshotError(RiverbendError):
     """A worker could not read its replica's copy of a snapshot, or found it damaged."""
 
 
+class SlowCompilationError(RiverbendError):
+    """A task's plan was not compiled within its max_compilation_seconds."""
+
+
 class Code(msgspec.Struct, frozen=True, array_like=True):
     """The part of a request that determines its plan."""
 
@@ -48,13 +53,15 @@ class VerifyIntegration(Call[None], frozen=True):
 
     entry: IntegrationEntry
     schema: Schema
+    max_compilation_seconds: _Seconds = 0.0
 
 
 class PlanLimits(msgspec.Struct, frozen=True, array_like=True):
-    """What the scheduler knows of a plan. Neither value depends on the data."""
+    """What the scheduler knows of a plan. No value depends on the data."""
 
     patient_seconds: float
     max_run_count: int
+    min_memory_bytes: int = 0
 
 
 class PlanStatistic(Call[PlanLimits], frozen=True):
@@ -63,6 +70,7 @@ class PlanStatistic(Call[PlanLimits], frozen=True):
     request_id: Name
     dataset: Name
     snapshot_id: SnapshotId
+    max_compilation_seconds: _Seconds = 0.0
 
 
 class Computed(msgspec.Struct, frozen=True, array_like=True):
@@ -107,6 +115,8 @@ class ComputePartials(Call[Computed], frozen=True):
     skipped_run_counts: tuple[Count, Count] = (0, 0)
     # Whether a reply with candidates also has their exact values.
     returns_exact_values: bool = False
+    # The CPU time that compiling the plan may take, or 0 for no limit. The other tasks have it too.
+    max_compilation_seconds: _Seconds = 0.0
 
     def __post_init__(self) -> None:
         if self.part_index >= self.part_count:
@@ -130,6 +140,7 @@ class Assignment(msgspec.Struct, frozen=True, array_like=True):
 
     task: Task
     code: bytes
+    memory_bytes: int = MAX_WORKER_BYTES
 
 
 class PeerStatus(msgspec.Struct, frozen=True):
@@ -138,6 +149,8 @@ class PeerStatus(msgspec.Struct, frozen=True):
     worker_count: int
     snapshot_ids: frozenset[str]
     clock: float
+    # The memory of each worker, in bytes.
+    memory_shares: tuple[int, ...] = ()
 
 
 class GetPeerStatus(Call[PeerStatus], frozen=True):

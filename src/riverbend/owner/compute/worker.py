@@ -23,6 +23,8 @@ from riverbend.model.request_file import validate_draft
 from riverbend.model.statistic import decode_parameters
 from riverbend.node.children import run_template
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.compilations import limit_compilation
+from riverbend.owner.compute.memory_shares import ProcessMemory, describe_shortage
 from riverbend.owner.compute.plan_cache import PlanCache, PlannedStatistic, compile_code
 from riverbend.owner.compute.scan_verifier import ScanVerifier
 from riverbend.owner.state.commands import Candidate
@@ -118,12 +120,13 @@ class _Worker:
         # By dataset, for the snapshot that was used last.
         self._snapshots: dict[str, tuple[ScanVerifier, PlanCache]] = {}
         self._core_wait_seconds = 0.0
+        self._memory = ProcessMemory()
         node.on_message = self._handle_message
 
     def _handle_message(self, node: Connection, call_id: int, body: bytes) -> None:
         assignment = decode(body, tasks.Assignment)
         try:
-            node.reply(call_id, encode(self._run_task(assignment.task, assignment.code)))
+            node.reply(call_id, encode(self._run_task(assignment)))
         except RiverbendError as error:
             node.reply_error(call_id, error)
         except Exception as error:
@@ -132,17 +135,22 @@ class _Worker:
             node.reply_error(call_id, tasks.ExecutionError("the plan could not be executed"))
         self._core_wait_seconds = read_core_wait_seconds()
 
-    def _run_task(self, task: tasks.Task, code: bytes) -> object:
+    def _run_task(self, assignment: tasks.Assignment) -> object:
+        task, code = assignment.task, assignment.code
         plan_directory = self._config.verification_directory
         if isinstance(task, tasks.VerifyIntegration):
             request = verify_integration(self._credentials.verifier, task.entry)
             validate_draft(request.draft)
-            compile_code(encode(tasks.extract_code(request)), task.schema, plan_directory)
+            with limit_compilation(task.max_compilation_seconds):
+                compile_code(encode(tasks.extract_code(request)), task.schema, plan_directory)
             return None
         try:
-            verifier, plans = self._open_snapshot(task.dataset, task.snapshot_id)
+            verifier, plans = self._open_snapshot(
+                task.dataset, task.snapshot_id, assignment.memory_bytes
+            )
             if isinstance(task, tasks.PlanStatistic):
-                return plans.get_statistic(code).limits
+                with limit_compilation(task.max_compilation_seconds):
+                    return plans.get_statistic(code).limits
             return self._compute_partials(task, code, verifier, plans)
         except (SnapshotError, OSError, MemoryError, UnavailableError) as error:
             # These are faults of this replica. Its plans may hold values from unverified bytes.
@@ -152,19 +160,27 @@ class _Worker:
                 raise tasks.DamagedSnapshotError(message) from None
             raise UnavailableError(message) from None
 
-    def _open_snapshot(self, dataset: str, snapshot_id: str) -> tuple[ScanVerifier, PlanCache]:
+    def _open_snapshot(
+        self, dataset: str, snapshot_id: str, memory_bytes: int
+    ) -> tuple[ScanVerifier, PlanCache]:
         verifier, _ = self._snapshots.get(dataset, (None, None))
         if verifier is None or verifier.snapshot.id != snapshot_id or verifier.has_changed():
             directory = self._config.verification_directory
             checksum_path = get_checksum_path(directory, snapshot_id)
             verifier = ScanVerifier(self._config.snapshot_directory / snapshot_id, checksum_path)
-            self._snapshots[dataset] = verifier, PlanCache(verifier.snapshot, directory)
+            mapped_bytes = sum(segment.size for segment in verifier.snapshot.manifest.segments)
+            memory_bytes = self._memory.limit_share(memory_bytes, mapped_bytes)
+            plans = PlanCache(verifier.snapshot, directory, memory_bytes)
+            self._snapshots[dataset] = verifier, plans
         return self._snapshots[dataset]
 
     def _compute_partials(
         self, task: tasks.ComputePartials, code: bytes, verifier: ScanVerifier, plans: PlanCache
     ) -> tasks.Computed:
-        statistic = plans.get_statistic(code, task.plan_generation)
+        with limit_compilation(task.max_compilation_seconds):
+            statistic = plans.get_statistic(code, task.plan_generation)
+        if (min_bytes := statistic.limits.min_memory_bytes) > plans.memory_bytes:
+            raise tasks.ExecutionError(describe_shortage(min_bytes, plans.memory_bytes))
         release = statistic.code.release
         runs = [self._check_run(signed, statistic.code) for signed in task.runs]
         cpu_seconds = wall_seconds = 0.0

@@ -8,6 +8,8 @@ import math
 import re
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from riverbend.model.expressions import (
     DOUBLE,
     TEXT,
@@ -23,6 +25,7 @@ from riverbend.model.relations import (
     Group,
     Join,
     Relation,
+    Scan,
     Values,
     Window,
     get_inputs,
@@ -37,12 +40,12 @@ from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.join_search import is_searched
 from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.analysis.pattern_checks import measure_regexp
+from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 from riverbend.query.plan import Aggregation, CostClass
 from riverbend.query.rewriting import list_expressions
 
-# The rows of the patient, unless a row limit leaves her out.
 _ROW_COUNT = 4096
-# The lowest estimate for her, as measured on the costliest ordinary plan of each class.
+# The lowest estimate, for that many rows, as measured on the costliest ordinary plan of each class.
 _CLASS_SECONDS: dict[CostClass, float] = {
     "single_pass": 0.0000625,
     "linear": 0.00025,
@@ -51,14 +54,17 @@ _CLASS_SECONDS: dict[CostClass, float] = {
     "sorted_pairs": 2.057,
 }
 # The largest patient whom an import admits takes this long to read, filter, aggregate and verify.
-_LARGEST_PATIENT_SCAN_SECONDS = 0.0004
-# Her time is covered up to this. With 2 ms, three workers missed deadlines in a burst of 500 runs.
-_MAX_LARGEST_PATIENT_SECONDS = 0.0006
+# She is read even if a row limit leaves her out.
+_READ_SECONDS, _DUCKDB_READ_SECONDS = 0.0004, 0.02
 # An idle hospital pads a run to this many times the estimate, and needs this much time besides.
 _MIN_PADDING_RATIO, _RUN_OVERHEAD_SECONDS = 43, 2
 # All times are in nanoseconds. These are per row.
 _SIMPLE_TIME, _DOUBLE_TIME, _OPERATOR_TIME, _SORT_TIME, _TEXT_TIME = 0.25, 4, 2, 30, 1000
 _SLIDING_DISTINCT_TIME = 300
+# A sort by a value with too many possible values for a lookup table takes this much longer.
+_WIDE_SORT_TIME = 130
+# Over this many rows, each aggregate after the two of a mean waits this long for main memory.
+_MIN_UNCACHED_AGGREGATE_ROWS, _UNCACHED_AGGREGATE_TIME = 2**20, 22
 _FUNCTION_TIMES = {
     **dict.fromkeys(("integer_divide", "modulo"), 2),
     **dict.fromkeys(("ln", "exp", "power", "log2", "log10"), 15),
@@ -89,12 +95,12 @@ _NATIVE_UNITS = {
 
 
 def estimate_patient_seconds(
-    aggregations: Sequence[Aggregation],
     cardinalities: CardinalityAnalysis,
     inference: DomainInference,
     cost_class: CostClass,
     uses_duckdb: bool,
     is_version_1: bool,
+    aggregations: Sequence[Aggregation],
 ) -> float:
     """Return the time of the plan's cost class, or of its operators if they take longer."""
 
@@ -102,14 +108,14 @@ def estimate_patient_seconds(
         arguments = row_count, uses_duckdb, cardinalities, inference
         return sum(_PatientTime(item, *arguments).estimate_seconds() for item in aggregations)
 
-    limits_pairs = cost_class.endswith("_pairs") and not is_version_1
-    row_count = math.isqrt(limits.MAX_ENUMERATED_PAIRS) if limits_pairs else _ROW_COUNT
-    largest_seconds = _LARGEST_PATIENT_SCAN_SECONDS + estimate_seconds(limits.MAX_PATIENT_ROW_COUNT)
-    return max(
-        estimate_seconds(row_count),
-        _CLASS_SECONDS[cost_class] * (row_count / _ROW_COUNT) ** 2,
-        min(largest_seconds, _MAX_LARGEST_PATIENT_SECONDS),
-    )
+    has_pairs = cost_class.endswith("_pairs")
+    if has_pairs and is_version_1:
+        # Its subqueries have no limit, and 100,000 by 100,000 pairs would be padded for hours.
+        return max(estimate_seconds(_ROW_COUNT), _CLASS_SECONDS[cost_class])
+    share = limits.MAX_ENUMERATED_PAIRS / _ROW_COUNT**2 if has_pairs else 1
+    seconds = _DUCKDB_READ_SECONDS if uses_duckdb else _READ_SECONDS
+    seconds += estimate_seconds(MAX_PATIENT_ROW_COUNT)
+    return max(seconds, _CLASS_SECONDS[cost_class] * share)
 
 
 def compute_min_deadline_seconds(patient_seconds: float) -> int:
@@ -135,6 +141,9 @@ class _PatientTime:
         self._tables = LookupTables(aggregation.input, inference)
         self._inference = inference
         self._row_counts: dict[int, int] = {}
+        nodes = list(walk_relation(aggregation.input))
+        # The ids of the relations whose row counts have a product of at most max_row_product.
+        self._limited_ids = {tuple(id(nodes[i]) for i in item) for item in aggregation.row_limits}
         # The lengths of the texts that the SQL builds from a code. Inputs precede their operators.
         self._lengths: dict[Expression, int] = {}
         self._max_length = _CODE_LENGTH
@@ -213,11 +222,27 @@ class _PatientTime:
         if not isinstance(relation, Group | Join | Window):
             return time
         functions = relation.functions if isinstance(relation, Window) else relation.aggregates
-        row_time = _OPERATOR_TIME * max(len(functions), 1) + _SORT_TIME * sorts_rows(relation)
+        row_time = _OPERATOR_TIME * max(len(functions), 1) + _SORT_TIME * self._sorts_rows(relation)
+        if row_count > _MIN_UNCACHED_AGGREGATE_ROWS:
+            row_time += max(len(functions) - 2, 0) * _UNCACHED_AGGREGATE_TIME
+        elif not all(map(self._tables.has_table, _list_sorted_values(relation))):
+            row_time += _WIDE_SORT_TIME
         if isinstance(relation, Window):
             names = [item.function for item in relation.functions if item.frame.start]
             time += names.count("count_distinct") * row_count * _SLIDING_DISTINCT_TIME
         return time + _weigh_rows(row_count) * row_time
+
+    def _sorts_rows(self, relation: Group | Join | Window) -> bool:
+        if isinstance(relation, Group) and not relation.keys and not self._uses_duckdb:
+            # The kernels count the distinct values of a small domain with a table.
+            aggregates = tuple(
+                item
+                for item in relation.aggregates
+                if item.function != "count_distinct"
+                or not (item.argument and self._tables.has_table(item.argument))
+            )
+            relation = replace(relation, aggregates=aggregates)
+        return sorts_rows(relation)
 
     def _reads_several_columns(self, join: Join) -> bool:
         sources = self._tables.find_sources(join.condition) if join.condition else ()
@@ -228,12 +253,22 @@ class _PatientTime:
             count = evaluate_bound(self._cardinalities.count_rows(relation), self._row_count)
             if isinstance(relation, Join):
                 count = min(count, self._count_pairs(relation))
+            elif isinstance(relation, Scan):
+                count = self._apply_limit(count, relation)
             elif inputs := get_inputs(relation):
                 count = min(count, sum(map(self._count_rows, inputs)))
             self._row_counts[id(relation)] = min(count, limits.MAX_PATIENT_RELATION_ROWS)
         return self._row_counts[id(relation)]
 
+    def _apply_limit(self, count: int, *inputs: Relation) -> int:
+        is_limited = tuple(map(id, inputs)) in self._limited_ids
+        is_limited |= len(inputs) == 1 and self._aggregation.limits_stored_rows
+        return min(count, self._aggregation.max_row_product) if is_limited else count
+
     def _count_pairs(self, join: Join) -> int:
+        return self._apply_limit(self._count_unlimited_pairs(join), *get_inputs(join))
+
+    def _count_unlimited_pairs(self, join: Join) -> int:
         left_count = self._count_rows(join.left)
         if isinstance(join.right, Values):
             is_bound = _binds_constant_rows(join)
@@ -273,6 +308,13 @@ def _binds_constant_rows(join: Join) -> bool:
         and len(join.right.rows) <= limits.MAX_BOUND_CONSTANT_ROWS
         and join.kind != "aggregate"
     )
+
+
+def _list_sorted_values(relation: Group | Join | Window) -> list[Expression]:
+    if isinstance(relation, Window):
+        return [key.expression for key in relation.order_by[:1]]
+    quantiles = (item for item in relation.aggregates if item.function.startswith("quantile"))
+    return [item.argument for item in quantiles if item.argument]
 
 
 def _weigh_rows(row_count: int) -> float:

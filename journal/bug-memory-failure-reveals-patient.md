@@ -1,0 +1,23 @@
+# Running out of memory was a free, exact bit about one patient
+
+Found by the model-written [review of the memory bound](memory-bound.md).
+
+**How it showed.** With little memory, a median over pairs succeeded on a dataset with a small patient, and failed uncharged with one of 1,500 rows.
+
+**Cause.** The bounds assumed 8 GiB for each worker. A node started one worker per core, and never compared that with its memory.
+
+**Fix.** A node divides its memory, or its control group's limit, among its workers. A plan states what its largest possible patient needs, and
+runs only on workers that have it. If none has, it is refused before any row is read, on any data. Blocks and kept tables shrink with a worker's share. A worker
+reads its resource limits before its first scan, since the memory that a scan retains depends on the rows.
+
+| Option | Why not |
+|---|---|
+| Equal shares | With 2 GiB per core, no plan over pairs could run |
+| Reserve memory for each running job | An allocator keeps memory after a job, so the sum of the running jobs is no bound |
+| Allocate the bound before each scan | Writing 2 GiB takes longer than most scans, and untouched pages reserve nothing |
+
+**Cost.** A node with under about 9 GiB refuses the plans that DuckDB executes, and one with under about 4 GiB those over pairs. By default it starts at most one worker per GiB.
+
+**What remains.** Other programs can take memory that no control group reserves.
+
+**Tests.** `tests/owner/test_worker_limits.py`.

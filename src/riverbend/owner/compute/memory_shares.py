@@ -1,0 +1,47 @@
+"""Divides a node's memory among its workers. See docs/privacy.md#memory."""
+
+import math
+import resource
+
+from riverbend.system.memory_limits import read_spare_bytes
+
+# Enough for any plan.
+MAX_WORKER_BYTES = 8 << 30
+# A node starts at most one worker per this much memory, unless worker_count is set.
+DEFAULT_BYTES_PER_WORKER = 1 << 30
+# The rest is for the node itself and for the page cache.
+_WORKERS_SHARE = 7 / 8
+# The address space of the libraries that a worker loads only when a plan needs them.
+_LIBRARY_BYTES = 512 << 20
+
+
+def divide_memory(memory_bytes: int, worker_count: int) -> tuple[int, ...]:
+    """Return each worker's bytes. A quarter is divided equally, and the rest fills the first."""
+    spare_bytes = int(memory_bytes * _WORKERS_SHARE)
+    min_bytes = max(spare_bytes // 4 // worker_count, DEFAULT_BYTES_PER_WORKER // 4)
+    shares = [min(min_bytes, spare_bytes // worker_count, MAX_WORKER_BYTES)] * worker_count
+    for index in range(worker_count):
+        shares[index] = min(shares[index] + spare_bytes - sum(shares), MAX_WORKER_BYTES)
+    return tuple(shares)
+
+
+def describe_shortage(min_bytes: int, memory_bytes: int) -> str:
+    """Return why a plan that may need min_bytes is not started."""
+    return (
+        f"the plan may need {min_bytes >> 20:,} MiB, and a worker has at most "
+        f"{max(memory_bytes, 0) >> 20:,} MiB; allow the node more memory, or lower worker_count"
+    )
+
+
+class ProcessMemory:
+    """Create this before the first scan, since the memory that one retains depends on its rows."""
+
+    def __init__(self) -> None:
+        self._address_bytes = read_spare_bytes(resource.RLIMIT_AS) - _LIBRARY_BYTES
+        self._data_bytes = read_spare_bytes(resource.RLIMIT_DATA)
+
+    def limit_share(self, share_bytes: int, mapped_bytes: int) -> int:
+        """Return how much of share_bytes the resource limits allow beside a mapped snapshot."""
+        # Rounded, so that no plan's need can be tuned to one patient's rows.
+        address_bytes = self._address_bytes - math.pow(2, mapped_bytes.bit_length())
+        return int(min(share_bytes, self._data_bytes, address_bytes))

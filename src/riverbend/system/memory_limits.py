@@ -1,0 +1,39 @@
+"""The memory that the machine, its control groups and its resource limits allow this process."""
+
+import contextlib
+import math
+import os
+import resource
+from pathlib import Path
+
+# By the controllers of a line of /proc/self/cgroup, which version 2 leaves empty.
+_CGROUP_FILES = {"": ("", "memory.max"), "memory": ("memory", "memory.limit_in_bytes")}
+# The field of /proc/self/statm that each resource limit applies to.
+_STATM_INDEXES = {resource.RLIMIT_AS: 0, resource.RLIMIT_DATA: 5}
+
+
+def read_memory_bytes(root: Path = Path("/")) -> int:
+    """Return the physical memory, or the lowest limit of a control group that holds the process."""
+    byte_counts = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+    with contextlib.suppress(OSError):
+        for line in (root / "proc/self/cgroup").read_text().splitlines():
+            _, controllers, name = line.split(":", 2)
+            if controllers in _CGROUP_FILES:
+                (mount, file_name), group = _CGROUP_FILES[controllers], Path(name.lstrip("/"))
+                for directory in (group, *group.parents):
+                    # A group without a limit has "max", and a container mounts only its own.
+                    with contextlib.suppress(OSError, ValueError):
+                        path = root / "sys/fs/cgroup" / mount / directory / file_name
+                        byte_counts.append(int(path.read_text()))
+    return min(byte_counts)
+
+
+def read_spare_bytes(resource_limit: int) -> float:
+    """Return how far the process is below RLIMIT_AS or RLIMIT_DATA."""
+    max_bytes, _ = resource.getrlimit(resource_limit)
+    if max_bytes == resource.RLIM_INFINITY:
+        return math.inf
+    with contextlib.suppress(OSError):
+        page_counts = Path("/proc/self/statm").read_text().split()
+        max_bytes -= int(page_counts[_STATM_INDEXES[resource_limit]]) * resource.getpagesize()
+    return max_bytes

@@ -1,0 +1,145 @@
+"""A worker's memory, compilation time and engine errors, mostly with real worker processes."""
+
+import asyncio
+import multiprocessing
+import resource
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from riverbend.engine.executor import prepare_statistic
+from riverbend.engine.memory import compute_min_memory_bytes
+from riverbend.owner.compute import supervisor, tasks
+from riverbend.owner.compute.memory_shares import MAX_WORKER_BYTES, divide_memory
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.system.memory_limits import read_memory_bytes
+from tests.owner.test_queued_runs import start_run
+from tests.owner.test_workers import study as study
+from tests.privacy.test_large_patients import PAIR_SQL, compile_plan
+from tests.privacy.test_stored_row_limits import COSTLY_SQL, write_patients
+from tests.simulation.hospital_model import HospitalModel, create_slot
+
+GIB = 2**30
+MEDIAN_SQL = PAIR_SQL.format("median")
+KERNEL_ERROR_PATCH = """
+from riverbend.engine.operators.aggregation import Aggregation
+
+def add_failing_block(self, block, add_block=Aggregation.add_block):
+    add_block(self, block)
+    if block.first_patient <= 17 < block.first_patient + block.patient_count:
+        raise ValueError
+
+Aggregation.add_block = add_failing_block
+"""
+
+
+def patch_workers(monkeypatch, directory, source):
+    (directory / "sitecustomize.py").write_text(source)
+    monkeypatch.setenv("PYTHONPATH", str(directory))
+
+
+def compute_values(study, task):
+    async def run_worker():
+        async with study.run_workers(1) as workers:
+            return await study.compute_values(workers, task)
+
+    return asyncio.run(run_worker())
+
+
+@pytest.mark.parametrize("limit", ["machine", "RLIMIT_DATA", "RLIMIT_AS"])
+def test_plan_that_may_not_fit_is_refused_without_a_large_patient(
+    study, monkeypatch, tmp_path, limit
+):
+    if limit == "machine":
+        monkeypatch.setattr(supervisor, "read_memory_bytes", lambda: GIB)
+    else:
+        byte_count = 2 * GIB if limit == "RLIMIT_AS" else GIB
+        source = f"import resource; resource.setrlimit(resource.{limit}, ({byte_count},) * 2)"
+        patch_workers(monkeypatch, tmp_path, source)
+    assert compute_values(study, study.build_task())
+    with pytest.raises(tasks.ExecutionError, match=r"the plan may need [\d,]+ MiB"):
+        compute_values(study, study.build_task(sql=MEDIAN_SQL))
+
+
+def scan_with_min_memory(sql, directory):
+    plan, snapshot = compile_plan(sql), open_snapshot(directory)
+    min_bytes = compute_min_memory_bytes(plan.patient_bytes)
+    used_bytes = int(Path("/proc/self/statm").read_text().split()[5]) * resource.getpagesize()
+    resource.setrlimit(resource.RLIMIT_DATA, (used_bytes + min_bytes - GIB // 8,) * 2)
+    return prepare_statistic(plan, snapshot, min_bytes).execute({}).tolist()
+
+
+@pytest.mark.parametrize(
+    ("sql", "row_counts"),
+    [(MEDIAN_SQL, [1, 1500, 100_000]), (COSTLY_SQL, [8192] * 40)],
+    ids=["pairs", "functions"],
+)
+def test_accepted_plan_fits_with_the_largest_patients(tmp_path, sql, row_counts):
+    snapshot = write_patients(tmp_path, row_counts)
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        values = pool.apply_async(scan_with_min_memory, [sql, snapshot.directory]).get(120)
+    assert values == prepare_statistic(compile_plan(sql), snapshot).execute({}).tolist()
+
+
+@pytest.mark.parametrize("worker_count", [1, 2, 8, 64])
+@pytest.mark.parametrize("gibibytes", [1, 4, 32, 1024])
+def test_shares_fit_the_memory_together(gibibytes, worker_count):
+    shares = divide_memory(gibibytes * GIB, worker_count)
+    assert len(shares) == worker_count and sum(shares) < gibibytes * GIB
+    assert (shares[0] == MAX_WORKER_BYTES) == (gibibytes >= 32)
+
+
+def test_plan_runs_only_on_the_workers_that_have_its_memory():
+    hospital, slot = HospitalModel(worker_count=4), create_slot()
+    hospital.scheduler.memory_shares = dict.fromkeys("abc", divide_memory(8 * GIB, 4))
+    slot.min_memory_bytes = 2 * GIB
+    works = [hospital.submit_run(slot, 0.1) for _ in range(100)]
+    hospital.run_for(30)
+    assert max(map(hospital.get_wait, works)) < 30
+    assert {attempt.worker.worker_index for attempt in hospital.attempts} == {0}
+
+
+def test_leader_refuses_a_plan_for_which_no_worker_has_the_memory():
+    async def compute_partial():
+        slots = Mock(get_slot=lambda *_: (0, 0))
+        await start_run("new", {"new"}, [tasks.PlanLimits(0.0001, 1, 2 * GIB)], slots)[1]
+
+    with pytest.raises(tasks.ExecutionError, match="2,048 MiB, and a worker has at most 1,024"):
+        asyncio.run(compute_partial())
+
+
+@pytest.mark.parametrize(
+    ("line", "path"),
+    [("0::/a/b", "a/memory.max"), ("4:memory:/a/b", "memory/memory.limit_in_bytes")],
+)
+def test_limit_of_an_enclosing_control_group_counts(tmp_path, line, path):
+    files = {"proc/self/cgroup": line, f"sys/fs/cgroup/{path}": "12345\n"}
+    for name, text in (files | {"sys/fs/cgroup/a/b/memory.max": "max\n"}).items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    assert read_memory_bytes(tmp_path) == 12345
+
+
+def test_compilation_is_interrupted_at_its_limit_and_the_next_is_right(study):
+    conditions = (f"regexp_matches(diagnosis_code, '^J\\pL{{9}}{index}')" for index in range(20))
+    task = study.build_task(sql=f"SELECT count(*) FROM visits WHERE {' OR '.join(conditions)}")
+
+    async def interrupt_compilations():
+        async with study.run_workers(1) as workers:
+            for milliseconds in range(1, 60, 4):
+                limited = replace(task, max_compilation_seconds=milliseconds / 1000)
+                with pytest.raises(tasks.SlowCompilationError):
+                    await study.run_task(workers, limited)
+            return await study.compute_values(workers, task)
+
+    assert asyncio.run(interrupt_compilations()) == compute_values(study, task) != []
+
+
+def test_worker_gives_the_same_partial_despite_an_engine_error(study, monkeypatch, tmp_path, capfd):
+    task = study.build_task(sql="SELECT count(DISTINCT patient_id) FROM visits")
+    expected = compute_values(study, task)
+    patch_workers(monkeypatch, tmp_path, KERNEL_ERROR_PATCH)
+    assert compute_values(study, task) == expected != []
+    assert "a scan raised an error" in capfd.readouterr().err

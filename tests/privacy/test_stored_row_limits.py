@@ -1,0 +1,64 @@
+"""Costly SQL leaves out, and counts, exactly the patients whom its padding does not cover."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine.executor import prepare_statistic
+from riverbend.engine.synthetic import generate_batches
+from riverbend.query.compiler import compile_statistic
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.writer import write_snapshot
+from tests.engine.test_engine_differential import assert_same_values
+from tests.privacy.test_large_patients import SCHEMA, compile_plan
+from tests.query.harness import make_statistic
+
+TERMS = "+".join(f"pow(total_cost + {index}, age / 100)" for index in range(40))
+COSTLY_SQL = f"SELECT count(DISTINCT patient_id) FROM visits WHERE 1 < {TERMS}"
+ROW_LIMIT = 8192
+
+
+def write_patients(directory, row_counts, **columns):
+    """Return a snapshot whose patients have row_counts, with columns in place of synthetic ones."""
+    table = pa.Table.from_batches(generate_batches(SCHEMA, sum(row_counts), 0))
+    columns[SCHEMA.privacy_unit] = np.repeat(np.arange(len(row_counts)), row_counts)
+    for name, values in columns.items():
+        table = table.set_column(table.schema.get_field_index(name), name, pa.array(values))
+    return open_snapshot(directory / write_snapshot(table.to_batches(), SCHEMA, directory))
+
+
+@pytest.fixture(scope="module")
+def snapshot(tmp_path_factory):
+    row_counts = [20] * 100 + [ROW_LIMIT, ROW_LIMIT + 1, 100_000]
+    return write_patients(tmp_path_factory.mktemp("limits"), row_counts)
+
+
+def test_only_patients_past_the_limit_are_left_out_and_counted(snapshot):
+    plan = compile_plan(COSTLY_SQL)
+    assert [item.cutoff_cause for item in plan.release.cutoff_components] == ["join"]
+    assert assert_same_values(plan, snapshot, {}).tolist() == [101, 2]
+    parts = [prepare_statistic(plan, snapshot).execute({}, index, 40) for index in range(40)]
+    assert np.sum(parts, 0).tolist() == [101, 2]
+
+
+def test_no_function_is_evaluated_on_the_rows_of_a_left_out_patient(snapshot, monkeypatch):
+    lengths = []
+
+    def record_length(*arguments, compute_doubles=kernels.compute_doubles):
+        lengths.extend(item.length for item in arguments if isinstance(item, kernels.Vector))
+        return compute_doubles(*arguments)
+
+    monkeypatch.setattr(kernels, "compute_doubles", record_length)
+    prepare_statistic(compile_plan(COSTLY_SQL), snapshot).execute({})
+    assert ROW_LIMIT / 2 < max(lengths) <= ROW_LIMIT + 2000
+
+
+@pytest.mark.parametrize("version", [UNSET, 2])
+def test_earlier_request_keeps_every_patient_and_is_padded_for_the_largest(snapshot, version):
+    plan = compile_statistic(replace(make_statistic(COSTLY_SQL), version=version), SCHEMA)
+    assert prepare_statistic(plan, snapshot).execute({}).tolist() == [103]
+    # 100,000 rows were measured to take this long.
+    assert plan.patient_seconds >= 0.042
