@@ -66,6 +66,7 @@ class OwnerNode(Node):
             self.state, defer_command, code, self.workers, self.peers, self.snapshots
         )
         self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
+        self.peers.reaches_hub = self.hub.has_responsive_endpoint
         self._api = OwnerApi(self.state, self.replica, self.credentials)
         self._api.register_calls(self.service)
         api = DatasetApi(
@@ -190,7 +191,8 @@ class OwnerNode(Node):
             self._session = self._create_session(asyncio.get_running_loop().time())
             self.compute.clear_slots()
             watch = self.peers.watch_peers(self._list_snapshot_ids)
-            coroutines = (self._serve_sessions(), watch, self.compute.plan_statistics())
+            transfer = self.peers.transfer_when_cut_off()
+            coroutines = (self._serve_sessions(), watch, transfer, self.compute.plan_statistics())
             self._leader_tasks = list(map(self.start_task, coroutines))
         elif not self.replica.is_leader:
             for task in self._leader_tasks:

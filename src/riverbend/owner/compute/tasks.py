@@ -151,6 +151,7 @@ class PeerStatus(msgspec.Struct, frozen=True):
     clock: float
     # The memory of each worker, in bytes.
     memory_shares: tuple[int, ...] = ()
+    reaches_hub: bool = False
 
 
 class GetPeerStatus(Call[PeerStatus], frozen=True):
