@@ -12,4 +12,8 @@ A dataset is now strict only if its data owner has set an allowance; see [the st
 restore, the disks and receipts are equal whether or not the envelope left. A refund would break the bound of strict release in one of them, and a reserve
 would only rename the charge. Under the default policy such a debit is voided.
 
+**A hospital with revoked node certificates keeps its held debits.** The hub must refuse those certificates, so the hospital hears nothing,
+whether its claim was accepted or not. Voiding would refund a released partial in the first history. It can release nothing meanwhile, and gets the
+verdicts with new certificates.
+
 **Both groups are restored before they meet.** No disk then differs from a history without the later debits and decisions.

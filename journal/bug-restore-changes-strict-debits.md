@@ -11,5 +11,11 @@ envelope that left, whose debit stays, and one that never did.
 the debit that uses its room. A strict settlement travels with its envelope, and a void can cost one more report.
 Plain escrow settlements stay out, since they would add a report to every lone run.
 
+**Backups from before the upgrade.** Release 0.2 had reported no refund, and a zCDP debit got its charge from the budget at the upgrade.
+So such a backup still recovered another amount. The first session after the upgrade now records the earlier verdicts and charges for
+the receipts. It does so after its recovery, or a restored ledger would overwrite the true charges with its own.
+If the hospital is restored before that session, no disk and no receipt differs from a history without the refund, so no fix exists.
+`test_a_backup_from_before_the_upgrade_restores_the_amount_spent` has both cases.
+
 **Test.** `test_a_refunded_strict_debit_is_not_charged_again`, which is the seed's history, and
 `test_a_strict_debit_whose_envelope_left_is_not_refunded`, in `tests/owner/test_repeated_restores.py`.

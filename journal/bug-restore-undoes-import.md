@@ -11,7 +11,10 @@ was published again, and stayed so after the documented import.
 publishes that snapshot again, so open runs also keep their partials. If the backup lacks the secret, the dataset declines runs as
 `restored` until it is imported. The first session after the upgrade publishes the imports of 0.1 and 0.2 again, for their receipts.
 
-**Still open.** An import is acknowledged without its receipt, so a restore before the hub is reached undoes it. Waiting for the
-receipt would fix that. It was not attempted, since the restore procedure and its tests import while the hub is unreachable.
+An import is acknowledged only once the hub has that receipt, like every other change. Nothing weaker works: a machine that is restored from
+an image with the replaced rows cannot be told from one that lost power before the import.
 
-**Test.** `test_an_import_survives_a_restore_and_the_hub_cannot_read_its_snapshot_id` in `tests/owner/test_repeated_restores.py`.
+**Cost.** While the hub is unreachable or the hospital is removed, an import takes effect and its command fails.
+
+**Tests.** `test_an_import_survives_a_restore_and_the_hub_cannot_read_its_snapshot_id` in `tests/owner/test_repeated_restores.py`, and
+`test_an_import_is_acknowledged_only_if_it_survives_a_restore` in `tests/simulation/test_hospital_scenarios.py`.

@@ -15,7 +15,8 @@ the later changes are repeated. The restrictions of a data owner whom the undo u
 **Cost.** An intruder whom a revoked operator listed can leave a lower limit, which a data owner must raise again. An unacknowledged
 new named cap or first allowance above 0 is undone even if it was meant to restrict.
 
-**Open.** That also happens to a valid data owner whose listing a revoked operator repeated or removed. An xfail test shows it.
+**Later fix.** That also happened to a valid data owner whose listing a revoked operator had only repeated. A listing that equals the
+valid one before it grants nothing, and is no longer undone.
 
 **Rejected.** Keeping a new named cap that is below the budget: it still overrides a later, lower `researcher_cap`.
 

@@ -8,6 +8,7 @@ import pytest
 import riverbend
 from riverbend.deploy.backup import create_backup, restore_backup
 from riverbend.engine.synthetic import create_synthetic_snapshot
+from riverbend.protocol.owner_calls import GetDatasetSchema
 from riverbend.protocol.schema import load_default_schema
 
 HOSPITAL, DATASET = "hospital-01", "hospital-01/visits"
@@ -75,7 +76,9 @@ def test_a_restored_hospital_repeats_its_partial_or_declines(create_cluster, tmp
     with cluster.connect(f"{HOSPITAL}-operator") as operator:
         for name in cluster.get_node_names(HOSPITAL):
             cluster.wait_until_reachable(name)
-        operator.publish_dataset(DATASET, operator.upload_snapshot(tmp_path / snapshot_id))
+        operator.upload_snapshot(tmp_path / snapshot_id)
+        with pytest.raises(riverbend.UnavailableError, match="in force"):
+            operator.publish_dataset(DATASET, snapshot_id)
     assert read_outcome() == ({}, {HOSPITAL: "restored"}, 0)
 
 
@@ -92,7 +95,8 @@ def test_a_restored_hospital_shows_no_budget_until_it_has_recovered(create_clust
 
         restore_backups(cluster, HOSPITAL, tmp_path)
         start_group(cluster, HOSPITAL)
-        assert data_owner.list_data_owners()
+        call = data_owner.asynchronous.call_hospital(GetDatasetSchema(DATASET))
+        assert data_owner.run_coroutine(call).may_be_stale
         profile_path = cluster.get_profile_path(DATA_OWNER)
         with (
             riverbend.connect(profile_path, timeout_seconds=5) as client,

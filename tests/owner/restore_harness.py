@@ -3,16 +3,22 @@
 import asyncio
 import os
 from types import SimpleNamespace
+from unittest import mock
 
+from msgspec.structs import replace
+
+from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.leader.recovery import Recovery
 from riverbend.owner.state import commands
 from riverbend.protocol.encoding import Signed, encode
 from riverbend.protocol.hub_calls import Session
 from riverbend.protocol.ledger import Policy, SaltedDatasetEntry
+from riverbend.protocol.owner_calls import GetDatasetSchema
 from riverbend.protocol.schema import load_default_schema
 from tests.owner.state_harness import DATA_OWNER, DATASET, SENDER, UNIT, OwnerHarness
 
+NARROW_SCHEMA = replace(load_default_schema(), columns=load_default_schema().columns[:-1])
 _IDENTITY = SimpleNamespace(group="hospital-01")
 _CREDENTIALS = SimpleNamespace(
     identity=_IDENTITY, verifier=SimpleNamespace(verify=lambda *_: _IDENTITY)
@@ -33,9 +39,9 @@ class RestoreHarness:
         previous, self.owner = self.owner, backup.copy()
         self.owner.request_id, self.owner.clock = previous.request_id, previous.clock
 
-    def import_snapshot(self, snapshot_id, dataset=DATASET):
+    def import_snapshot(self, snapshot_id, dataset=DATASET, schema=None):
         entry = SaltedDatasetEntry(
-            "op", dataset, snapshot_id, load_default_schema(), os.urandom(16)
+            "op", dataset, snapshot_id, schema or load_default_schema(), os.urandom(16)
         )
         nonce = self.owner.start_change()
         assert self.owner.apply(commands.PublishDataset, nonce, entry, 10 * UNIT) is None
@@ -59,7 +65,7 @@ class RestoreHarness:
         state = self.owner.state
         session = Session(1, self.receipts[-1] if self.receipts else None, len(self.receipts))
         recovery = Recovery(state.restoration, self, self, _CREDENTIALS)
-        position, inputs_ids = asyncio.run(recovery.confirm_ledger(session, epoch=1))
+        position, inputs_ids = asyncio.run(recovery.confirm_ledger(session, self.owner.epoch))
         outcomes = [
             (debit.position, self.verdicts[debit.entry.run_id], True)
             for debit in state.debits.outbox.values()
@@ -71,6 +77,11 @@ class RestoreHarness:
         )
         while receipt := builder.build_report(session=1, number=1).receipt:
             self.receipts.append(receipt)
+
+    def read_schema(self):
+        replica = SimpleNamespace(read_barrier=mock.AsyncMock(), epoch=self.owner.epoch)
+        api = SimpleNamespace(_state=self.owner.state, _replica=replica)
+        return asyncio.run(DatasetApi._get_schema(api, None, GetDatasetSchema(DATASET)))
 
     async def propose(self, command):
         return self.owner.state.apply(0, command)

@@ -58,6 +58,7 @@ class OwnerHarness:
         self.state = OwnerState()
         self.state.open(self.database)
         self.clock, self.inputs_id, self.clock_year = 1000, "inputs", 0
+        self.epoch = 1
         if database is None:
             if is_upgraded:
                 self.apply(commands.UpgradeRules)
@@ -81,7 +82,7 @@ class OwnerHarness:
         return self.apply(commands.PublishDataset, self.start_change(), entry, budget)
 
     def start_change(self):
-        return self.apply(commands.StartChange, ChangeStartEntry("op", os.urandom(16)))
+        return self.apply(commands.StartChange, ChangeStartEntry("op", os.urandom(16)), self.epoch)
 
     def set_data_owner(self, name, public_key, nonce=None):
         entry = DataOwnerEntry("op", name, public_key, ())

@@ -13,7 +13,8 @@ from riverbend.owner.state import commands
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.ledger import PolicyEntry
-from tests.owner.restore_harness import RestoreHarness
+from riverbend.protocol.owner_calls import DatasetSchema
+from tests.owner.restore_harness import NARROW_SCHEMA, RestoreHarness
 from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
 from tests.owner.unsigned_audit import check_audit
 
@@ -300,33 +301,95 @@ def test_a_debit_survives_restores_of_both_groups_at_once(harness):
     assert harness.owner.get_budget().spent == UNIT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovery undoes no block")
-def test_a_removed_data_owner_revokes_nothing_before_the_recovery(harness):
+@pytest.mark.parametrize("colleague_time", [None, "before the restore", "after the restore"])
+def test_a_removed_data_owner_revokes_nothing_before_the_recovery(harness, colleague_time):
     harness.owner.set_data_owner("deputy", b"key")
     backup = harness.owner.copy()
     harness.owner.set_data_owner("deputy", b"")
+    if colleague_time == "before the restore":
+        harness.owner.decide(harness.owner.request_id, "revoke")
     harness.run_session()
     harness.restore_hospital(backup)
     harness.owner.decide(harness.owner.request_id, "revoke", ("deputy", b"key"))
+    if colleague_time == "after the restore":
+        harness.owner.decide(harness.owner.request_id, "revoke")
     harness.run_session()
-    assert harness.owner.hold("run") == "held"
+    assert harness.owner.hold("run") == ("revoked" if colleague_time else "held")
+    check_audit(harness.owner)
+    check_restore(harness, backup)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2 left it out of its receipts")
-@pytest.mark.parametrize("subject", ["refund", "charge"])
-def test_a_backup_from_before_the_upgrade_restores_the_amount_spent(subject):
+def test_a_backup_of_an_abandoned_history_undoes_no_acknowledged_change(harness):
+    harness.run_session()
+    older_backup = harness.owner.copy()
+    harness.owner.set_policy(budget=20 * UNIT)
+    harness.owner.set_data_owner("deputy", b"key")
+    harness.import_snapshot("abandoned")
+    newer_backup = harness.owner.copy()
+    harness.restore_hospital(older_backup)
+    harness.owner.set_policy(budget=2 * UNIT)
+    harness.owner.set_data_owner("deputy", b"")
+    harness.import_snapshot("acknowledged")
+    harness.run_session()
+    expected = harness.read_facts()
+    harness.restore_hospital(newer_backup)
+    harness.owner.epoch += 1
+    harness.run_session()
+    assert harness.read_facts() == expected
+    check_restore(harness, older_backup)
+
+
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_a_recovery_without_the_noise_secret_keeps_the_receipted_schema(has_backup):
+    harness = RestoreHarness(noise_secret=b"")
+    backup = harness.owner.copy() if has_backup else OwnerHarness(sqlite3.connect(":memory:"))
+    harness.import_snapshot("new", schema=NARROW_SCHEMA)
+    harness.run_session()
+    harness.restore_hospital(backup)
+    harness.owner.apply(commands.UpgradeRules)
+    assert harness.read_schema().may_be_stale
+    harness.run_session()
+    assert harness.read_schema() == DatasetSchema(NARROW_SCHEMA, may_be_stale=False)
+
+
+NO_RECEIPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2 sent no receipt")
+
+
+@pytest.mark.parametrize(
+    ("subject", "has_reached_hub"),
+    [
+        *((subject, True) for subject in ("refund", "sent envelope", "unsent escrow", "charge")),
+        pytest.param("refund", False, marks=NO_RECEIPT),
+    ],
+)
+def test_a_backup_from_before_the_upgrade_restores_the_amount_spent(subject, has_reached_hub):
     harness = RestoreHarness(is_upgraded=False)
     harness.owner.set_policy(accountant="zcdp", escrow_allowance=0)
     harness.owner.hold("run", UNIT)
     harness.answer_claim("run", Outcome.ACCEPTED)
     backup, amounts = harness.owner.copy(), set()
-    if subject == "refund":
-        harness.answer_claim("run", Outcome.REFUSED, is_unsent=True)
-    else:
+    if subject == "charge":
         harness.owner.set_policy(budget=20 * UNIT)
-    for owner in (harness.owner, backup):
+    elif subject == "unsent escrow":
+        harness.owner.set_policy(escrow_allowance=None)
+        harness.owner.hold("escrow")
+        harness.answer_claim("escrow", Outcome.REFUSED, is_unsent=True)
+    else:
+        harness.owner.hold("later")
+        harness.answer_claim("later", Outcome.ACCEPTED)
+        for run_id in ("run", "later"):
+            harness.answer_claim(run_id, Outcome.REFUSED, is_unsent=subject == "refund")
+    harness.owner.hold("held")
+    harness.run_session()
+    for index, owner in enumerate((harness.owner, backup, backup)):
         harness.restore_hospital(owner)
         harness.owner.apply(commands.UpgradeRules)
-        harness.run_session()
-        amounts.add(harness.owner.get_budget().spent)
+        if index or has_reached_hub:
+            harness.run_session()
+            harness.owner.apply(commands.RepublishDatasets)
+            harness.run_session()
+        budget = harness.owner.get_budget()
+        spending = harness.owner.state.budgets.list_spending(budget, "researcher")
+        amounts.add((budget.spent, budget.escrow_voided, spending.get("rika")))
+        check_audit(harness.owner)
     assert len(amounts) == 1

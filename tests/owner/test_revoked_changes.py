@@ -3,15 +3,18 @@
 import os
 
 import pytest
+from msgspec.structs import replace
 
+from riverbend import PermissionDeniedError
 from riverbend.node.store import StoreRevocations
 from riverbend.owner.state import commands
 from riverbend.protocol.documents import DecisionDocument
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.ledger import DataOwnerEntry, Policy, SaltedDatasetEntry
+from riverbend.protocol.owner_calls import DatasetSchema
 from riverbend.protocol.schema import load_default_schema
-from riverbend.transport.identity import RevocationList
-from tests.owner.restore_harness import RestoreHarness
+from riverbend.transport.identity import Identity, RevocationList
+from tests.owner.restore_harness import NARROW_SCHEMA, RestoreHarness
 from tests.owner.state_harness import DATA_OWNER, DATASET, UNIT, wrap_document
 from tests.owner.unsigned_audit import check_audit
 
@@ -142,7 +145,7 @@ def test_a_revoked_certificate_leaves_no_override_of_a_later_limit(
     check_policy_after_undo(harness, Policy().apply_changes({field: expected}))
 
 
-@pytest.mark.parametrize("data_owner", [DATA_OWNER, INTRUDER])
+@pytest.mark.parametrize("data_owner", [(DATA_OWNER[0], b"other-key"), INTRUDER])
 def test_only_restrictions_stand_after_a_revoked_listing_of_their_author(harness, data_owner):
     set_listing_as_revoked(harness.owner, *data_owner)
     for changes in ({"budget": UNIT}, {"budget": 2 * UNIT, "named_caps.rika": 1000 * UNIT}):
@@ -156,15 +159,55 @@ def test_a_restriction_stands_after_a_revoked_removal_of_its_author(harness):
     check_policy_after_undo(harness, Policy(UNIT))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the undo does not distinguish a repeated listing from that of an intruder",
-)
 def test_a_valid_new_named_cap_stands_after_a_revoked_listing_of_its_author(harness):
     set_listing_as_revoked(harness.owner, *DATA_OWNER)
     set_policy(harness.owner, "valid", {"named_caps.rika": UNIT})
     check_policy_after_undo(harness, Policy(named_caps={"rika": UNIT}))
+
+
+def test_a_repeated_listing_by_a_revoked_operator_lists_no_intruder(harness):
+    for _ in range(2):
+        set_listing_as_revoked(harness.owner, *INTRUDER)
+    store_revocation(harness.owner)
+    harness.run_session()
+    assert not harness.owner.state.governance.data_owners[INTRUDER[0]].public_key
+
+
+def test_the_undo_repeats_no_change_that_a_revoked_one_replaced(harness):
+    owner = harness.owner
+    harness.import_snapshot("replaced")
+    owner.apply(commands.PublishDataset, owner.start_change(), REVOKED_IMPORT, UNIT, "stolen")
+    owner.set_data_owner("removed", b"key")
+    set_listing_as_revoked(owner, "removed", b"")
+    store_revocation(owner)
+    harness.run_session()
+    assert owner.hold("run") == "restored"
+    assert not owner.state.governance.data_owners["removed"].public_key
+
+
+@pytest.mark.parametrize("adds_column", [True, False])
+def test_the_schema_after_an_undone_import_has_no_withheld_column(harness, adds_column):
+    owner, schemas = harness.owner, [NARROW_SCHEMA, load_default_schema()]
+    for index, serial_number in enumerate(("valid", "stolen")):
+        entry = replace(REVOKED_IMPORT, schema=schemas[index == adds_column], salt=os.urandom(16))
+        owner.apply(commands.PublishDataset, owner.start_change(), entry, UNIT, serial_number)
+    store_revocation(owner)
+    harness.run_session()
+    assert harness.read_schema() == DatasetSchema(NARROW_SCHEMA, may_be_stale=not adds_column)
+
+
+@pytest.mark.parametrize(
+    "fields", [{"public_keys": frozenset([b"key"])}, {"issue_limits": {"O=group": 2**62}}]
+)
+def test_a_revoked_key_or_group_makes_no_debit_and_no_change(fields):
+    owner = RestoreHarness().owner
+    owner.state.apply(0, encode(StoreRevocations(RevocationList(1, frozenset(["1"]), **fields))))
+    signer = Identity("rika", "researcher", "group", b"key", "2", 0)
+    terms = commands.RunTerms("run", owner.request_id, DATASET, "rika", UNIT)
+    candidate = commands.Candidate("2", b"value", b"hash", b"partial", signer=signer)
+    assert owner.apply(commands.Hold, terms, {}, "a", candidate) == "invalid_run"
+    values = (owner.start_change(), DataOwnerEntry("op", *INTRUDER, ()), "2", b"key", "group")
+    assert isinstance(owner.apply(commands.SetDataOwner, *values), PermissionDeniedError)
 
 
 def test_a_later_revocation_undoes_nothing_without_a_reboot_or_restore():

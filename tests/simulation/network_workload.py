@@ -392,13 +392,16 @@ class NetworkWorkload:
             self._start_operation(self.import_rows(owner))
 
     async def import_rows(self, owner=None, snapshot_id=None):
+        """Return whether the import was acknowledged."""
         owner = owner or self._random.choice(self._deployment.owners)
         fields = (f"{owner}/visits", snapshot_id or self._random.choice(SNAPSHOT_IDS), _BUDGET)
         call_hospital = functools.partial(self._call, _create_operator(owner), owner)
-        with contextlib.suppress(ConflictError):
+        with contextlib.suppress(ConflictError, UnavailableError):
             await make_change(
                 call_hospital, lambda nonce: owner_calls.PublishDataset(nonce, *fields)
             )
+            return True
+        return False
 
     async def _read_budget(self, owner=None, read_count=1):
         owner, checker = owner or self._random.choice(self._deployment.owners), self._checker

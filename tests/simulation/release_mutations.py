@@ -81,7 +81,7 @@ RELEASE_BUGS = {
     ),
     "skipping recovery": (
         "precedes the recovery",
-        (Recovery, "confirm_ledger", "await self._recover_records(session)", "0"),
+        (Recovery, "confirm_ledger", "await self._recover_records(session, epoch)", "0"),
     ),
     "recovering no revocation": (
         "acknowledged revocation",
@@ -126,7 +126,7 @@ RELEASE_BUGS = {
     ),
     "acknowledging a change before the hub": (
         "acknowledged change of .* was undone",
-        (api.OwnerApi, "_wait_for_receipt", "self._state.reported_position >=", "2**62 >="),
+        (api.OwnerApi, "wait_for_receipt", "self._state.reported_position >=", "2**62 >="),
     ),
     "applying a delayed change over a recovered one": (
         "acknowledged change of .* was undone",

@@ -166,16 +166,37 @@ def test_no_run_passes_the_budget_during_a_clock_jump(scenario):
     require_outcome(wait_for_answer(scenario, start_run(scenario)), "budget_exhausted")
 
 
-@mark_known_issue("a restore undoes an import of which the hub has no receipt")
-def test_an_import_without_the_hub_survives_a_restore(scenario):
+@pytest.mark.parametrize("reaches_hub", [True, False])
+def test_an_import_is_acknowledged_only_if_it_survives_a_restore(scenario, reaches_hub):
     backup = scenario.deployment.create_backup(OWNER)
-    scenario.is_lost = is_report
-    scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
+    scenario.is_lost = lambda body: is_report(body) and not reaches_hub
+    is_acknowledged = scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
     scenario.deployment.restore_backup(OWNER, backup)
     scenario.is_lost = lambda _: False
     assert wait_for_answer(scenario, start_run(scenario)) == "delivered"
     datasets = scenario.deployment.get_leader_state(OWNER).governance.datasets
-    require_outcome(datasets[DATASET].snapshot_id, SNAPSHOT_IDS[1])
+    assert is_acknowledged == (datasets[DATASET].snapshot_id == SNAPSHOT_IDS[1]) == reaches_hub
+
+
+def test_a_restored_hospital_shows_no_stale_listing_and_takes_any_removal(scenario):
+    operator = FakeCredentials(f"{OWNER}-operator", "operator", OWNER)
+    newcomer = FakeCredentials("newcomer", "data_owner", OWNER)
+
+    def make_change(call_type, *fields):
+        nonce = call_hospital(scenario, operator, owner_calls.StartChange(bytes(16)))
+        return call_hospital(scenario, operator, call_type(nonce, *fields))
+
+    backup = scenario.deployment.create_backup(OWNER)
+    assert make_change(owner_calls.AddDataOwner, newcomer.certificate, ()) is None
+    scenario.is_lost = opens_session
+    scenario.deployment.restore_backup(OWNER, backup)
+    scenario.simulation.run_for(5)
+    assert call_hospital(scenario, operator, owner_calls.ListDataOwners()) is UnavailableError
+    assert make_change(owner_calls.RemoveDataOwner, "newcomer") is UnavailableError
+    scenario.is_lost = lambda _: False
+    scenario.simulation.run_for(15)
+    listings = call_hospital(scenario, operator, owner_calls.ListDataOwners())
+    assert {item.name for item in listings} == {DEPUTY_NAME, f"{OWNER}-data-owner"}
 
 
 @mark_known_issue("a strict debit whose envelope may have left stays charged")

@@ -27,6 +27,8 @@ _ENTRY_NAMES: dict[type, str] = {
     ledger.SupersessionEntry: "supersession",
     ledger.UnsentEntry: "unsent",
     ledger.EarlierRunsEntry: "earlier_runs",
+    ledger.EarlierDebitsEntry: "earlier_debits",
+    ledger.AnnulmentEntry: "annulment",
     ledger.RecoveryEntry: "recovery",
     ledger.UpgradeEntry: "upgrade",
 }

@@ -47,6 +47,7 @@ class _RequestState:
 
     is_approved: bool = False
     block_position: int = 0
+    block_author: str = ""
     limits: _RunLimits | None = None
     debit_count: int = 0
     # Recovered debits that precede the integration, which receipts do not carry.
@@ -133,6 +134,10 @@ class LedgerRules:
                     self._check_unsent_envelope(run_id)
             case ledger.SupersessionEntry():
                 self._check_supersession(entry.run_id)
+            case ledger.EarlierDebitsEntry() if record.is_recovered:
+                self._recover_charges(entry)
+            case ledger.AnnulmentEntry():
+                self._check_annulment(entry)
             case ledger.RecoveryEntry():
                 self._check_recovery(entry)
             case ledger.UpgradeEntry():
@@ -153,7 +158,14 @@ class LedgerRules:
             for (entry, state), charge in zip(debits_by_key[key], new_charges, strict=True):
                 self._charges[entry.run_id] = charge
                 self._add_spending(entry, (charge.epsilon - entry.cost) * (state != "voided"))
-        self._convertible_debits.clear()
+
+    def _recover_charges(self, recovered: ledger.EarlierDebitsEntry) -> None:
+        for run_id, epsilon in recovered.charges:
+            entry, state = self._convertible_debits.get(run_id, (None, "voided"))
+            if entry and state != "voided":
+                self._adjust_totals(entry, state, spent=-1, held=-(state == "held"))
+                self._charges[run_id] = self._charges[run_id]._replace(epsilon=epsilon)
+                self._adjust_totals(entry, state, spent=1, held=state == "held")
 
     def find_missing_values(self) -> MissingValuesError | None:
         """After the last record, return the error of a charged strict debit without values."""
@@ -200,10 +212,13 @@ class LedgerRules:
         return BudgetStatus(dataset, year, policy, privacy_loss=loss)
 
     def _get_listed_key(self, name: str, dataset: str) -> bytes:
-        entry = self._data_owners.get(name)
-        if entry is None or not entry.public_key or dataset not in (entry.datasets or [dataset]):
+        if not self._is_listed(name, dataset):
             raise ViolationError(f"{name} was not a listed data owner of {dataset}")
-        return entry.public_key
+        return self._data_owners[name].public_key
+
+    def _is_listed(self, name: str, dataset: str) -> bool:
+        entry = self._data_owners.get(name)
+        return bool(entry and entry.public_key and dataset in (entry.datasets or [dataset]))
 
     def _check_policy(self, entry: ledger.PolicyEntry, is_recovered: bool) -> None:
         budget, policy = self._find_budget(entry.dataset, entry.year), entry.policy
@@ -242,8 +257,22 @@ class LedgerRules:
         state = self._request_states[decision.request_id, decision.dataset]
         if decision.kind == "approve":
             state.is_approved = True
-        else:
-            state.block_position = state.block_position or record.position
+        elif not state.block_position:
+            state.block_position, state.block_author = record.position, entry.data_owner
+
+    def _check_annulment(self, entry: ledger.AnnulmentEntry) -> None:
+        state = self._request_states[entry.request_id, entry.dataset]
+        require_condition(
+            state.block_position
+            and self._recovered_positions
+            and not self._is_listed(state.block_author, entry.dataset),
+            f"no recovery has unlisted a data owner who blocked request {entry.request_id}",
+        )
+        self._notes.append(
+            f"A recovery annulled the decision at position {state.block_position}, because "
+            f"{state.block_author} had been removed before the restore."
+        )
+        state.block_position = 0
 
     def _check_integration(self, entry: ledger.IntegrationEntry) -> None:
         request = verify_integration(self._verifier, entry)
@@ -335,7 +364,7 @@ class LedgerRules:
         if charge != charges.read_charge(entry):
             self._charges[entry.run_id] = charge
         self._convertible_debits.pop(entry.run_id, None)
-        if not self._is_upgraded and charges.needs_conversion(policy, entry):
+        if charges.needs_conversion(budget.policy, entry):
             self._convertible_debits[entry.run_id] = (entry, "held")
         self._count_debit(entry, 1)
         self._adjust_totals(entry, "held", spent=1, held=1)

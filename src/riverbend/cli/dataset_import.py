@@ -186,12 +186,14 @@ def _list_current_schemas(client: Client, name: str | None) -> dict[str, Schema]
     if name:
         check_dataset_name(name)
     schemas = {}
-    for dataset_name in [name] if name else [budget.dataset for budget in client.list_budgets()]:
+    names = [name] if name else [budget.dataset for budget in client.list_budgets()]
+    # After the loss of every disk, the hospital has recovered only the dataset's schema.
+    for dataset_name in names or [f"{client.group}/{load_default_schema().name}"]:
         if current := _get_schema(client, dataset_name):
             if current.may_be_stale:
                 raise UnavailableError(
-                    f"{client.group} was restored, so the schema of {dataset_name} may be out of "
-                    "date; pass --schema, or wait until the hospital has reached the hub"
+                    f"the schema of {dataset_name} may be out of date: {client.group} was restored "
+                    "and has not reached the hub, or a revoked operator chose it; pass --schema"
                 )
             schemas[dataset_name] = current.schema
     return schemas

@@ -24,6 +24,7 @@ from riverbend.transport.identity import Credentials, Identity, Role
 _STAFF_ROLES: list[Role] = ["data_owner", "operator"]
 _REPORT_WAIT_SECONDS = 3.0
 _SETTLEMENT_WAIT_SECONDS = 0.45
+_UNKNOWN_NAME_WAIT_SECONDS = 0.5
 _DatasetRead = owner_calls.GetBudget | owner_calls.GetSpending | owner_calls.ListDebits
 
 
@@ -68,7 +69,7 @@ class OwnerApi:
         return self._list_own_datasets(caller, dataset)
 
     def _list_own_datasets(self, caller: Identity, dataset: str | None = None) -> list[str]:
-        self._state.check_certificate(caller.serial_number, caller.public_key)
+        self._state.check_certificate(caller)
         governance = self._state.governance
         names: tuple[str, ...] = ()
         if caller.role == "data_owner":
@@ -105,7 +106,16 @@ class OwnerApi:
             "they are compared with the hub's receipts",
         )
 
-    async def _wait_for_receipt(self, nonce: bytes) -> None:
+    async def _wait_for_confirmed_ledger(self, seconds: float = _REPORT_WAIT_SECONDS) -> None:
+        """Return once the ledger is known to have every acknowledged change."""
+        await self._wait_until(
+            lambda: self._state.restoration.confirmed_epoch >= self._replica.epoch,
+            "most replicas were rebooted or restored, so the list of data owners may be out of "
+            "date until it is compared with the hub's receipts",
+            seconds,
+        )
+
+    async def wait_for_receipt(self, nonce: bytes) -> None:
         """Return once no restore can undo a committed change."""
         await self._wait_until(
             lambda: self._state.reported_position >= self._state.changes.find_position(nonce),
@@ -121,7 +131,7 @@ class OwnerApi:
         check_prose(decision.reason, "reason")
         fields = (caller.name, caller.public_key, call.decision, call.attempt_id)
         position = await record_command(
-            self._replica, commands.Decide, *fields, caller.serial_number
+            self._replica, commands.Decide, *fields, caller.serial_number, caller.group
         )
         await self._wait_until(
             lambda: self._state.reported_position >= position,
@@ -131,12 +141,11 @@ class OwnerApi:
             raise UnavailableError("a recovery has annulled the approval; repeat it")
 
     async def _start_change(self, caller: Identity, call: owner_calls.StartChange) -> object:
-        if caller.role == "data_owner":
-            await self._begin_read(caller)
+        await self._begin_read(caller)
         if not self._state.ledger.is_upgraded:
             await record_command(self._replica, commands.UpgradeRules)
         entry = ChangeStartEntry(caller.name, call.salt)
-        return await record_command(self._replica, commands.StartChange, entry)
+        return await record_command(self._replica, commands.StartChange, entry, self._replica.epoch)
 
     async def _set_policy(self, caller: Identity, call: owner_calls.SetPolicy) -> BudgetStatus:
         check_own_dataset(caller, call.dataset)
@@ -152,8 +161,9 @@ class OwnerApi:
             allows_move=True,
             expected_version=call.expected_version,
             serial_number=caller.serial_number,
+            group=caller.group,
         )
-        await self._wait_for_receipt(call.nonce)
+        await self.wait_for_receipt(call.nonce)
         await self._wait_for_current_budgets()
         return self._get_budget(call.dataset)
 
@@ -207,11 +217,7 @@ class OwnerApi:
     async def _read_ledger(self, caller: Identity, call: object) -> object:
         """The chain covers all of the hospital's datasets, so its reader must too."""
         await self._begin_read(caller)
-        await self._wait_until(
-            lambda: self._state.restoration.confirmed_epoch >= self._replica.epoch,
-            "most replicas were rebooted or restored, so the list of data owners may be out of "
-            "date until it is compared with the hub's receipts",
-        )
+        await self._wait_for_confirmed_ledger()
         await self._wait_for_verdicts()
         for dataset in self._state.governance.datasets:
             self._list_own_datasets(caller, dataset)
@@ -226,6 +232,8 @@ class OwnerApi:
 
     async def _list_data_owners(self, caller: Identity, _call: object) -> object:
         await self._begin_read(caller)
+        await self._wait_for_confirmed_ledger()
+        self._list_own_datasets(caller)
         entries = self._state.governance.list_data_owners()
         return [owner_calls.DataOwner(entry.name, entry.datasets) for entry in entries]
 
@@ -243,12 +251,16 @@ class OwnerApi:
 
     async def _remove_data_owner(self, caller: Identity, call: owner_calls.RemoveDataOwner) -> None:
         await self._replica.read_barrier()
-        if call.name not in self._state.governance.data_owners:
-            raise NotFoundError(f"{caller.group} lists no data owner {call.name!r}")
+        # Until the ledger is confirmed, a recovery may still list her.
+        with contextlib.suppress(UnavailableError):
+            if call.name not in self._state.governance.data_owners:
+                await self._wait_for_confirmed_ledger(_UNKNOWN_NAME_WAIT_SECONDS)
+            if call.name not in self._state.governance.data_owners:
+                raise NotFoundError(f"{caller.group} lists no data owner {call.name!r}")
         entry = DataOwnerEntry(caller.name, call.name, b"", ())
         await self._set_data_owner(caller, call.nonce, entry)
 
     async def _set_data_owner(self, caller: Identity, nonce: bytes, entry: DataOwnerEntry) -> None:
-        fields = (nonce, entry, caller.serial_number, caller.public_key)
+        fields = (nonce, entry, caller.serial_number, caller.public_key, caller.group)
         await record_command(self._replica, commands.SetDataOwner, *fields)
-        await self._wait_for_receipt(nonce)
+        await self.wait_for_receipt(nonce)

@@ -12,15 +12,17 @@ from riverbend.model.request_file import check_dataset_name
 from riverbend.model.schema import validate_schema
 from riverbend.node.base import record_command
 from riverbend.node.service import Service
-from riverbend.owner.api import check_own_dataset
+from riverbend.owner.api import OwnerApi, check_own_dataset
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
+from riverbend.owner.state.publications import WITHDRAWN_SCHEMA_ID
 from riverbend.protocol import owner_calls
 from riverbend.protocol.ledger import SaltedDatasetEntry
+from riverbend.protocol.schema import load_default_schema
 from riverbend.system.errors import ConflictError, UnavailableError
 from riverbend.transport.identity import Identity
 
@@ -35,6 +37,7 @@ class DatasetApi:
     _snapshots: SnapshotStore
     _peers: Peers
     _workers: WorkerSupervisor
+    _api: OwnerApi
 
     def register_calls(self, service: Service) -> None:
         """Let service answer the calls."""
@@ -51,9 +54,15 @@ class DatasetApi:
         self, _caller: Identity, call: owner_calls.GetDatasetSchema
     ) -> owner_calls.DatasetSchema | None:
         await self._replica.read_barrier()
-        entry = self._state.governance.datasets.get(call.dataset)
+        governance, end_position = self._state.governance, self._state.ledger.position + 1
+        replacement_id = governance.outdated_datasets.get(call.dataset)
+        current = None if replacement_id else governance.datasets.get(call.dataset)
         may_be_stale = self._state.restoration.confirmed_epoch < self._replica.epoch
-        return owner_calls.DatasetSchema(entry.schema, may_be_stale) if entry else None
+        may_be_stale |= replacement_id == WITHDRAWN_SCHEMA_ID
+        if entry := current or governance.find_import(call.dataset, end_position):
+            return owner_calls.DatasetSchema(entry.schema, may_be_stale)
+        # A recovery may still add the dataset.
+        return owner_calls.DatasetSchema(load_default_schema(), True) if may_be_stale else None
 
     async def _write_chunk(self, _caller: Identity, call: owner_calls.WriteSnapshotChunk) -> None:
         await self._snapshots.write_chunk(call)
@@ -78,8 +87,16 @@ class DatasetApi:
         entry = SaltedDatasetEntry(
             caller.name, call.dataset, call.snapshot_id, schema, os.urandom(16)
         )
-        fields = (call.nonce, entry, call.budget, caller.serial_number, caller.public_key)
+        fields = (
+            call.nonce,
+            entry,
+            call.budget,
+            caller.serial_number,
+            caller.public_key,
+            caller.group,
+        )
         await record_command(self._replica, commands.PublishDataset, *fields)
+        await self._api.wait_for_receipt(call.nonce)
 
     async def _run_task(self, _caller: Identity, call: tasks.RunTask) -> msgspec.Raw:
         task = call.task

@@ -70,7 +70,13 @@ class OwnerNode(Node):
         self._api = OwnerApi(self.state, self.replica, self.credentials)
         self._api.register_calls(self.service)
         api = DatasetApi(
-            config.name, self.state, self.replica, self.snapshots, self.peers, self.workers
+            config.name,
+            self.state,
+            self.replica,
+            self.snapshots,
+            self.peers,
+            self.workers,
+            self._api,
         )
         api.register_calls(self.service)
         self._run_results = dict.fromkeys(RUN_RESULTS, 0)

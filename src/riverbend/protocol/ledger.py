@@ -271,6 +271,24 @@ class EarlierRunsEntry(_Entry, frozen=True):
     inputs_ids: list[Name]
 
 
+class EarlierDebitsEntry(_Entry, frozen=True):
+    """What the receipts of releases 0.1 and 0.2 omit about debits. A recovery applies it."""
+
+    # Run ids, as in SettlementEntry and UnsentEntry. settled has only strict debits.
+    settled: list[Name]
+    voided: list[Name]
+    unsent: list[Name]
+    # The run id and the charge of each zcdp debit that is not voided.
+    charges: list[tuple[Name, Count]]
+
+
+class AnnulmentEntry(_Entry, frozen=True):
+    """A rejection or revocation is void: its author had been removed before a restore."""
+
+    request_id: Name
+    dataset: Name
+
+
 class RecoveryEntry(_Entry, frozen=True):
     """The ledger was behind this receipt at the hub, and the records before this one restore it."""
 
@@ -304,6 +322,8 @@ LedgerEntry = (
     | SupersessionEntry
     | UnsentEntry
     | EarlierRunsEntry
+    | EarlierDebitsEntry
+    | AnnulmentEntry
     | RecoveryEntry
     | UpgradeEntry
 )
@@ -321,6 +341,7 @@ REPORTED_ENTRY_TYPES = (
     OutcomeEntry,
     DeclineEntry,
     EarlierRunsEntry,
+    EarlierDebitsEntry,
 )
 
 

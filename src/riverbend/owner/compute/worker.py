@@ -38,7 +38,7 @@ from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import lower_priority, read_core_wait_seconds
 from riverbend.system.errors import PermissionDeniedError, RiverbendError, UnavailableError
 from riverbend.transport.approvals import verify_integration
-from riverbend.transport.identity import Credentials
+from riverbend.transport.identity import Credentials, Identity
 from riverbend.transport.rpc import Connection
 
 _logger = logging.getLogger(__name__)
@@ -51,7 +51,7 @@ _ExactValues = list[NDArray[np.int64]]
 class _CheckedRun:
     payload: bytes
     document: RunDocument
-    signer_serial_number: str
+    signer: Identity
     parameters: Parameters
 
 
@@ -226,7 +226,7 @@ class _Worker:
         if signer.name != run.researcher:
             raise PermissionDeniedError(f"{signer.name} signed a run in another's name")
         parameters = decode_parameters(code.statistic.parameters, run.parameters)
-        return _CheckedRun(signed.payload, run, signer.serial_number, parameters)
+        return _CheckedRun(signed.payload, run, signer, parameters)
 
     def _seal_candidate(
         self, run: _CheckedRun, noised_values: list[int], salt: bytes, engine_version: bytes
@@ -235,9 +235,8 @@ class _Worker:
             noised_values, salt, run.payload, run.document.partial_key, self._config.group
         )
         partial = encode(self._credentials.sign("partial", encode(document)))
-        return Candidate(
-            run.signer_serial_number, plaintext, document.commitment, partial, engine_version
-        )
+        fields = (plaintext, document.commitment, partial, engine_version)
+        return Candidate(run.signer.serial_number, *fields, run.signer)
 
 
 if __name__ == "__main__":

@@ -44,7 +44,7 @@ class Recovery:
             position = self._restoration.find_resume_position(receipt)
             inputs_ids = receipt.inputs_ids or []
         if position is None:
-            position = await self._recover_records(session)
+            position = await self._recover_records(session, epoch)
         if epoch > self._restoration.confirmed_epoch:
             if self._restoration.list_revoked_positions(position):
                 await record_command(self._replica, UndoRevokedChanges, position)
@@ -65,7 +65,7 @@ class Recovery:
             raise PermissionDeniedError("the hub sent another hospital's receipt")
         return decode(signed.payload, ReceiptDocument)
 
-    async def _recover_records(self, session: Session) -> int:
+    async def _recover_records(self, session: Session, epoch: int) -> int:
         assert session.receipt
         _logger.warning("the ledger is behind the hub's latest receipt; recovering")
         records, position = await self._fetch_missing_records(session.receipt_sequence)
@@ -76,7 +76,7 @@ class Recovery:
                 batch.append(records.pop())
                 byte_count += len(batch[-1])
             await record_command(self._replica, RecoverRecords, batch, True, position)
-        await record_command(self._replica, FinishRecovery, session.receipt, position)
+        await record_command(self._replica, FinishRecovery, session.receipt, position, epoch)
         _logger.warning("recovered the ledger", extra={"record_count": record_count})
         return position
 

@@ -85,7 +85,7 @@ class HubSession:
         self._fence, self._opened_at = state.outcome_fence, link.get_time()
         await self._store_revocations(session.revocation_list)
         position, inputs_ids = await recovery.confirm_ledger(session, epoch)
-        if state.governance.list_unreported_datasets():
+        if state.governance.list_unreported_datasets() or state.earlier_debits.needs_entries():
             await record_command(self._replica, commands.RepublishDatasets)
         receipts = ReceiptBuilder(state, self._credentials.sign, position, inputs_ids)
         run_ids = session.undelivered_run_ids

@@ -5,6 +5,7 @@ ledger that has this record, and only if its subject has not changed since.
 """
 
 import hashlib
+import math
 from dataclasses import dataclass
 
 from riverbend.node.store import Store
@@ -12,10 +13,11 @@ from riverbend.owner.state import commands
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
-from riverbend.protocol.encoding import encode
+from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.ledger import DataOwnerEntry, DatasetEntry, PolicyEntry, PublicationEntry
 from riverbend.protocol.owner_calls import STALE_CHANGE_MESSAGE, build_nonce, get_nonce_position
 from riverbend.system.errors import ConflictError, RiverbendError
+from riverbend.transport.identity import Identity
 
 # position is that of the record which carries the change to the hub, unless it was refused.
 TABLES = """
@@ -33,6 +35,14 @@ def get_subject(
     return f"{'snapshot' if is_import else 'policy'}/{change.dataset}"
 
 
+def build_caller(command: commands.Change | commands.Decide) -> Identity:
+    """Return what command states of its caller's certificate."""
+    certificate = (command.group, command.public_key, command.serial_number, math.inf)
+    if isinstance(command, commands.SetPolicy | commands.Decide):
+        return Identity(command.data_owner, "data_owner", *certificate)
+    return Identity(command.entry.operator, "operator", *certificate)
+
+
 @dataclass
 class Changes:
     """The outcome of every change, by nonce."""
@@ -45,29 +55,35 @@ class Changes:
     def __post_init__(self) -> None:
         self._store.execute(
             "CREATE TABLE IF NOT EXISTS certificates"
-            " (nonce BLOB PRIMARY KEY, serial_number TEXT, public_key BLOB) WITHOUT ROWID"
+            " (nonce BLOB PRIMARY KEY, caller BLOB) WITHOUT ROWID"
         )
         self._store.execute("CREATE INDEX IF NOT EXISTS nonces_by_position ON nonces (position)")
 
     def save_caller(self, nonce: bytes, command: commands.Change | commands.Decide) -> None:
         """Note the certificate that made a change or a decision."""
-        row = (nonce, command.serial_number, command.public_key)
-        self._store.execute("REPLACE INTO certificates VALUES (?, ?, ?)", row)
-
-    def is_revoked(self, serial_number: str, public_key: bytes) -> bool:
-        """Tell whether the stored list revokes a certificate or its key."""
-        revocations = self._store.revocations
-        return serial_number in revocations.serial_numbers or public_key in revocations.public_keys
+        row = (nonce, encode(build_caller(command)))
+        self._store.execute("REPLACE INTO certificates VALUES (?, ?)", row)
 
     def list_revoked_positions(self, after_position: int) -> set[int]:
         """Return the positions of the later changes and decisions of revoked certificates."""
-        query = "SELECT position, serial_number, public_key FROM nonces JOIN certificates"
-        rows = self._store.execute(f"{query} USING (nonce) WHERE position > ?", (after_position,))
-        return {position for position, *certificate in rows if self.is_revoked(*certificate)}
+        query = "SELECT position, caller FROM nonces JOIN certificates USING (nonce)"
+        rows = self._store.execute(f"{query} WHERE position > ?", (after_position,))
+        is_revoked = self._store.revocations.is_revoked
+        return {position for position, caller in rows if is_revoked(decode(caller, Identity))}
 
     def start_change(self, command: commands.StartChange) -> bytes:
         """Apply StartChange, and return the nonce."""
-        return build_nonce(self._ledger.append_entry(command.entry), self._ledger.record_hash)
+        position = self._ledger.append_entry(command.entry)
+        if command.epoch > self._store.get_setting("change_epoch"):
+            self._store.set_setting("change_epoch", command.epoch)
+            self._store.set_setting("change_epoch_position", position)
+        return build_nonce(position, self._ledger.record_hash)
+
+    def has_started_in_epoch(self, nonce: bytes, epoch: int) -> bool:
+        """Tell whether a change started after the reboot or restore that began epoch."""
+        position = self._store.get_setting("change_epoch_position")
+        is_current = self._store.get_setting("change_epoch") >= epoch
+        return is_current and get_nonce_position(nonce) >= position
 
     def apply_change(self, command: commands.Change) -> None:
         """Apply a change once. A refusal is final too, so that a delayed copy cannot apply."""

@@ -1,7 +1,7 @@
 """The commands in an owner's log. The proposing replica has checked the caller and signatures.
 
-recorded_at is the proposer's wall clock in Unix milliseconds, for the ledger. serial_number and
-public_key are those of the caller's certificate, whose revocation the proposer may not yet know.
+recorded_at is the proposer's wall clock in Unix milliseconds, for the ledger. serial_number,
+public_key and group are of the caller's certificate, whose revocation the proposer may not know.
 """
 
 from typing import Annotated
@@ -14,6 +14,7 @@ from riverbend.protocol import ledger
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.owner_calls import Nonce, PolicyChanges
+from riverbend.transport.identity import Identity
 
 NoiseSecret = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 
@@ -39,6 +40,8 @@ class StartChange(RecordedCommand, frozen=True):
     """Record the start of a Change, and return its nonce."""
 
     entry: ledger.ChangeStartEntry
+    # The proposer's consensus epoch. 0 in the log entries of releases 0.1 and 0.2.
+    epoch: Count = 0
 
 
 class SetDataOwner(RecordedCommand, frozen=True):
@@ -48,6 +51,7 @@ class SetDataOwner(RecordedCommand, frozen=True):
     entry: ledger.DataOwnerEntry
     serial_number: str = ""
     public_key: bytes = b""
+    group: str = ""
 
 
 class PublishDataset(RecordedCommand, frozen=True):
@@ -58,6 +62,7 @@ class PublishDataset(RecordedCommand, frozen=True):
     budget: Count
     serial_number: str = ""
     public_key: bytes = b""
+    group: str = ""
 
 
 class SetPolicy(RecordedCommand, frozen=True):
@@ -72,6 +77,7 @@ class SetPolicy(RecordedCommand, frozen=True):
     allows_move: bool = False
     expected_version: Name | None = None
     serial_number: str = ""
+    group: str = ""
 
 
 class OpenYear(RecordedCommand, frozen=True):
@@ -89,6 +95,7 @@ class Decide(RecordedCommand, frozen=True):
     # Empty in the log entries of releases 0.1 and 0.2, which stored no outcome.
     attempt_id: bytes = b""
     serial_number: str = ""
+    group: str = ""
 
 
 class Integrate(RecordedCommand, frozen=True):
@@ -120,6 +127,8 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True):
     partial: bytes
     # That of the worker, which may differ from the leader's during an upgrade.
     engine_version: bytes = b""
+    # The whole certificate that signed the run. None in the log entries of releases 0.1 and 0.2.
+    signer: Identity | None = None
 
 
 class Hold(RecordedCommand, frozen=True):
@@ -186,6 +195,8 @@ class FinishRecovery(RecordedCommand, frozen=True):
 
     receipt: Signed
     resume_position: Count
+    # As in StartChange.
+    epoch: Count = 0
 
 
 class RaiseSlot(RecordedCommand, frozen=True):
@@ -205,7 +216,7 @@ class RestorePartial(Command, frozen=True):
 
 
 class RepublishDatasets(RecordedCommand, frozen=True):
-    """Publish the imports of releases 0.1 and 0.2 again, so that receipts carry them."""
+    """Record the imports, refunds and charges of 0.1 and 0.2 again, for their receipts."""
 
 
 class UndoRevokedChanges(RecordedCommand, frozen=True):

@@ -113,9 +113,20 @@ class Debits:
                 debit.charge = charge
                 self._store_charge(debit)
 
+    def replace_charge(self, run_id: str, epsilon: int) -> None:
+        """Change the charge of a zcdp debit of release 0.1 or 0.2, unless it is voided."""
+        query = "SELECT position FROM debits JOIN charges USING (position) WHERE run_id = ?"
+        if position := self._store.fetch_value(f"{query} AND state != 'voided'", run_id):
+            debit = self.outbox.get(position) or self.read_debit(position)
+            self._budgets.add_spending(debit.entry, debit.held_at, epsilon - debit.charge.epsilon)
+            self.adjust_budget(debit, spent=-1, held=-(not debit.is_settled))
+            debit.charge = debit.charge._replace(epsilon=epsilon)
+            self.adjust_budget(debit, spent=1, held=not debit.is_settled)
+            self._store_charge(debit)
+
     def _store_charge(self, debit: Debit) -> None:
         if debit.charge != charges.read_charge(debit.entry):
-            query = "INSERT INTO charges VALUES (?, ?, ?)"
+            query = "REPLACE INTO charges VALUES (?, ?, ?)"
             self._store.execute(query, (debit.position, *debit.charge))
 
     def flush_outbox(self) -> None:

@@ -13,6 +13,7 @@ from riverbend.owner.state.publications import decrypt_publication, encrypt_publ
 from riverbend.protocol.documents import DecisionDocument, RequestDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.ledger import (
+    AnnulmentEntry,
     DataOwnerEntry,
     DatasetEntry,
     DecisionEntry,
@@ -137,6 +138,17 @@ class Governance:
             self.outdated_datasets.pop(entry.dataset, None)
         self._ledger.append_entry(entry)
 
+    def find_import(self, dataset: str, position: int) -> DatasetEntry | PublicationEntry | None:
+        """Return the last import before position that was not undone, with or without its rows."""
+        entry_types = (DatasetEntry, SaltedDatasetEntry, PublicationEntry)
+        for record in reversed(self._ledger.list_records(entry_types, 0)):
+            assert isinstance(record.entry, entry_types)
+            is_earlier = record.entry.dataset == dataset and record.position < position
+            is_legacy = record.position < self._ledger.upgrade_position
+            if is_earlier and (is_legacy or self._ledger.is_reported(record.position)):
+                return record.entry
+        return None
+
     def read_noise_secret(self) -> bytes:
         """Return the secret, which is in no ledger record and empty until the first hub session."""
         query = "SELECT value FROM settings WHERE name = 'noise_secret'"
@@ -174,11 +186,31 @@ class Governance:
         # A recovered approval replaces one that was made since the restore, and may be annulled.
         is_repeated = is_approval and record.approval_position and not self._ledger.is_recovering
         is_kept = keeps_approval and is_approval and not record.approval_position
+        if record.block_position and not is_approval and self._ledger.is_upgraded:
+            self._confirm_block(record.block_position, entry)
         if (record.block_position or is_repeated) and not is_kept:
             return record.block_position or record.approval_position
         column = "approval_position" if is_approval else "block_position"
         self._update_request(key, **{column: self._ledger.append_entry(entry)})
         return self._ledger.position
+
+    def _confirm_block(self, position: int, repetition: DecisionEntry) -> None:
+        """The block at position now also stands for a colleague's or a recovered decision."""
+        block = self._ledger.read_entry(position)
+        assert isinstance(block, DecisionEntry)
+        if self._ledger.is_recovering or repetition.data_owner != block.data_owner:
+            self._store.set_setting(f"is_block_confirmed/{position}", 1)
+
+    def annul_block(self, entry: DecisionEntry, position: int) -> None:
+        """Undo an unreceipted rejection or revocation at position, if its author is not listed."""
+        decision = decode(entry.decision.payload, DecisionDocument)
+        key, author = (decision.request_id, decision.dataset), self.data_owners[entry.data_owner]
+        is_listed = author.public_key and decision.dataset in (author.datasets or key[1:])
+        is_valid = is_listed or self._store.get_setting(f"is_block_confirmed/{position}")
+        if self.requests[key].block_position == position and not is_valid:
+            self._ledger.exclude_from_receipts(position)
+            self._update_request(key, block_position=0)
+            self._ledger.append_entry(AnnulmentEntry(*key))
 
     def annul_approval(self, entry: DecisionEntry, position: int) -> None:
         """Undo the decision at position, which no receipt carries, if it is an approval."""

@@ -16,6 +16,7 @@ from riverbend.owner.state import (
     restoration,
 )
 from riverbend.owner.state.decision_attempts import DecisionAttempts
+from riverbend.owner.state.earlier_debits import EarlierDebits
 from riverbend.owner.state.release import ReleaseRule
 from riverbend.owner.state.slots import Slots
 from riverbend.protocol.encoding import decode_union
@@ -25,6 +26,7 @@ from riverbend.system.errors import (
     RiverbendError,
     UnavailableError,
 )
+from riverbend.transport.identity import Identity
 
 
 class OwnerState:
@@ -41,6 +43,7 @@ class OwnerState:
         self.governance = governance.Governance(store, self.ledger, self.budgets)
         parts = (self.ledger, self.governance, self.budgets)
         self.debits = debits.Debits(store, *parts)
+        self.earlier_debits = EarlierDebits(store, self.ledger)
         self.changes = changes.Changes(store, *parts)
         self._decisions = DecisionAttempts(self.ledger, self.governance, self.changes)
         runs = earlier_runs.EarlierRuns(self.ledger, store.open_table("earlier_runs", str))
@@ -58,10 +61,10 @@ class OwnerState:
         """No outcome or verdict of a hub's lost history follows the next session's start."""
         return self.store.get_setting("outcome_fence")
 
-    def check_certificate(self, serial_number: str, public_key: bytes) -> None:
-        """Raise PermissionDeniedError if the stored list revokes that certificate."""
-        if self.changes.is_revoked(serial_number, public_key):
-            raise PermissionDeniedError(f"certificate {serial_number} was revoked")
+    def check_certificate(self, caller: Identity) -> None:
+        """Raise PermissionDeniedError if the stored list revokes the certificate of caller."""
+        if self.store.revocations.is_revoked(caller):
+            raise PermissionDeniedError(f"certificate {caller.serial_number} was revoked")
 
     def flush(self) -> None:
         """Write the state that is only in memory."""
@@ -80,10 +83,10 @@ class OwnerState:
         if isinstance(command, commands.RecordedCommand):
             self.ledger.recorded_at = command.recorded_at
         if isinstance(command, commands.Decide | commands.Change):
-            self.check_certificate(command.serial_number, command.public_key)
+            self.check_certificate(changes.build_caller(command))
         match command:
             case commands.Hold():
-                return self.release.hold_debit(command, self.store.revocations.serial_numbers)
+                return self.release.hold_debit(command, self.store.revocations)
             case commands.DebitBatch():
                 self.apply_command(command.settle)
                 return [self.apply_command(hold) for hold in command.holds]
@@ -118,6 +121,7 @@ class OwnerState:
                 self.restoration.undo_revoked_changes(command.resume_position)
             case commands.RepublishDatasets():
                 self.governance.republish_datasets()
+                self.earlier_debits.append_entries()
             case commands.UpgradeRules():
                 if not self.ledger.is_upgraded:
                     self.ledger.record_upgrade(self.budgets.list_voided_costs())

@@ -13,6 +13,9 @@ from riverbend.protocol.ledger import PublicationEntry, SaltedDatasetEntry
 
 # Each key encrypts one message, because a publication id derives from a random salt.
 _NONCE = bytes(12)
+# The publication ids of an entry that withdraws a revoked certificate's import. With the first,
+# the entry has the schema from before that import. With the second, an operator must choose one.
+WITHDRAWN_ID, WITHDRAWN_SCHEMA_ID = "revoked", "revoked_schema"
 
 
 def _create_cipher(noise_secret: bytes, publication_id: str) -> AESGCM:

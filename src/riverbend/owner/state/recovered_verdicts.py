@@ -6,7 +6,7 @@ left, which stays charged, and one that never did.
 
 from riverbend.owner.state.debits import Debits
 from riverbend.owner.state.ledger import Ledger
-from riverbend.protocol.ledger import SettlementEntry, UnsentEntry
+from riverbend.protocol.ledger import EarlierDebitsEntry, SettlementEntry, UnsentEntry
 
 # In refused_senders: only a recovered UnsentEntry can free the debit's allowance.
 RECOVERY_SENDER = b"recovery"
@@ -30,6 +30,15 @@ def recover_settlement(ledger: Ledger, debits: Debits, entry: SettlementEntry) -
                 debits.refused_senders[debit.position] = RECOVERY_SENDER
     if applied.settled or applied.voided:
         ledger.append_entry(applied)
+
+
+def recover_earlier_debits(ledger: Ledger, debits: Debits, entry: EarlierDebitsEntry) -> None:
+    """Apply the verdicts, refunds and charges of entry, and append it."""
+    recover_settlement(ledger, debits, SettlementEntry(entry.settled, entry.voided))
+    recover_refunds(ledger, debits, UnsentEntry(entry.unsent))
+    for run_id, epsilon in entry.charges:
+        debits.replace_charge(run_id, epsilon)
+    ledger.append_entry(entry)
 
 
 def recover_refunds(ledger: Ledger, debits: Debits, entry: UnsentEntry) -> None:

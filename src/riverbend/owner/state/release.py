@@ -10,7 +10,7 @@ changes committed state alone.
 """
 
 import functools
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from fractions import Fraction
 from typing import Literal
@@ -28,6 +28,7 @@ from riverbend.protocol import hub_calls, ledger
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import Answer, BudgetStatus, Outcome
+from riverbend.transport.identity import RevocationList
 
 # Results of hold_debit. Any other result is the reason for declining the run.
 HELD = "held"
@@ -142,7 +143,7 @@ class ReleaseRule:
             if name == dataset and clock_year <= year < self._budgets.year
         ]
 
-    def hold_debit(self, hold: Hold, revoked_serial_numbers: Container[str]) -> str:
+    def hold_debit(self, hold: Hold, revocations: RevocationList) -> str:
         """Debit a run and store its partial. A refused candidate is dropped unseen."""
         run = hold.terms
         if obstacle := self.find_obstacle(run):
@@ -150,7 +151,9 @@ class ReleaseRule:
         earlier = self._list_unfinished_years(run.dataset, hold.clock_year)
         if earlier and (limit := self._find_exceeded_limit(run, earlier)):
             return limit
-        if hold.candidate.signer_serial_number in revoked_serial_numbers:
+        if hold.candidate.signer_serial_number in revocations.serial_numbers:
+            return "invalid_run"
+        if hold.candidate.signer and revocations.is_revoked(hold.candidate.signer):
             return "invalid_run"
         if not self._earlier_runs.allows_inputs(run.run_id, hold.inputs_id):
             return hub_calls.RESTORED_REASON

@@ -5,10 +5,12 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from riverbend.model.schema import Schema
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.changes import Changes, get_subject
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
+from riverbend.owner.state.publications import WITHDRAWN_ID, WITHDRAWN_SCHEMA_ID
 from riverbend.protocol import ledger as entries
 from riverbend.protocol.owner_calls import STALE_CHANGE_MESSAGE
 from riverbend.system.errors import RiverbendError
@@ -24,6 +26,12 @@ def _is_restriction(policy: entries.Policy, name: str, value: object) -> bool:
         # A positive value would override a later, lower budget or researcher_cap.
         limit = 0
     return isinstance(value, int) and (not isinstance(limit, int) or value <= limit)
+
+
+def _list_columns(schema: Schema) -> set[tuple[str, str]]:
+    return {
+        (table.table, column.name) for table in schema.list_tables() for column in table.columns
+    }
 
 
 @dataclass
@@ -58,29 +66,39 @@ class ChangeRepeater:
             position = self._repeat_change(record)
             self._changes.save_outcome(nonce, position, None if position else STALE_CHANGE_MESSAGE)
 
-    def withdraw_grants(self, records: list[entries.LedgerRecord]) -> list[str]:
-        """Undo the listings and imports of revoked certificates, and return their subjects.
+    def withdraw_grants(self, records: list[entries.LedgerRecord]) -> dict[str, int]:
+        """Undo the listings and imports of revoked certificates.
 
+        Return the position of the last one of each subject.
         A certificate may have been valid when it replaced a key or rows, so those do not return.
         """
-        subjects = []
+        subjects = {}
         for record in records:
             entry = record.entry
             if record.position in self._revoked_positions and isinstance(
                 entry, entries.DataOwnerEntry | entries.PublicationEntry
             ):
                 self._ledger.exclude_from_receipts(record.position)
-                subjects.append(get_subject(entry))
+                subjects[get_subject(entry)] = record.position
                 if isinstance(entry, entries.DataOwnerEntry):
                     self._governance.set_data_owner(
                         replace(entry, operator="recovery", public_key=b"")
                     )
                 else:
-                    entry = replace(
-                        entry, operator="recovery", publication_id="revoked", ciphertext=b""
-                    )
-                    self._governance.recover_publication(entry)
+                    self._withdraw_import(entry, record.position)
         return subjects
+
+    def _withdraw_import(self, entry: entries.PublicationEntry, position: int) -> None:
+        """The earlier schema returns only if that publishes no column which entry withheld."""
+        earlier = self._governance.find_import(entry.dataset, position)
+        entry = replace(entry, publication_id=WITHDRAWN_SCHEMA_ID)
+        if (
+            earlier
+            and getattr(earlier, "publication_id", "") != WITHDRAWN_SCHEMA_ID
+            and _list_columns(earlier.schema) <= _list_columns(entry.schema)
+        ):
+            entry = replace(entry, publication_id=WITHDRAWN_ID, schema=earlier.schema)
+        self._governance.recover_publication(replace(entry, operator="recovery", ciphertext=b""))
 
     def limit_first_budgets(self, records: list[entries.LedgerRecord]) -> None:
         """Reset the policy of a new dataset that a revoked certificate gave over DEFAULT_BUDGET.

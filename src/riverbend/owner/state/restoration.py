@@ -2,8 +2,7 @@
 
 Recovered records are replayed in the order of their receipts. Changes that users made between the
 restore and the recovery are newer than all of them, so they are then repeated on top. None of
-those, other than an import, has been acknowledged, so one that only the restore made possible is
-undone instead.
+those has been acknowledged, so one that only the restore made possible is undone instead.
 """
 
 from collections.abc import Container
@@ -144,8 +143,34 @@ class Restoration:
         records = self._list_unreceipted_records(command.resume_position)
         self._cancel_refunds()
         self._forfeit_escrow(records)
-        self._reconcile_records(records)
+        self._annul_blocks(records)
+        self._reconcile_records(records, self._list_abandoned_changes(records, command.epoch))
         self._ledger.append_entry(entries.RecoveryEntry(command.receipt))
+
+    def _annul_blocks(self, records: list[entries.LedgerRecord]) -> None:
+        """Undo the blocks of the data owners whom only the restore has listed again."""
+        changed_names = set()
+        for record in records:
+            if isinstance(entry := record.entry, entries.DataOwnerEntry):
+                changed_names.add(entry.name)
+            elif (
+                isinstance(entry, entries.DecisionEntry)
+                and self._ledger.is_upgraded
+                and entry.data_owner not in changed_names
+                and self._is_recovered_after(f"data_owner/{entry.data_owner}", record.position)
+            ):
+                self._governance.annul_block(entry, record.position)
+
+    def _list_abandoned_changes(self, records: list[entries.LedgerRecord], epoch: int) -> set[int]:
+        """A change of an earlier epoch may be from a history that an earlier restore has ended."""
+        return {
+            record.position
+            for record in records
+            if isinstance(record.entry, CHANGE_TYPES)
+            and (nonce := self._changes.find_nonce(record.position))
+            and not self._changes.has_started_in_epoch(nonce, epoch)
+            and self._is_recovered_after(get_subject(record.entry), record.position)
+        }
 
     def _list_unreceipted_records(self, resume_position: int) -> list[entries.LedgerRecord]:
         records = []
@@ -168,7 +193,19 @@ class Restoration:
     def list_revoked_positions(self, resume_position: int) -> set[int]:
         """Return the records of revoked certificates that no receipt has ever carried."""
         position = self._get_acknowledged_position(resume_position)
-        return set(filter(self._ledger.is_reported, self._changes.list_revoked_positions(position)))
+        positions = self._changes.list_revoked_positions(position)
+        positions = set(filter(self._ledger.is_reported, positions))
+        # A listing that repeats a valid one grants nothing.
+        valid_listings: dict[str, object] = {}
+        for record in self._ledger.list_records((entries.DataOwnerEntry,), 0) if positions else ():
+            entry = record.entry
+            assert isinstance(entry, entries.DataOwnerEntry)
+            listing = (entry.public_key, entry.datasets)
+            if entry.public_key and valid_listings.get(entry.name) == listing:
+                positions.discard(record.position)
+            elif self._ledger.is_reported(record.position):
+                valid_listings[entry.name] = None if record.position in positions else listing
+        return positions
 
     def _get_acknowledged_position(self, resume_position: int) -> int:
         """A restored hub's receipts end before records that it has acknowledged."""
@@ -195,7 +232,13 @@ class Restoration:
             if isinstance(record.entry, entries.PolicyEntry)
             and f"data_owner/{record.entry.author}" in subjects
         }
-        self._reconcile_records(records, positions | unlisted_positions)
+        replaced_positions = {
+            record.position
+            for record in records
+            if isinstance(record.entry, CHANGE_TYPES)
+            and record.position < subjects.get(get_subject(record.entry), 0)
+        }
+        self._reconcile_records(records, replaced_positions, positions | unlisted_positions)
 
     def _create_repeater(self, revoked_positions: Container[int]) -> ChangeRepeater:
         parts = (self._ledger, self._governance, self._budgets, self._changes)
@@ -221,7 +264,10 @@ class Restoration:
                 self._budgets.forfeit_escrow(entry.dataset, earlier.policy)
 
     def _reconcile_records(
-        self, records: list[entries.LedgerRecord], revoked_positions: Container[int] = ()
+        self,
+        records: list[entries.LedgerRecord],
+        stale_positions: Container[int],
+        revoked_positions: Container[int] = (),
     ) -> None:
         """Repeat or undo each of the ledger's records that no receipt carries."""
         positions = {record.position for record in records}
@@ -238,6 +284,7 @@ class Restoration:
                     self._governance.annul_approval(entry, position)
             elif nonce := self._changes.find_nonce(position):
                 is_stale = self._is_stale(record, get_nonce_position(nonce) in positions)
+                is_stale |= position in stale_positions
                 if position in revoked_positions:
                     is_stale |= not isinstance(entry, entries.PolicyEntry)
                 elif isinstance(entry, entries.PolicyEntry):
@@ -281,6 +328,8 @@ class Restoration:
                 recovered_verdicts.recover_settlement(self._ledger, self._debits, entry)
             case entries.UnsentEntry():
                 recovered_verdicts.recover_refunds(self._ledger, self._debits, entry)
+            case entries.EarlierDebitsEntry():
+                recovered_verdicts.recover_earlier_debits(self._ledger, self._debits, entry)
             case entries.DecisionEntry():
                 self._governance.record_decision(entry, command.keeps_approvals)
             case entries.EarlierRunsEntry():

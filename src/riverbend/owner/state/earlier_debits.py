@@ -1,0 +1,52 @@
+"""Receipts for the verdicts and charges of the debits that releases 0.1 and 0.2 made.
+
+Those releases reported no verdict, and a zcdp debit gets its charge only at the upgrade. Without
+these receipts, a backup from before the upgrade would recover another amount spent.
+"""
+
+from dataclasses import dataclass
+
+from riverbend.node.store import Store
+from riverbend.owner.state.ledger import Ledger
+from riverbend.protocol.ledger import EarlierDebitsEntry, UnsentEntry
+
+_DEBITS_PER_ENTRY = 5000
+
+
+@dataclass
+class EarlierDebits:
+    """Each ledger appends the entries once, after it has recovered those of any other history."""
+
+    _store: Store
+    _ledger: Ledger
+
+    def needs_entries(self) -> bool:
+        """Tell whether the ledger has records from before the upgrade, and lacks the entries."""
+        return self._ledger.upgrade_position > 1 and not self._store.get_setting("has_debit_list")
+
+    def append_entries(self) -> None:
+        """Append an EarlierDebitsEntry for each page of debits, unless that has been done."""
+        if not self.needs_entries():
+            return
+        self._store.set_setting("has_debit_list", 1)
+        unsent_ids: set[str] = set()
+        for record in self._ledger.list_records((UnsentEntry,), 0):
+            assert isinstance(record.entry, UnsentEntry)
+            unsent_ids.update(record.entry.run_ids)
+        rows = self._store.execute(
+            "SELECT run_id, state, is_escrow, epsilon FROM debits LEFT JOIN charges"
+            " USING (position) WHERE state = 'voided' OR NOT is_escrow OR epsilon IS NOT NULL"
+            " ORDER BY position"
+        ).fetchall()
+        for offset in range(0, len(rows), _DEBITS_PER_ENTRY):
+            entry = EarlierDebitsEntry([], [], [], [])
+            for run_id, state, is_escrow, charge in rows[offset : offset + _DEBITS_PER_ENTRY]:
+                if state == "settled" and not is_escrow:
+                    entry.settled.append(run_id)
+                if run_id in unsent_ids:
+                    entry.unsent.append(run_id)
+                if state == "voided":
+                    entry.voided.append(run_id)
+                elif charge is not None:
+                    entry.charges.append((run_id, charge))
+            self._ledger.append_entry(entry)
