@@ -210,6 +210,22 @@ def test_a_revoked_key_or_group_makes_no_debit_and_no_change(fields):
     assert isinstance(owner.apply(commands.SetDataOwner, *values), PermissionDeniedError)
 
 
+def test_a_backup_from_before_the_undo_revives_no_change():
+    harness = RestoreHarness()
+    unconfirmed = harness.owner.copy()
+    harness.run_session()
+    harness.restore_hospital(unconfirmed)
+    set_policy(harness.owner, "stolen", {"budget": 1000 * UNIT})
+    decision = wrap_document(DecisionDocument(request_id="a", dataset=DATASET, kind="approve"))
+    harness.owner.apply(commands.Decide, *DATA_OWNER, decision, bytes(16), "stolen")
+    harness.owner.start_change()
+    harness.backup = harness.owner.copy()
+    check_policy_after_undo(harness, Policy())
+    store_revocation(harness.owner)
+    harness.run_session()
+    assert not harness.owner.state.governance.requests["a", DATASET].approval_position
+
+
 def test_a_later_revocation_undoes_nothing_without_a_reboot_or_restore():
     harness = RestoreHarness()
     harness.run_session()

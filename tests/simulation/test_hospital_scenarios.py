@@ -8,7 +8,8 @@ import pytest
 from riverbend import PermissionDeniedError, UnavailableError
 from riverbend.node.store import StoreRevocations
 from riverbend.protocol import owner_calls
-from riverbend.protocol.encoding import encode
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.hub_calls import Report
 from riverbend.transport.identity import RevocationList
 from tests.simulation.change_checker import DEPUTY_NAME
 from tests.simulation.fakes import SNAPSHOT_IDS, FakeCredentials
@@ -129,6 +130,22 @@ def test_a_removed_hospital_shows_its_budget_after_a_reboot(scenario, is_restore
     budget = call_hospital(scenario, DATA_OWNER, owner_calls.GetBudget(DATASET))
     assert budget is not UnavailableError
     assert budget.spent == budget.policy.budget == scenario.workload._epsilon
+
+
+def test_a_removed_hospital_asks_for_its_verdicts_in_pages(scenario, monkeypatch):
+    monkeypatch.setattr("riverbend.owner.leader.session._MAX_QUERY_COUNT", 2, raising=False)
+    set_policy(scenario, budget=5 * scenario.workload._epsilon)
+    backup = scenario.deployment.create_backup(OWNER)
+    for _ in range(5):
+        assert wait_for_answer(scenario, start_run(scenario)) == "delivered"
+    scenario.run_task(scenario.workload.set_membership(OWNER, is_removed=True))
+    scenario.simulation.run_for(10)
+    scenario.is_lost = lambda body: is_report(body) and len(decode(body, Report).answers) > 2
+    scenario.deployment.restore_backup(OWNER, backup)
+    scenario.simulation.run_for(10)
+    assert not scenario.lost_calls
+    budget = call_hospital(scenario, DATA_OWNER, owner_calls.GetBudget(DATASET))
+    assert (budget.spent, budget.held) == (budget.policy.budget, 0)
 
 
 def test_a_removed_data_owner_reads_nothing_after_a_restore(scenario):

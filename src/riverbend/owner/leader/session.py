@@ -22,6 +22,7 @@ from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.leader.runs import RunServer
 from riverbend.owner.leader.years import choose_next_year, get_clock_year
 from riverbend.owner.state import commands
+from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.owner.state.release import HELD, build_query
 from riverbend.protocol import hub_calls
@@ -35,6 +36,8 @@ _logger = logging.getLogger(__name__)
 # Runs wait this long at most for a year that is due, and for the clocks of a new leader's peers.
 _YEAR_TIMEOUT_SECONDS = 5.0
 _YEAR_POLL_SECONDS = 0.02
+# A report is one command of the hub's log, and a recovery can hold a whole year's debits.
+_MAX_QUERY_COUNT = 1024
 
 
 @dataclass
@@ -115,9 +118,14 @@ class HubSession:
 
     async def _settle_without_session(self) -> None:
         """A removed hospital still needs the verdict on each debit that it holds."""
-        debits, fence = list(self._state.debits.outbox.values()), self._state.outcome_fence
+        debits = list(self._state.debits.outbox.values())
+        for offset in range(0, len(debits), _MAX_QUERY_COUNT):
+            await self._query_verdicts(debits[offset : offset + _MAX_QUERY_COUNT])
+
+    async def _query_verdicts(self, debits: list[Debit]) -> None:
+        fence = self._state.outcome_fence
         queries = [build_query(debit, self._queue.sender.may_have_left(debit)) for debit in debits]
-        outcomes = await self._link.call_hub(hub_calls.Report(0, answers=queries)) if debits else []
+        outcomes = await self._link.call_hub(hub_calls.Report(0, answers=queries))
         verdicts: list[commands.Verdict] = [
             (debit.position, outcome, True)
             for debit, outcome in zip(debits, outcomes, strict=False)

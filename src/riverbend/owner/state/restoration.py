@@ -28,7 +28,7 @@ from riverbend.owner.state.repeated_changes import ChangeRepeater
 from riverbend.privacy.accountant import compute_cost
 from riverbend.privacy.charges import is_within_budget
 from riverbend.protocol import ledger as entries
-from riverbend.protocol.encoding import decode
+from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.owner_calls import get_nonce_position
 
 TABLES = """
@@ -52,7 +52,7 @@ class Restoration:
     def __post_init__(self) -> None:
         # The last consensus epoch in which the ledger was found to cover the hub's receipts.
         self.confirmed_epoch = self._store.get_setting("confirmed_epoch")
-        # By the id of each recovered receipt, oldest first.
+        # By the id of each recovered receipt and of each undo, oldest first.
         self._resume_positions = self._store.open_table("recovered_receipts", int)
         self._receipted = ReceiptedRecords(self._store, self._ledger)
 
@@ -101,7 +101,7 @@ class Restoration:
         return self._resume_positions.get(receipt.compute_id())
 
     def get_recovered_id(self) -> bytes:
-        """Return the id of the last recovered receipt, or no bytes if there is none."""
+        """Return the id of the last recovered receipt or undo, or no bytes if there is none."""
         return next(reversed(self._resume_positions), b"")
 
     def recover_records(self, command: commands.RecoverRecords) -> None:
@@ -215,6 +215,10 @@ class Restoration:
         """Apply UndoRevokedChanges. A restored ledger accepted them under its old list."""
         positions = self.list_revoked_positions(resume_position)
         after_position = self._get_acknowledged_position(resume_position)
+        # Later receipts skip these records. A backup from before the undo must not take those
+        # receipts for proof that the records were acknowledged, so they name an id that it lacks.
+        undo_id = entries.compute_record_hash(encode((self._ledger.record_hash, sorted(positions))))
+        self._resume_positions[undo_id] = resume_position
         entry_types = (*CHANGE_TYPES, entries.DecisionEntry, entries.ChangeStartEntry)
         records = [
             record
