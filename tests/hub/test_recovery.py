@@ -2,7 +2,7 @@
 
 import pytest
 
-from riverbend import ConflictError, UnavailableError
+from riverbend import ConflictError, PermissionDeniedError, UnavailableError
 from riverbend.hub.state import commands
 from riverbend.node.store import StoreRevocations
 from riverbend.protocol.hub_calls import Answer, LostRecords, Outcome
@@ -245,3 +245,28 @@ def test_a_removal_that_was_undone_excludes_nobody_during_its_replay():
     hub.report("a", outcomes=outcomes[1], is_complete=True)
     hub.reconnect("b")
     assert hub.admit_run().answers == ["pending", "pending"]
+
+
+def test_an_outcome_that_only_a_removed_hospital_has_recorded_is_never_replaced():
+    hub = HubHarness()
+    backup = hub.create_backup()
+    for owner in "ab":
+        hub.report(owner, endorsements=hub.endorse(owner, "approve"))
+    outcomes = hub.list_notices("a")
+    hub.set_membership("a", is_removed=True, awaits_deliveries=True)
+    hub.report("a", outcomes=outcomes)
+    hub.reboot()
+    hub.reconnect("b", endorsements=hub.endorse("b", "reject"))
+    hub.record_outcomes("b")
+    shown_state = hub.get_request_state()
+    hub.restore(backup)
+    hub.reconnect("a", outcomes=outcomes)
+    assert hub.get_request_state() == shown_state
+
+
+def test_a_removed_hospital_can_sync_after_all_others():
+    hub = HubHarness()
+    hub.set_membership("b", is_removed=True)
+    hub.restore(hub.create_backup())
+    hub.reconnect("a")
+    assert not isinstance(hub.apply(commands.StartSession("b", b"")), PermissionDeniedError)

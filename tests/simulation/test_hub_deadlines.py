@@ -44,3 +44,24 @@ def test_a_run_closes_at_its_deadline(fault, skew_seconds):
         assert not has_expired()
         wait_until(simulation, has_expired, "the expiry")
         assert simulation.now < expiry_time + max_delay_seconds
+
+
+def test_the_slow_clock_of_an_absent_replica_closes_no_run_early():
+    with open_scenario(0) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        replicas = list(deployment.groups["hub"].replicas.values())
+        for replica in deployment.groups[OWNER].replicas.values():
+            replica.pause()
+        # Any replica may admit the run, so all clocks are slow until then.
+        deployment.clock_offsets.update({replica.name: -600 for replica in replicas})
+        run_id = scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+        simulation.run_for(2)
+        for replica in replicas:
+            replica.crash()
+        for replica in replicas[1:]:
+            deployment.clock_offsets[replica.name] = 0
+            replica.start()
+        simulation.run_for(DEADLINE_SECONDS - 5)
+        assert run_id in deployment.get_leader_state("hub").runs.running
+        simulation.run_for(10)
+        assert run_id not in deployment.get_leader_state("hub").runs.running

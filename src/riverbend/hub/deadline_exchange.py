@@ -3,6 +3,7 @@
 A replica that has restarted, paused or been cut off commits a request, and every replica answers
 with the time that remains by its own timers. A delay only lengthens such a time, so each adopts the
 shortest. Wall clocks decide only for a run that no replica has timed, and then the slowest does.
+If a machine does not answer, its clock may have stamped the run, which then gets a whole deadline.
 """
 
 import asyncio
@@ -24,20 +25,20 @@ _POLL_SECONDS = 0.02
 
 
 class DeadlineExchange:
-    """One replica's part. count_voters returns the size of the group without its learners."""
+    """One replica's part. count_machines returns the size of the group with its learners."""
 
     def __init__(
         self,
         deadlines: Deadlines,
         proposer: BatchProposer,
         commit_command: Callable[[Command], Awaitable[Any]],
-        count_voters: Callable[[], int],
+        count_machines: Callable[[], int],
         get_unix_milliseconds: Callable[[], int],
     ) -> None:
         self._deadlines = deadlines
         self._proposer = proposer
         self._commit_command = commit_command
-        self._count_voters = count_voters
+        self._count_machines = count_machines
         self._get_unix_milliseconds = get_unix_milliseconds
         self._loop = asyncio.get_running_loop()
         self._has_work = asyncio.Event()
@@ -87,11 +88,13 @@ class DeadlineExchange:
 
     async def _take_step(self) -> None:
         await self._proposer.open_store()
-        age_seconds, voter_count = self._loop.time() - self._request_time, self._count_voters()
-        quorum = voter_count if age_seconds < _ANSWER_TIMEOUT_SECONDS else voter_count // 2 + 1
-        if not self._needs_request and len(self._clock_offsets) >= quorum:
+        age_seconds = self._loop.time() - self._request_time
+        answer_count = 0 if self._needs_request else len(self._clock_offsets)
+        if answer_count >= self._count_machines():
             offset = min(self._clock_offsets.values())
             self._deadlines.time_by_wall_clock(self._get_unix_milliseconds() + offset)
+        elif answer_count and age_seconds >= _ANSWER_TIMEOUT_SECONDS:
+            self._deadlines.untimed_run_ids.clear()
         is_request = bool(self._needs_request or self._deadlines.untimed_run_ids)
         is_request &= age_seconds >= _REQUEST_INTERVAL_SECONDS
         if is_request or self._needs_answer:

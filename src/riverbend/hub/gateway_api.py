@@ -162,7 +162,9 @@ class GatewayApi:
                 for run in state.runs.inboxes[call.owner].values()
                 if run.sequence > call.run_sequence and run.stage == Stage.OPEN
             )
+        # A restored hub does not await a removed owner, so that one must hold no tentative outcome.
+        omits_tentative = call.owner in state.owners.removed_names
         notices = state.notices.list_notices(
-            call.owner, call.notice_sequence, _MAX_NOTICES_PER_PULL
+            call.owner, call.notice_sequence, _MAX_NOTICES_PER_PULL, omits_tentative
         )
         return messages.Inbox(runs, has_more_runs, notices, len(notices) == _MAX_NOTICES_PER_PULL)

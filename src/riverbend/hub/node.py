@@ -65,15 +65,13 @@ class HubNode(Node):
             config.name, state, self._deadlines, commit, pacer.compute_period
         )
         self._exchange = DeadlineExchange(
-            self._deadlines, self._proposer, commit, self._count_voters, get_unix_milliseconds
+            self._deadlines, self._proposer, commit, self._count_machines, get_unix_milliseconds
         )
         self._deadlines.on_late_timer = self._exchange.request_times
         self._deadlines.on_correction = self._feed.record_new_expiry
         state.on_deadlines = self._exchange.handle_command
         self._outage_timer = Timer(self._announce_outage)
-        self._admission = AdmissionControl(
-            config, state, self._loop.time, lambda: len(replica.members)
-        )
+        self._admission = AdmissionControl(config, state, self._loop.time, self._count_machines)
         self._maintenance_api = MaintenanceApi(
             replica, state, self._proposer, commit, config.archive_run_count
         )
@@ -172,13 +170,13 @@ class HubNode(Node):
         with self.replica.subscribe_to_commits():
             await self._loop.create_future()
 
-    def _count_voters(self) -> int:
-        return sum(not member.is_learner for member in self.replica.members)
+    def _count_machines(self) -> int:
+        return len(self.replica.members)
 
     def _publish_settings(self) -> None:
         members, incarnation = self.replica.members, self._proposer.get_incarnation()
         addresses = {member.name: str(member.address) for member in members}
-        voter_count = self._count_voters()
+        voter_count = sum(not member.is_learner for member in members)
         self._feed.publish_setting(messages.SetRevocations(self.state.store.revocations))
         learner_names = frozenset(member.name for member in members if member.is_learner)
         store_map = messages.StoreMap(

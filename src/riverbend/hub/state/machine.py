@@ -296,7 +296,7 @@ class HubState:
     def _needs_session(self, owner: str) -> bool:
         """Return whether a removed owner may have records or partials of a lost history."""
         return not self.rules.is_legacy and bool(
-            self.owners.may_know_outcomes(owner) or self.verdicts.list_undelivered_run_ids(owner)
+            not self.owners.has_reported(owner) or self.verdicts.list_undelivered_run_ids(owner)
         )
 
     def _open_session(self, index: int, command: commands.StartSession) -> Session:

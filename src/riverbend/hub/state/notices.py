@@ -44,12 +44,13 @@ class NoticeTable:
         self._store.execute("DELETE FROM notices WHERE subject_id = ?", (subject_id,))
 
     def list_notices(
-        self, owner: str, after_sequence: int, limit: int
+        self, owner: str, after_sequence: int, limit: int, omits_tentative: bool = False
     ) -> list[tuple[int, OutcomeEntry]]:
         """Return up to limit (sequence, entry) pairs of owner, oldest first."""
         rows = self._store.execute(
             "SELECT sequence, entry FROM notices WHERE owner = ? AND sequence > ?"
+            " AND NOT (? AND subject_id IN (SELECT request_id FROM tentative_outcomes))"
             " ORDER BY sequence LIMIT ?",
-            (owner, after_sequence, limit),
+            (owner, after_sequence, omits_tentative, limit),
         )
         return [(sequence, decode(entry, OutcomeEntry)) for sequence, entry in rows]

@@ -76,6 +76,10 @@ CREATE TABLE IF NOT EXISTS lost_admissions (
     request_id TEXT, run_id TEXT, PRIMARY KEY (request_id, run_id)
 ) WITHOUT ROWID
 """
+# The tentative outcomes of earlier epochs. A hospital that is not awaited may have committed one.
+_EARLIER_OUTCOMES_TABLE = """
+CREATE TABLE IF NOT EXISTS earlier_outcomes (request_id TEXT PRIMARY KEY, outcome TEXT)
+"""
 
 
 def decode_endorsement(signed: Signed) -> tuple[EndorsementDocument, DecisionDocument]:
@@ -123,6 +127,7 @@ class RequestTable:
         self._rules = rules
         self._on_change = on_change
         store.execute(_LOST_ADMISSIONS_TABLE)
+        store.execute(_EARLIER_OUTCOMES_TABLE)
         if store.fetch_value("SELECT 1 FROM sqlite_schema WHERE name = 'request_runners'"):
             for statement in _RUNNERS_MIGRATION:
                 store.execute(statement)
@@ -187,7 +192,8 @@ class RequestTable:
         )
         unapproved_owners = self._get_decisions(request_id).keys() - {owner for (owner,) in rows}
         may_be_approved = all(map(self._owners.is_awaited, unapproved_owners))
-        return may_be_approved and bool(self.derive_outcome(request_id))
+        entry = self.derive_outcome(request_id)
+        return may_be_approved and entry is not None and entry.outcome != "withdrawn"
 
     def is_withdrawal_suspended(self, request_id: str) -> bool:
         """Return whether a request stays pending because no hospital can witness its withdrawal."""
@@ -297,7 +303,10 @@ class RequestTable:
         return bool(was_lost) and self._notices.has_notice(owner, request_id)
 
     def derive_outcome(self, request_id: str) -> OutcomeEntry | None:
-        """Return the outcome that the decisions of a pending request imply, if any."""
+        """Return a pending request's earlier tentative outcome, or what its decisions imply."""
+        query = "SELECT outcome FROM earlier_outcomes WHERE request_id = ?"
+        if outcome := self._store.fetch_value(query, request_id):
+            return OutcomeEntry(request_id, outcome)
         row = self._execute(
             "SELECT approval_count = dataset_count, EXISTS (SELECT 1 FROM decisions"
             " INDEXED BY rejected_decisions WHERE request = sequence AND state = 'rejected')"
@@ -372,6 +381,7 @@ class RequestTable:
     def set_outcome(self, request_id: str, outcome: str) -> None:
         """Make outcome the state of a pending request."""
         self._execute("DELETE FROM tentative_outcomes WHERE request_id = ?", (request_id,))
+        self._execute("DELETE FROM earlier_outcomes WHERE request_id = ?", (request_id,))
         self._execute("UPDATE requests SET state = ? WHERE id = ?", (outcome, request_id))
         if outcome == "integrated":
             # After a restore, the decisions that led to this outcome may not have arrived yet.
@@ -389,6 +399,8 @@ class RequestTable:
     def forget_tentative_outcomes(self) -> None:
         """Start an epoch. A backup can hold an uncommitted decision that its history replaced."""
         rows = self._execute("SELECT request_id FROM tentative_outcomes ORDER BY 1").fetchall()
+        if not self._rules.is_legacy:
+            self._execute("INSERT OR IGNORE INTO earlier_outcomes SELECT * FROM tentative_outcomes")
         self._execute("DELETE FROM tentative_outcomes")
         for (request_id,) in rows:
             self._execute("INSERT OR IGNORE INTO recovered_outcomes VALUES (?, 0)", (request_id,))
