@@ -23,7 +23,7 @@ Each case has two histories with equal reachable disks.
 - **Machine images.** The hub's machines are rolled back without `node restore`, and only absent hospitals have a later record; or the hub lost power. Waiting in the
   second would let one paused hospital stall all runs, which the brief forbids.
 - **An exclusion that no witness committed.** The envelope was refused, or was read. The budget needs the charge. Waiting for a witness at the deadline would let paused hospitals stall the run.
-- **A witness that is newer than the backup.** It exists, or never joined. The hub learns of it only from a returned request that names it.
+- **A hospital that joined after the backup, while the members that would [record it](bug-new-witness-not-awaited.md) were down.** It exists, or never joined.
 - **A reason while its witness is absent.** A hospital that is cut off has declined, and only the absent witness knows whether the run showed that, `deadline` or `removed`. So the read waits.
 
 ## Tests

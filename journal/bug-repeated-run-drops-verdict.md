@@ -9,7 +9,7 @@ After its own restore the hospital asked again, and the new run's `removed` void
 
 ## Fix
 
-The hub stores an accepted verdict on a run that the hospital was never offered, also if the run is archived.
+The hub stores an accepted verdict on a run that the hospital was never offered, also if the run is archived. It also outranks a witness's exclusion, which the same tester showed to be a second path.
 
 ## Tests
 

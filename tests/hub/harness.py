@@ -52,6 +52,7 @@ class HubHarness:
         self.apply(commands.OpenStore(STORE, 0, 1, RULES_VERSION))
         for owner in "ab":
             self.reconnect(owner, schemas={f"{owner}/visits": load_default_schema()})
+        self.record_outcomes("a")
         self.request = wrap_document(build_request(DATASETS, max_runs=2))
         self.request_id = compute_request_id(self.request.payload)
         self.empty_backup = self.create_backup()

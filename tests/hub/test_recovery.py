@@ -6,6 +6,7 @@ from riverbend import ConflictError, PermissionDeniedError, UnavailableError
 from riverbend.hub.state import commands
 from riverbend.node.store import StoreRevocations
 from riverbend.protocol.hub_calls import Answer, LostRecords, Outcome
+from riverbend.protocol.ledger import OutcomeEntry
 from riverbend.transport.identity import Identity, RevocationList
 from tests.hub.harness import STORE, HubHarness
 from tests.hub.test_lost_history import build_query
@@ -270,3 +271,39 @@ def test_a_removed_hospital_can_sync_after_all_others():
     hub.restore(hub.create_backup())
     hub.reconnect("a")
     assert not isinstance(hub.apply(commands.StartSession("b", b"")), PermissionDeniedError)
+
+
+def test_a_hospitals_settled_debit_outranks_the_witness_of_an_earlier_admission():
+    hub = HubHarness().integrate()
+    backup, run = hub.create_backup(), hub.admit_run()
+    hub.restore(backup)
+    hub.reconnect("a", outcomes=[OutcomeEntry(run.id, "expired", ("b",))])
+    hub.reconnect("b", verdicts={run.id: True})
+    outcome = hub.answer("b", run, decline_reason="restored", may_have_left=True)
+    assert outcome == Outcome.UNKNOWN_RUN
+
+
+def test_an_admission_does_not_end_the_wait_for_an_outside_witness():
+    hub = HubHarness()
+    hub.reconnect("c")
+    hub.set_membership("b", is_removed=True)
+    hub.restore(hub.create_backup())
+    hub.reconnect("a")
+    hub.set_membership("b", is_removed=False)
+    hub.record_outcomes("a")
+    hub.reconnect("b")
+    assert hub.get_request_state() is None
+
+
+def test_a_witness_that_is_newer_than_the_backup_is_awaited():
+    hub = HubHarness()
+    hub.set_membership("b", is_removed=True)
+    backup = hub.create_backup()
+    hub.reconnect("c")
+    outcomes = hub.list_notices("a")
+    hub.set_membership("b", is_removed=False)
+    hub.record_outcomes("c")
+    assert "b" in hub.state.owners.removed_names
+    hub.restore(backup)
+    hub.reconnect("a", outcomes=outcomes)
+    assert str(hub.state.owners.find_recovery_error()).startswith("c has not connected")

@@ -36,14 +36,14 @@ def test_a_result_survives_although_a_hospital_has_not_committed_its_verdict():
 
 
 @mark_known_issue("an envelope whose exclusion no awaited hospital has may have been released")
-@pytest.mark.parametrize("witness", ["silent", "abandoned", "newer than the backup"])
+@pytest.mark.parametrize("witness", ["silent", "abandoned", "unknown to every member"])
 def test_an_excluded_hospital_is_not_charged(witness):
     hub = HubHarness().integrate()
     backup = hub.create_backup()
     hub.reconnect("c")
     hub.close_run(run := hub.admit_run(datasets=("b/visits",)))
     if witness != "silent":
-        hub.record_outcomes("c" if witness == "newer than the backup" else "a")
+        hub.record_outcomes("c" if witness == "unknown to every member" else "a")
     hub.restore(backup)
     if witness == "abandoned":
         hub.set_membership("a", is_removed=True, abandons_records=True)

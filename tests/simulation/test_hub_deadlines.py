@@ -56,6 +56,7 @@ def test_the_slow_clock_of_an_absent_replica_closes_no_run_early():
         deployment.clock_offsets.update({replica.name: -600 for replica in replicas})
         run_id = scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
         simulation.run_for(2)
+        deployment.checker.is_hub_healthy = False
         for replica in replicas:
             replica.crash()
         for replica in replicas[1:]:

@@ -19,7 +19,7 @@ from riverbend.node.store import Command
 from riverbend.system.errors import UnavailableError
 
 _REQUEST_INTERVAL_SECONDS = 1.0
-# With a majority's answers, the others' are awaited for this long.
+# Untimed runs wait this long for the other replicas' answers.
 _ANSWER_TIMEOUT_SECONDS = 0.5
 _POLL_SECONDS = 0.02
 
@@ -64,6 +64,9 @@ class DeadlineExchange:
             self._needs_answer = True
             self._has_work.set()
         self._clock_offsets[command.store.name] = command.sent_at - self._get_unix_milliseconds()
+        if not self._needs_request and len(self._clock_offsets) >= self._count_machines():
+            offset = min(self._clock_offsets.values())
+            self._deadlines.time_by_wall_clock(self._get_unix_milliseconds() + offset)
 
     async def wait_until_timed(self) -> None:
         """Return once this replica knows the deadline of every running run."""
@@ -89,12 +92,12 @@ class DeadlineExchange:
     async def _take_step(self) -> None:
         await self._proposer.open_store()
         age_seconds = self._loop.time() - self._request_time
-        answer_count = 0 if self._needs_request else len(self._clock_offsets)
-        if answer_count >= self._count_machines():
-            offset = min(self._clock_offsets.values())
-            self._deadlines.time_by_wall_clock(self._get_unix_milliseconds() + offset)
-        elif answer_count and age_seconds >= _ANSWER_TIMEOUT_SECONDS:
-            self._deadlines.untimed_run_ids.clear()
+        if (
+            self._clock_offsets
+            and not self._needs_request
+            and age_seconds >= _ANSWER_TIMEOUT_SECONDS
+        ):
+            self._deadlines.keep_restarted_timers()
         is_request = bool(self._needs_request or self._deadlines.untimed_run_ids)
         is_request &= age_seconds >= _REQUEST_INTERVAL_SECONDS
         if is_request or self._needs_answer:

@@ -45,6 +45,8 @@ class Deadlines:
         self.expiry_times: dict[str, float] = {}
         # The runs whose timer started with this process, and has not been corrected yet.
         self.untimed_run_ids: set[str] = set()
+        # The formerly untimed runs that keep that timer until every machine's clock is known.
+        self._restarted_run_ids: set[str] = set()
         self._state = state
         self._is_leader = is_leader
         self._get_unix_milliseconds = get_unix_milliseconds
@@ -72,6 +74,7 @@ class Deadlines:
         """Stop timing a run that has closed."""
         del self.expiry_times[run_id]
         self.untimed_run_ids.discard(run_id)
+        self._restarted_run_ids.discard(run_id)
 
     def track_runs(self) -> None:
         """Track exactly the running runs, after the state has been opened."""
@@ -92,7 +95,7 @@ class Deadlines:
         return [
             (running[run_id].sequence, max(math.ceil((expiry_time - now) * 1000), 0))
             for run_id, expiry_time in self.expiry_times.items()
-            if run_id not in self.untimed_run_ids
+            if run_id not in self.untimed_run_ids and run_id not in self._restarted_run_ids
         ]
 
     def shorten_times(self, remaining_times: list[tuple[int, int]]) -> None:
@@ -102,15 +105,21 @@ class Deadlines:
             if run.sequence in milliseconds and run.id in self.expiry_times:
                 self._shorten_time(run, milliseconds[run.sequence] / 1000)
 
+    def keep_restarted_timers(self) -> None:
+        """Serve the untimed runs with the timers that started with this process."""
+        self._restarted_run_ids |= self.untimed_run_ids
+        self.untimed_run_ids.clear()
+
     def time_by_wall_clock(self, unix_milliseconds: int) -> None:
         """Derive the expiry times of the untimed runs from their admitted_at."""
-        for run_id in sorted(self.untimed_run_ids):
+        for run_id in sorted(self.untimed_run_ids | self._restarted_run_ids):
             run = self._state.runs.running[run_id]
             age_seconds = (unix_milliseconds - run.admitted_at) / 1000
             self._shorten_time(run, max(_get_duration_seconds(run) - age_seconds, 0))
 
     def _shorten_time(self, run: Run, remaining_seconds: float) -> None:
         self.untimed_run_ids.discard(run.id)
+        self._restarted_run_ids.discard(run.id)
         expiry_time = self._loop.time() + remaining_seconds + TIMER_RESOLUTION_SECONDS
         if expiry_time < self.expiry_times[run.id] - _MIN_CORRECTION_SECONDS:
             self._set_expiry_time(run.id, expiry_time)

@@ -304,6 +304,8 @@ class HubState:
         owner = command.owner
         if owner in self.owners.removed_names and not self._needs_session(owner):
             raise PermissionDeniedError(f"{owner} was removed from the network")
+        if not self.rules.is_legacy:
+            self.membership.announce_join(owner)
         number = self.owners.open_session(owner, command.nonce, index)
         self.on_owner_change(owner)
         needs_sync = not self.owners.has_reported(owner)

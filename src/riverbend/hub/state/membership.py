@@ -4,6 +4,9 @@ A change starts by drawing a number, and applies only over a lower one. Every ho
 commit it, and a restored hub learns it back from their ledgers. A removal takes effect at once. An
 admission does when another member has committed it, so a hub whose members are synced knows that
 its removed hospitals took no part in a lost history.
+
+A new hospital's joining is an admission with the number 0. It needs no witness to take part, but
+witnesses no change until an established member has committed that. So any backup leads to it.
 """
 
 import re
@@ -27,6 +30,7 @@ CREATE TABLE IF NOT EXISTS recovery_changes (
     owner TEXT, number INTEGER, is_removed INTEGER, admin BLOB, PRIMARY KEY (owner, number)
 )
 """
+_JOIN_WITNESS_COUNT = 3
 _SUBJECT_PATTERN = re.compile(r"(.+)/([0-9]{1,17})")
 
 
@@ -93,6 +97,34 @@ class MembershipTable:
             change.is_from_this_epoch = False
             self._save_change(owner, change)
 
+    def _list_established_members(self) -> list[str]:
+        names = sorted(self._owners.records.keys() - self._owners.removed_names)
+        return [name for name in names if not self._is_new(name)]
+
+    def _is_new(self, owner: str) -> bool:
+        return bool(self._store.get_setting(f"is_new/{owner}"))
+
+    def announce_join(self, owner: str) -> None:
+        """Ask established members to commit that owner has joined, unless one has."""
+        if owner not in self._owners.records or self._is_new(owner):
+            names = self._list_established_members()
+            self._store.set_setting(f"is_new/{owner}", bool(names))
+            names.sort(key=owner.__gt__)
+            entry = MembershipChange().build_entry(owner)
+            self._notices.add_notices(names[:_JOIN_WITNESS_COUNT], entry)
+
+    def _apply_join(self, witness: str, owner: str) -> None:
+        self._notices.delete_notice(witness, MembershipChange().build_entry(owner).subject_id)
+        if self._owners.is_recovering and not self._owners.has_reported(witness):
+            self._owners.await_owner(owner)
+        if witness != owner and self._is_new(owner):
+            self._store.set_setting(f"is_new/{owner}", False)
+
+    def _may_witness(self, witness: str, owner: str) -> bool:
+        if witness == owner or witness in self._owners.removed_names:
+            return False
+        return not self._is_new(witness) or set(self._list_established_members()) <= {owner}
+
     def draw_number(self, unix_milliseconds: int) -> int:
         """Return the number of a new change. The clock orders it after those of a lost history."""
         last_number = self._store.get_setting("last_change_number")
@@ -157,7 +189,8 @@ class MembershipTable:
         self._owners.set_removed(owner, is_removed)
 
     def _announce_change(self, owner: str, change: MembershipChange) -> None:
-        self._notices.delete_notices(self.get_change(owner).build_entry(owner).subject_id)
+        if (previous := self.get_change(owner)).number:
+            self._notices.delete_notices(previous.build_entry(owner).subject_id)
         self._notices.add_notices(sorted(self._owners.records), change.build_entry(owner))
         self._save_change(owner, change)
         if change.number > self._store.get_setting("last_change_number"):
@@ -172,7 +205,10 @@ class MembershipTable:
                 changes.append((int(match[2]), entry.outcome == "hospital_removed", match[1]))
         # Newest first, so that no change takes effect which the same report undoes.
         for number, is_removed, owner in sorted(changes, reverse=True):
-            self._apply_entry(witness, owner, MembershipChange(number, is_removed))
+            if number:
+                self._apply_entry(witness, owner, MembershipChange(number, is_removed))
+            else:
+                self._apply_join(witness, owner)
 
     def _apply_entry(self, witness: str, owner: str, reported: MembershipChange) -> None:
         change, removed_names = self.get_change(owner), self._owners.removed_names
@@ -202,7 +238,7 @@ class MembershipTable:
         if key != (change.number, change.is_removed):
             return
         self._notices.delete_notice(witness, change.build_entry(owner).subject_id)
-        change.is_witnessed |= witness != owner and witness not in removed_names
+        change.is_witnessed |= self._may_witness(witness, owner)
         change.is_known_to_owner |= witness == owner and change.is_removed
         self._save_change(owner, change)
         if is_lost or change.is_witnessed:

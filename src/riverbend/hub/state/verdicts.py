@@ -533,6 +533,10 @@ class VerdictRule:
             )
             if may_differ or (answer != ACCEPTED and run.is_charged(owner) == is_accepted):
                 return
+        if is_accepted and not self._rules.is_legacy:
+            # A witness can have the exclusion from another admission of the run.
+            query = "DELETE FROM lost_verdicts WHERE run_id = ? AND owner = ?"
+            self._store.execute(query, (run_id, owner))
         self._save_lost_verdict(run_id, owner, is_accepted)
         self.mark_lost(run_id)
         if run:
