@@ -10,6 +10,7 @@ from riverbend.protocol.ledger import OutcomeEntry
 from riverbend.transport.identity import Identity, RevocationList
 from tests.hub.harness import STORE, HubHarness
 from tests.hub.test_lost_history import build_query
+from tests.hub.test_restored_answers import get_decision_state
 
 
 @pytest.fixture(params=["node restore", "machine image"])
@@ -307,3 +308,14 @@ def test_a_witness_that_is_newer_than_the_backup_is_awaited():
     hub.restore(backup)
     hub.reconnect("a", outcomes=outcomes)
     assert str(hub.state.owners.find_recovery_error()).startswith("c has not connected")
+
+
+def test_a_reboot_does_not_move_an_approval_before_a_tentative_withdrawal():
+    hub = HubHarness()
+    hub.apply(commands.StartWithdrawal(hub.request_id))
+    hub.report("b", endorsements=hub.endorse("b", "approve"))
+    hub.reboot()
+    for owner in "ab":
+        hub.reconnect(owner)
+    hub.record_outcomes("a")
+    assert (hub.get_request_state(), get_decision_state(hub, "b")) == ("withdrawn", "pending")

@@ -1,5 +1,6 @@
 """What docs/guarantees.md allows in a history in which every disk of the hub was restored."""
 
+import functools
 import math
 
 from riverbend.system.configuration import HUB_GROUP
@@ -67,9 +68,15 @@ def _list_lost_periods(events):
     return periods
 
 
+@functools.lru_cache(maxsize=1)
+def _list_faults(index):
+    return index.list_events(history.Fault)
+
+
 def _overlaps_loss(index, start_time, end_time):
     return any(
-        start_time < end and start < end_time for start, end in _list_lost_periods(index.events)
+        start_time < end and start < end_time
+        for start, end in _list_lost_periods(_list_faults(index))
     )
 
 
@@ -90,19 +97,35 @@ def _is_decision_lost(index, request):
     )
 
 
+def _precedes_restore(index, run, time):
+    return not any(
+        run.submitted_at < item < time for item in _list_restore_times(_list_faults(index))
+    )
+
+
+def _is_debited(index, run):
+    """Tell whether a hospital claimed the run before a restore could lose its admission."""
+    times = [
+        answer.sent_at
+        for log in index.ledgers.values()
+        for answer in index.answers.get((log.owner, run.id), [])
+        if not answer.decline_reason and run.id in log.holds
+    ]
+    return bool(times) and _precedes_restore(index, run, min(times))
+
+
 def _count_lost_runs(index, request, view=None):
     """Count those without a debit, or all while view shows a hospital that has yet to sync."""
     is_recovering = view and "unknown" in view.decisions.values()
-    ledgers = [] if is_recovering else index.ledgers.values()
-    runs = [run for run in request.runs if not any(run.id in log.holds for log in ledgers)]
-    return sum(_is_run_lost(index, run) for run in runs)
+    runs = [run for run in request.runs if _is_run_lost(index, run)]
+    return sum(is_recovering or not _is_debited(index, run) for run in runs)
 
 
 def _is_result_returned(index, run):
     """Tell whether the run was complete, and every hospital had committed its delivery."""
     if not run.results or run.results[0].view.state != "complete":
         return False
-    return all(
+    return _precedes_restore(index, run, run.results[0].completed_at) and all(
         owner not in index.restored_at
         and {item.outcome for item in index.verdicts.get((owner, run.id), [])} == {"accepted"}
         for owner in run.results[0].view.owners
@@ -152,7 +175,7 @@ def is_excused(index, violation):
         return all(item.error != "NotFoundError" for item in violation.evidence[1][:1]) and any(
             item.invoked_at < time
             and (time < item.completed_at or item.error in history.INDEFINITE_ERRORS)
-            for time in _list_restore_times(index.events)
+            for time in _list_restore_times(_list_faults(index))
             for item in violation.evidence[1]
         )
     if violation.rule == "reads_reflect_decisions":

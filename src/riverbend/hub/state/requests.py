@@ -330,6 +330,9 @@ class RequestTable:
             " WHERE requests.state = 'pending' AND owner = ? ORDER BY sequence",
             (owner,),
         ).fetchall():
+            if not self._rules.is_legacy:
+                # An earlier tentative outcome precedes the reports that it has deferred.
+                self._decide_request(request_id)
             if not self.find_doubt(request_id):
                 self._apply_deferred_reports(request_id)
             self._replace_witnesses(request_id)
