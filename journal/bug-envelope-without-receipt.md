@@ -8,7 +8,7 @@ had every receipted record, not even the escrow allowance covered them.
 **Cause.** The envelope and its debit's receipt travelled in one report.
 
 **Fix.** An envelope leaves only after the hub has confirmed that receipt. A recovery therefore finds every envelope that can have left,
-and no longer counts the whole allowance as used. Reports no longer wait for the receipts of a new allowance or of new noise inputs.
+and no longer counts the whole allowance as used, which had also let an undone policy leave `escrow_used` at 1e9. Reports no longer wait for the receipts of a new allowance or of new noise inputs.
 
 **Cost.** One more round trip and one more commit of the hub in every run. A run whose debit is receipted but not accepted at a restore is
 declined as `restored`.

@@ -10,7 +10,7 @@ A dataset is now strict only if its data owner has set an allowance; see [the st
 
 **An excluded hospital stays charged (`removed`, `lost`).** A removal ends that wait, so it meets the same two histories. After a
 restore, the disks and receipts are equal whether or not the envelope left. A refund would break the bound of strict release in one of them, and a reserve
-would only rename the charge. Under the default policy such a debit is voided.
+would only rename the charge. Computing a revoked request again would run code that is no longer approved. Under the default policy such a debit is voided.
 
 **A hospital with revoked node certificates keeps its held debits.** The hub must refuse those certificates, so the hospital hears nothing,
 whether its claim was accepted or not. Voiding would refund a released partial in the first history. It can release nothing meanwhile, and gets the

@@ -226,6 +226,14 @@ def test_a_backup_from_before_the_undo_revives_no_change():
     assert not harness.owner.state.governance.requests["a", DATASET].approval_position
 
 
+@pytest.mark.parametrize(("researcher_cap", "expected"), [(1, None), (9, 8), (None, 8)])
+def test_the_removal_of_a_named_cap_stands_if_it_restricts(harness, researcher_cap, expected):
+    set_policy(harness.owner, "valid", {"researcher_cap": researcher_cap, "named_caps.rika": 8})
+    set_policy(harness.owner, "stolen", {"named_caps.rika": None})
+    policy = Policy(researcher_cap=researcher_cap).apply_changes({"named_caps.rika": expected})
+    check_policy_after_undo(harness, policy)
+
+
 def test_a_later_revocation_undoes_nothing_without_a_reboot_or_restore():
     harness = RestoreHarness()
     harness.run_session()

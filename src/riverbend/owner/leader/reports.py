@@ -55,6 +55,8 @@ class ReportStream:
     _sent_charges: collections.Counter[str] = field(default_factory=collections.Counter)
     # The duration of the last answered attempt.
     _round_trip_seconds = 0.0
+    # Whether the hub has confirmed a report that left no record and no debit untold.
+    is_complete = False
 
     async def send_reports(self) -> None:
         """Send whatever is new, until cancelled."""
@@ -144,6 +146,7 @@ class ReportStream:
         del self._has_failed[report.number], self._retry_events[report.number]
         self._allow_retry(report.number + 1)
         self._sent_charges -= charges
+        self.is_complete |= report.is_complete
         # A committed reported_position beyond the hub's receipts shows that it has lost history.
         is_urgent |= max(claims, default=0) > self._receipted_position
         self._receipted_position = max(self._receipted_position, report.receipt_position)

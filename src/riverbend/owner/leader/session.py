@@ -55,7 +55,12 @@ class HubSession:
     _run_results: dict[str, int]
     # When the hub last answered a pull of this leader, on the event loop's clock.
     answered_at: float
-    _is_opening_year = False
+    _is_opening_year = _needs_sync = False
+    _reports: ReportStream | None = None
+
+    def is_syncing(self) -> bool:
+        """Tell whether the hub may have lost receipts that this session has yet to send again."""
+        return self._needs_sync and not (self._reports and self._reports.is_complete)
 
     async def run_until_error(self) -> None:
         """Open the session and serve it. It starts from state, not from a cursor."""
@@ -81,6 +86,7 @@ class HubSession:
                 await recovery.confirm_without_session(epoch)
             await self._settle_without_session()
             raise
+        self._needs_sync = session.needs_sync
         # Whatever an earlier session reported was committed before this barrier.
         await self._replica.read_barrier()
         if session.needs_sync or not state.noise_secret:
@@ -114,7 +120,8 @@ class HubSession:
             runs = await link.call_hub(hub_calls.ListUndeliveredRuns())
             await asyncio.gather(*(self._restore_partial(run, positions) for run in runs))
         PullStream(state, link, session.number, self._handle_work).start_pulls()
-        await ReportStream(state, link, session.number, queue, receipts).send_reports()
+        self._reports = ReportStream(state, link, session.number, queue, receipts)
+        await self._reports.send_reports()
 
     async def _settle_without_session(self) -> None:
         """A removed hospital still needs the verdict on each debit that it holds."""

@@ -22,6 +22,8 @@ ChangeList = list[tuple[entries.LedgerRecord, bytes]]
 def _is_restriction(policy: entries.Policy, name: str, value: object) -> bool:
     """Tell whether setting a field of policy to value raises no limit, now or later."""
     limit = policy.get_field(name)
+    if value is None and name.startswith(entries.NAMED_CAP_PREFIX):
+        value = policy.researcher_cap
     if limit is None and (name == "escrow_allowance" or name.startswith(entries.NAMED_CAP_PREFIX)):
         # A positive value would override a later, lower budget or researcher_cap.
         limit = 0
