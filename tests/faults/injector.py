@@ -29,6 +29,8 @@ _CRASH_PATTERN = re.compile(
     re.MULTILINE,
 )
 _DISK_ERROR_PATTERN = re.compile(r"Errno (5|28)\]|disk is full|disk I/O error")
+# A checkpoint's own connection can meet the damage before any checksum is compared.
+_DAMAGE_PATTERN = re.compile(r"DamagedStorageError|in _copy_wal_into_file.*apsw\.\w+Error")
 
 
 async def wait_until(condition, description, timeout_seconds=RECOVERY_TIMEOUT_SECONDS):
@@ -78,7 +80,7 @@ class FaultyCluster(LocalCluster):
             )
             if not disk.get_injected_error_count()
             or not _DISK_ERROR_PATTERN.search(crash.splitlines()[-1])
-            if name not in self.damaged_names or "DamagedStorageError" not in crash.splitlines()[-1]
+            if name not in self.damaged_names or not _DAMAGE_PATTERN.search(crash)
         ]
 
 
