@@ -95,3 +95,20 @@ def test_forty_statistics_do_not_reveal_a_covered_patient():
 
 def test_estimate_covers_the_measured_time_of_a_deviation_over_pairs():
     assert compile_plan(PAIR_SQL.format("stddev")).patient_seconds >= 0.33
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "regexp_replace({0}, '[Qb]*Q[Qb]{{300}}z|[Qb]', 'x', 'g') = 'x'",
+        "regexp_replace({0}, '[Qb]*Q([Qb]{{20}})(?i){{15}}z|[Qb]', 'x', 'g') = 'x'",
+    ],
+)
+def test_padding_covers_a_replacement_that_rescans_the_text_of_her_code(tmp_path, condition):
+    text = "".join(np.random.default_rng(0).choice(["b", "c"], 800))
+    condition = condition.format(f"replace('{text}', 'c', if(diagnosis_code > '', 'Q', 'R'))")
+    plan = compile_plan(f"SELECT count(*) FROM visits WHERE {condition}")
+    prepared = prepare_statistic(plan, open_snapshot(write_patient(tmp_path, 1)))
+    start_time = time.thread_time()
+    prepared.execute({})
+    assert time.thread_time() - start_time < 4 * plan.patient_seconds

@@ -5,7 +5,6 @@ The factors were measured in journal/review-of-privacy.md.
 """
 
 import math
-import re
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -83,8 +82,20 @@ _KERNEL_CALL_TIME, _DUCKDB_CALL_TIME = 500, 2_000_000
 _CHARACTER_TIME = 10
 # To compile a regular expression, per byte with its repetitions expanded.
 _REGEXP_BYTE_TIME = 1000
-# The characters of a stored code, and the most repetitions that DuckDB accepts in a pattern.
-_CODE_LENGTH, _MAX_REPETITION_COUNT = 8, 1000
+# The characters of a stored code.
+_CODE_LENGTH = 8
+# These may compare each character of their first text with each of their second, in this time.
+_SEARCH_FUNCTIONS = (
+    "like",
+    "trim",
+    "ltrim",
+    "rtrim",
+    "replace",
+    "split_part",
+    "strpos",
+    "contains",
+)
+_COMPARISON_TIME = 2
 # The units for which engine/scalars/calls.py evaluates a date function without DuckDB.
 _NATIVE_UNITS = {
     "date_sub": ("month", "quarter", "year"),
@@ -188,11 +199,14 @@ class _PatientTime:
             return (argument.value,)
         return self._inference.infer_domain(argument, None).list_values(argument.type) or (None,)
 
+    def _measure_pattern(self, argument: Expression) -> int:
+        return max(measure_regexp(str(item)) for item in self._list_values(argument))
+
     def _estimate_compilation_time(self, node: Expression) -> int:
         """Return the time to compile a pattern that only a request before version 3 may have."""
         if not (isinstance(node, Call) and node.function.startswith("regexp")):
             return 0
-        size = max(measure_regexp(str(item)) for item in self._list_values(node.arguments[1]))
+        size = self._measure_pattern(node.arguments[1])
         return size * _REGEXP_BYTE_TIME * (size > limits.MAX_REGEXP_SIZE)
 
     def _estimate_text_time(self, node: Expression) -> int:
@@ -201,12 +215,20 @@ class _PatientTime:
             case Operation("like" as name, arguments) | Call(name, arguments):
                 length = max(self._lengths[node], self._lengths[arguments[0]])
                 if name.startswith("regexp"):
-                    length *= max(map(_measure_pattern, self._list_values(arguments[1])))
+                    length *= self._measure_pattern(arguments[1])
+                    options = self._list_values(arguments[3]) if name == "regexp_replace" else ()
+                    if any("g" in str(item) for item in options):
+                        # Each match may read the rest of the text.
+                        length *= max((self._lengths[arguments[0]] - _CODE_LENGTH) // 2, 1)
                 elif name.endswith("like_escape") or (name == "like" and self._uses_duckdb):
                     # DuckDB tries every combination of the wildcards' positions.
                     patterns = self._list_values(arguments[1])
                     count = max(str(item).rstrip("%").count("%") for item in patterns)
                     length = math.comb(length + count, count)
+                if name in _SEARCH_FUNCTIONS or name.endswith("like_escape"):
+                    return length * max(
+                        _CHARACTER_TIME, self._lengths[arguments[1]] * _COMPARISON_TIME
+                    )
                 return length * _CHARACTER_TIME
         return 0
 
@@ -343,11 +365,3 @@ def _may_raise(node: Expression) -> bool:
     if not isinstance(node, Call) or node.function not in ("lpad", "rpad"):
         return False
     return not (isinstance(padding := node.arguments[2], Constant) and padding.value)
-
-
-def _measure_pattern(pattern: Value) -> int:
-    """Return about the size of a regular expression after its repetitions are expanded."""
-    counts = [int(count) for count in re.findall(r"(\d{1,4}),?\}", str(pattern))]
-    if "){" not in str(pattern):
-        return len(str(pattern)) + sum(counts)
-    return len(str(pattern)) * min(math.prod(filter(None, counts)), _MAX_REPETITION_COUNT)
