@@ -22,7 +22,8 @@ deadline, since an overloaded hospital serves the oldest run first and would los
 
 One hospital got bursts of 500 runs at epsilon 0.01 with a deadline of 6 s (100 runs when the hub was killed), on real processes of a loaded machine.
 Each burst had a fault of 11 s: a pause or kill of the hospital, a kill of the hub, or a partition, twice each. All 8 reserved 0. Release 0.2 voided
-0.15 of sent envelopes in one partition, and 0 in the other 7.
+0.15 of sent envelopes in one partition, and 0 in the other 7. The mixed soak of seed 920007, with 15 kills, 9 cuts and 3 power losses, left
+reserves of 0.057, 0.011 and 0.001 in three of its six hospitals. Its checker now counts the reserve, both as a limit and as a cause of a decline.
 
 **Tests.** `test_a_hub_gets_no_more_envelopes_by_refusing_them`, the model in `tests/owner/test_charges.py`, the simulator's rule that all
 envelopes ever sent fit in the budget, and `tests/simulation/test_escrow_reserve.py`, which has the expected failure for what remains.

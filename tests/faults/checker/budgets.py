@@ -61,6 +61,9 @@ def check_limits(index):
                     yield Violation("debits_stay_within_budget", log.dataset, (entry, budget))
                 if is_hold and entry.is_escrow and allowance_left < 0:
                     yield Violation("escrow_stays_within_allowance", log.dataset, entry)
+            for entry, remaining in log.replay_remaining(year):
+                if isinstance(entry, history.Hold) and not entry.is_recovered and remaining < 0:
+                    yield Violation("debits_stay_within_budget", log.dataset, (entry, remaining))
 
 
 def check_policies(index):

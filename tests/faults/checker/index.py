@@ -133,7 +133,7 @@ class LedgerLog:
     def replay_caps(self):
         """Yield (entry, scope, cap, spent) for the capped scopes that a hold or policy affects.
 
-        scope is ("request", id) or ("researcher", name).
+        scope is ("request", id) or ("researcher", name). spent includes the reserve.
         """
         caps, spent, open_holds = {}, collections.Counter(), {}
 
@@ -151,12 +151,29 @@ class LedgerLog:
                 is_supersession = isinstance(entry, history.Supersession)
                 refunded_ids = [*getattr(entry, "voided", ()), *getattr(entry, "unsent", ())]
                 for run_id in [entry.run_id] if is_supersession else refunded_ids:
-                    if hold := open_holds.pop(run_id, None):
+                    is_unsent, hold = run_id in getattr(entry, "unsent", ()), open_holds.get(run_id)
+                    if hold and (is_unsent or not hold.is_escrow):
+                        del open_holds[run_id]
                         spent.subtract(dict.fromkeys(list_scopes(hold), hold.epsilon))
                 continue
             for scope in scopes:
                 if caps.get(scope[0]) is not None:
                     yield entry, scope, caps[scope[0]], spent[scope]
+
+    def replay_remaining(self, year):
+        """Yield each entry, and what the budget has left beside its debits and its reserve."""
+        reserved, escrow_epsilons = 0, {}
+        for entry, budget, _ in self.replay_budget(year):
+            if isinstance(entry, history.Hold):
+                escrow_epsilons[entry.run_id] = entry.epsilon * (
+                    entry.is_escrow and entry.year == year
+                )
+            elif isinstance(entry, history.Supersession):
+                reserved += escrow_epsilons.get(entry.run_id, 0)
+            elif isinstance(entry, history.Settlement):
+                reserved += sum(escrow_epsilons.get(run_id, 0) for run_id in entry.voided)
+                reserved -= sum(escrow_epsilons.get(run_id, 0) for run_id in entry.unsent)
+            yield entry, budget.limit - budget.spent - reserved
 
     def replay_budget(self, year):
         """Yield (entry, budget, escrow allowance left) after each entry."""

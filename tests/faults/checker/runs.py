@@ -85,9 +85,9 @@ def check_exclusions(index):
         changes = [item for item in log.ledger.entries if isinstance(item, history.PolicyChange)]
         years = {entry.year for entry in [*log.holds.values(), *changes]}
         return min(
-            budget.limit - budget.spent
+            remaining
             for year in years
-            for entry, budget, _ in log.replay_budget(year)
+            for entry, remaining in log.replay_remaining(year)
             if entry.position >= changes[0].position
         )
 

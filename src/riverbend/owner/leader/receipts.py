@@ -107,6 +107,9 @@ class ReceiptBuilder:
                 report.outcome_positions.append(self.position)
             case ledger.DeclineEntry():
                 report.answers.append(Answer(entry.run_id, entry.reason))
+            # A hub's backup can hold an uncommitted claim that its lost history refused.
+            case ledger.SettlementEntry() if self.needs_sync:
+                self.watched_run_ids += entry.voided
             case ledger.HoldEntry():
                 self.watched_run_ids.append(entry.run_id)
 
