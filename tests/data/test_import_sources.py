@@ -54,3 +54,9 @@ def test_invalid_text_proves_no_separator(tmp_path, number, text):
 @pytest.mark.parametrize("proof", ["1,5", "-1.234,5", "1\u00a0234,5 €", "\u22120,5", "$1,5"])
 def test_valid_number_proves_the_separator(tmp_path, proof):
     assert "7.500" in import_values(tmp_path, RESULT, f"person;value\n1;7,500\n2;{proof}\n")
+
+
+@pytest.mark.parametrize("label", ["7 Total", "P-7 Sum", "Total 7", "7 Ergebnis", "Subtotal: 7"])
+def test_subtotal_row_is_no_patient(tmp_path, label):
+    content = f"person,value\n7,2\n7,3\n{label},5\nsum7,9\n"
+    assert import_values(tmp_path, CONCEPT, content) == ["2", "3", "9"]

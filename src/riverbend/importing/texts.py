@@ -27,11 +27,13 @@ _THOUSANDS_PATTERN = r"-?[1-9]\d{0,2}([.,]\d{3})+"
 _DOTTED_CODE = "dotted code"
 _NUMERIC_CODE_PATTERN = re.compile(r"[0-9]{3}\.[0-9]{1,2}")
 _UUID_PATTERN = r"(?i)\{?[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}\}?"
-_TOTAL_PATTERN = (
-    r"(?i)((grand |sub)?tota(ls?|le|al|lt)( général| general| geral)?|(gesamt|zwischen)?summe|"
+_TOTAL_WORD_PATTERN = (
+    r"((grand |sub)?tota(ls?|le|al|lt)( général| general| geral)?|(gesamt|zwischen)?summe|"
     r"gesamt(ergebnis)?|insgesamt|sum|summa|suma|soma|razem|celkem|toplam|yhteensä|összesen|"
-    r"итого|всего|合計|合计|总计|総計|합계) ?:?"
+    r"ergebnis|итого?|всего|合計|合计|总计|総計|集計|汇总|합계)"
 )
+# A spreadsheet labels a subtotal with its group, as in "7 Total" or "Total 7".
+_TOTAL_PATTERN = rf"(?i)(.+ )?{_TOTAL_WORD_PATTERN} ?:?|{_TOTAL_WORD_PATTERN} ?:? .+"
 # Two or more characters, with no digit and with a letter that is no hexadecimal digit.
 _WORD_PATTERN = r"\D+[^\PLa-fA-F]\D*|[^\PLa-fA-F]\D+"
 # More identifiers without a digit than this are a naming scheme, not labels.
