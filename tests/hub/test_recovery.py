@@ -319,3 +319,34 @@ def test_a_reboot_does_not_move_an_approval_before_a_tentative_withdrawal():
         hub.reconnect(owner)
     hub.record_outcomes("a")
     assert (hub.get_request_state(), get_decision_state(hub, "b")) == ("withdrawn", "pending")
+
+
+@pytest.mark.parametrize("is_final_in_backup", [False, True])
+def test_a_witness_refutes_an_uncommitted_claim_in_the_backup(is_final_in_backup):
+    hub = HubHarness().integrate()
+    run = hub.admit_run()
+    for owner in "ab" if is_final_in_backup else "b":
+        hub.answer(owner, run, partial=b"value")
+    hub.restore(hub.create_backup())
+    hub.reconnect("a", outcomes=[OutcomeEntry(run.id, "expired", ("b",))])
+    assert hub.reconnect("b", answers=build_query(run)) == [Outcome.REFUSED]
+    assert hub.state.verdicts.is_lost(run.id)
+
+
+def test_a_run_from_before_an_upgrade_excludes_a_hospital_of_release_0_1():
+    hub = HubHarness().integrate()
+    hub.answer("a", run := hub.admit_run(), partial=b"value")
+    hub.state.verdicts.inherit_runs()
+    record = hub.state.owners.records["b"]
+    record.is_upgraded = record.is_synced = False
+    hub.close_run(run)
+    assert hub.get_run(run).answers == ["delivered", "not_upgraded"]
+
+
+def test_a_reboot_lets_no_lost_admission_undo_a_removal_since_the_restore():
+    hub = HubHarness()
+    hub.restore(hub.create_backup())
+    hub.set_membership("b", is_removed=True)
+    hub.reboot()
+    hub.reconnect("a", outcomes=[OutcomeEntry("b/5000", "hospital_admitted")])
+    assert hub.state.owners.removed_names == {"b"}

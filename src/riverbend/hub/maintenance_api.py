@@ -77,6 +77,8 @@ class MaintenanceApi:
             _logger.error("no machine has a blob", extra={"blob": f"{call.blob_id:016x}"})
 
     def _is_archive_due(self) -> bool:
+        if self._state.owners.is_recovering:
+            return False
         is_busy = len(self._state.runs.running) >= _BUSY_RUN_COUNT
         run_count = self._run_count * (_MAX_DEFERRED_ARCHIVE_COUNT if is_busy else 1)
         return self._replica.is_leader and (

@@ -136,7 +136,8 @@ class HubNode(Node):
     def get_warnings(self) -> list[str]:
         """Name a hospital that a recovery awaits."""
         error = self.state.owners.find_recovery_error()
-        return [f"no run starts and no request is decided: {error}"] if error else []
+        warnings = [f"no run starts and no request is decided: {error}"] if error else []
+        return super().get_warnings() + warnings
 
     def collect_metrics(self) -> list[Metric]:
         """Add the run queue and the waits."""

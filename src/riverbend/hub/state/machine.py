@@ -106,7 +106,7 @@ class HubState:
         for name in self.owners.records:
             self._end_session(name)
         if not self.rules.is_legacy:
-            self.membership.begin_epoch()
+            self.membership.begin_epoch(is_history_lost)
         self.requests.forget_tentative_outcomes()
         self.verdicts.begin_epoch()
         if is_history_lost:
@@ -500,7 +500,8 @@ class HubState:
     def _commit_archive(self, command: commands.CommitArchive) -> None:
         self.blobs.check_session(command.store)
         self.blobs.check_quorum(command.blob)
-        if command.generation != self.blobs.generation:
+        # A recovery can still refute a final run, but not an archived one.
+        if command.generation != self.blobs.generation or self.owners.is_recovering:
             raise ConflictError("the state has changed since the archive was planned")
         self.blobs.advance_generation()
         self.blobs.add_blob(command.blob, len(command.runs) + len(command.receipt_pages))

@@ -39,7 +39,7 @@ class MembershipChange(msgspec.Struct, array_like=True):
 
     number: int = 0
     is_removed: bool = False
-    # Whether the admin made it in this epoch, and so after every change of a lost history.
+    # Whether the admin made it in this epoch or recovery, and so after those of a lost history.
     is_from_this_epoch: bool = False
     # Whether another member has committed it.
     is_witnessed: bool = False
@@ -88,10 +88,13 @@ class MembershipTable:
         )
         self._store.execute(query, (owner, encode(change)))
 
-    def begin_epoch(self) -> None:
+    def begin_epoch(self, is_history_lost: bool) -> None:
         """Refuse the changes that have started: a lost history may have made later ones."""
         last_number = self._store.get_setting("last_change_number")
         self._store.set_setting("last_stale_change_number", last_number)
+        if self._owners.is_recovering and not is_history_lost:
+            # The changes of this recovery still follow those that it has yet to learn.
+            return
         for (owner,) in self._store.execute("SELECT owner FROM membership_changes").fetchall():
             change = self.get_change(owner)
             change.is_from_this_epoch = False

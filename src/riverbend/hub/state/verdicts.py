@@ -406,7 +406,10 @@ class VerdictRule:
         names = run.owners
         if self._rules.is_legacy or self.is_in_grace_period:
             names = names + self.list_outside_witnesses(run.owners)
-        return not self._owners.is_recovering and all(map(self._owners.is_synced, names))
+        return not (self._owners.is_recovering or any(map(self._is_absent, names)))
+
+    def _is_absent(self, owner: str) -> bool:
+        return not self._owners.is_synced(owner) and self._owners.is_awaited(owner)
 
     def _list_pending_members(self, run: Run) -> list[str]:
         return [name for name in run.list_owners(PENDING) if name not in self._owners.removed_names]
@@ -420,7 +423,7 @@ class VerdictRule:
             return False
         if not set(run.doubtful_owners).isdisjoint(owners):
             return self._are_witnesses_synced(run)
-        return all(map(self._owners.is_synced, owners))
+        return not any(map(self._is_absent, owners))
 
     def expire_run(self, run_id: str) -> None:
         """Refuse further claims on a run whose deadline has passed, and tell its witnesses."""
@@ -460,6 +463,8 @@ class VerdictRule:
         self._notices.delete_notice(witness, entry.subject_id)
         is_removal = entry.outcome == "owner_excluded"
         run_id = entry.subject_id.partition("/")[0] if is_removal else entry.subject_id
+        if self._owners.is_recovering and not self._owners.has_reported(witness):
+            self._refute_deliveries(run_id, entry.excluded_owners)
         if is_removal and (run := self._runs.unfinished.get(run_id)):
             if not self._owners.has_reported(witness):
                 awaited_owners = {*run.list_owners(PENDING), *run.list_owners(ACCEPTED)}
@@ -479,6 +484,16 @@ class VerdictRule:
                 self._save_lost_verdict(run_id, owner, is_accepted=False)
 
     # Lost histories
+
+    def _refute_deliveries(self, run_id: str, excluded_owners: tuple[str, ...]) -> None:
+        """A backup can hold an uncommitted delivery that its history replaced by an exclusion."""
+        entry = self._runs.find_entry(run_id)
+        if entry and (run := entry.run) and self._is_inherited(run):
+            owners = [name for name in run.list_owners(DELIVERED) if name in excluded_owners]
+            for owner in owners:
+                self._save_lost_verdict(run_id, owner, is_accepted=False)
+            if owners:
+                self._lose_run(run)
 
     def is_lost(self, run_id: str) -> bool:
         """Return whether the hub has lost a result that the run may have had."""
