@@ -30,6 +30,8 @@ found that sorted pairs therefore pass the default deadline after a first run of
 split over up to two thirds of the workers, with a margin that is [shortened to fit](bug-costly-runs-exclude-hospital.md).
 
 **What remains.** Any noise that hides a patient overruns with some probability. Sorted pairs pass 30 s at the second overrun, after about
-100,000 scans in a year at one hospital. So do those that had over 19 overruns under 0.2, until the new year.
+100,000 scans in a year at one hospital. So do those that had over 19 overruns under 0.2, until the new year. Real time causes a second
+overrun sooner if runs differ by tens of seconds, so after the first, an idle hospital splits the scan if the next margin would pass the run's deadline.
+A margin cannot recover: each overrun is evidence, and with noise of bounded width its sum has no bound.
 
 **Test.** `tests/owner/test_padding_growth.py`. `tests/simulation/test_answer_time.py` checks the bound.

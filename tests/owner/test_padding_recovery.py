@@ -70,3 +70,17 @@ def test_very_long_jobs_keep_their_quarter_and_margin_if_their_deadlines_allow()
     works = [hospital.submit_run(slot, 0.01, timeout_seconds=200) for _ in range(12)]
     hospital.run_for(200)
     assert 12 * 11.6 < max(map(hospital.get_wait, works)) < math.inf
+
+
+def test_sorted_pairs_avoid_a_second_overrun_when_later_runs_take_longer():
+    hospital, slot = HospitalModel(), create_slot(11.6)
+    assert measure_wait(hospital, slot, 10.5) < 30 and slot.overrun_count == 1
+    assert max(measure_wait(hospital, slot, 24) for _ in range(20)) < 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the third margin is 41 s")
+def test_sorted_pairs_meet_the_default_deadline_after_two_overruns():
+    hospital, slot = HospitalModel(), create_slot(11.6)
+    for seconds in (12, 40):
+        measure_wait(hospital, slot, seconds, timeout_seconds=1000)
+    assert measure_wait(hospital, slot, 0.01) < 30

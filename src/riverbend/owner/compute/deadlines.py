@@ -10,6 +10,8 @@ from riverbend.owner.compute.jobs import MIN_OVERHEAD_SHARE, Work
 _RESERVED_SECONDS = 0.05
 # The shares of Slot.get_optional_seconds by which a margin can be reduced.
 _REDUCTIONS = tuple(index / 6 for index in range(7))
+# A run that has waited for this share of its time risks no overrun of a slot that has had one.
+_MAX_WAIT_SHARE = 0.1
 
 
 def count_late_runs(
@@ -23,7 +25,9 @@ def count_late_runs(
     for work in works:
         assert work.slot
         part_count, seconds = work.slot.split_scan(1, 0.0, 1)
-        seconds = add_overhead(seconds - reduction * work.slot.get_optional_seconds())
+        seconds = add_overhead(
+            seconds - reduction * work.slot.get_optional_seconds() * (not work.slot.seconds)
+        )
         new_times, round_count = times.copy(), math.ceil(part_count / worker_count)
         for _ in range(min(part_count, worker_count)):
             heapq.heapreplace(new_times, end_time := new_times[0] + seconds * round_count)
@@ -45,12 +49,15 @@ def find_parallel_split(work: Work, now: float, max_part_count: int) -> tuple[in
     """Return a number of simultaneous parts and a reduction with which work is in time, if any."""
     slot = work.slot
     assert slot
-    for reduction in _REDUCTIONS:
-        for part_count in range(1, max_part_count + 1):
+    # After an overrun, the margin may hold real time, of which a part should have little.
+    min_count = 1 + bool(slot.seconds) + int(4 * slot.seconds / slot.get_margin_seconds(1))
+    has_waited = now - work.arrival_time > (work.deadline - work.arrival_time) * _MAX_WAIT_SHARE
+    is_risky = slot.seconds and (has_waited or max_part_count == 1)
+    for reduction in _REDUCTIONS[: 1 if is_risky else None]:
+        for part_count in range(max(min(min_count, max_part_count), 1), max_part_count + 1):
             seconds = slot.get_job_seconds(1, part_count) - reduction * slot.get_optional_seconds()
             if now + add_overhead(seconds) <= work.deadline:
-                # Fewer parts would leave less of the margin above the real time.
-                return max_part_count if reduction and slot.seconds else part_count, reduction
+                return part_count, reduction
     return None
 
 

@@ -577,12 +577,16 @@ class Scheduler:
         """Return the part count and the margin's reduction that deadlines require, if any."""
         may_borrow = self._has_only_jobs_over(_VERY_LONG_JOB_SECONDS)
         min_seconds = _LONG_JOB_SECONDS if may_borrow else _VERY_LONG_JOB_SECONDS
-        if self._now + deadlines.add_overhead(self._estimate_run_seconds(slot)) > work.deadline:
+        seconds = self._estimate_run_seconds(slot)
+        if slot.seconds:
+            # The margin may hold real time. Parts avoid an overrun that later runs cannot afford.
+            seconds += slot.get_margin_seconds(1, 1) - slot.get_margin_seconds(1)
+        if self._now + deadlines.add_overhead(seconds) > work.deadline:
             max_count = min(idle_count, self._count_spare_workers(min_seconds))
             return deadlines.find_parallel_split(work, self._now, max_count)
         worker_count = self._count_workers(_LONG_JOB_SHARES[min_seconds])
         reduction = deadlines.choose_reduction(*self._list_very_long_backlog(), worker_count)
-        return (1, reduction) if reduction and slot.split_scan(1, 0.0, 1)[0] == 1 else None
+        return (1, reduction) if reduction and not slot.seconds else None
 
     def _lower_slot(self, work: Work, slot: Slot) -> None:
         """Try a shorter slot if this one would refuse work even on an idle hospital."""
