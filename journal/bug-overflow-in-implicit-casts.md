@@ -10,12 +10,15 @@ any function, such as `length`, for 1, and ignored divisors below 1.
 constant tables. Functions have their true magnitudes, and a decimal divisor counts as one unit of its last place. It
 can change a release, so it applies from [version 3](statistic-version-3.md).
 
-**What remains.** A value without a public range still overflows to NULL: a patient's sum over more than 4,096 rows at
-the end of their range, a number parsed from text, and a quotient by a double. A second attempt took the last two from
-domain inference. That covers text with known values and a divisor whose range excludes 0, and no more. Refusing
-all the rest would refuse a patient's mean of any OMOP measurement.
-A full fix needs 128-bit kernels or a cut-off count of overflows, and neither was
-attempted.
+A value without a public range, such as parsed text or a quotient by a double, had the magnitude 1. Now it has none until
+a cast names a type, past whose range DuckDB fails too. Decimal arithmetic and sums on such a `BIGINT` are refused, since DuckDB
+widens them. A sum of such doubles has all five limbs, and so is right up to 2e55.
+
+**What remains.** One patient's sum over more than 4,096 rows near the end of their range is NULL. Checking for the 100,000 rows that
+import admits was tried. It refuses every sum and mean of OMOP's `value_as_number` or `quantity`, and with them a shipped
+example, to guard against a patient with 9,224 values of 10^12.
+A limit on those rows would leave out real patients whose small values add up correctly. A fix needs 128-bit values in
+the kernels, or a second plan in doubles beside each exact one; neither was built.
 
 **Cost.** More SQL is refused, with the advice to cast to `DOUBLE`.
 

@@ -12,12 +12,17 @@ only outer columns, a time of day in any format, and `[keys]` that omit a consta
 release, so it applies from [version 3](statistic-version-3.md). For version 2 as well, `floor`, `ceil`, `trunc` and
 `round` are exact past 2^53, and DuckDB computes `ascii` in 64 bits.
 
-**What remains.** A median of decimals and a cast to `FLOAT` are more precise than in DuckDB, which truncates the
-median of 6.4 and 6.5 to 6.4; copying that would help nobody. Casts between text and decimals pass through a double. Ties
-such as '1.005' are corrected, but digits past the 15th are lost. One patient's variance of doubles is computed after
-subtracting the low end of a narrow public range; in a wide range, it still loses digits if it is tiny beside the mean.
-`sum(x) / count(x)` beside `avg(x)` is as exact as that mean, while DuckDB's has a rounding error.
+From version 3, one patient's median of decimals is truncated as in DuckDB, to 6.4 for 6.4 and 6.5. Casts between text and
+decimals keep 18 digits. `FLOAT` is refused on patients' rows: rounding only the cast would make `x::FLOAT = 6.4` false,
+since DuckDB also computes the other operand in 32 bits. A variance of doubles subtracts its group's minimum and scales a
+spread below 1 up by a power of ten. A written `sum(x) / count(x)` no longer shares the exact form of `avg(x)`; in a request
+of 0.2 that has both, both are as in 0.2.
 
-**Cost.** SQL that relied on NULL being unknown within a row value or a list gives another result as a new request.
+**What remains.** In a window frame or a correlated subquery no one minimum serves all rows, so a variance of doubles
+still loses digits if it is tiny beside the mean. DuckDB's optimizer turns `avg(x)` beside `count(x)` into a quotient with a
+rounding error. Riverbend's mean stays that of DuckDB without its optimizer.
+
+**Cost.** SQL that relied on NULL being unknown within a row value or a list gives another result as a new request,
+as does a patient's median of decimals. A variance of doubles needs two more window functions.
 
 **Tests.** `tests/query/test_sql_shapes.py`; `tests/query/test_sql_known_differences.py` for what remains.

@@ -1,5 +1,6 @@
 """Accepted SQL whose result is known to differ from DuckDB's."""
 
+import re
 from decimal import Decimal
 
 import pytest
@@ -9,6 +10,7 @@ from riverbend.client.reviews import _review_encoded
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
+from riverbend.system.errors import InvalidRequestError
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql, make_statistic
 from tests.query.test_sql_shapes import assert_equals_duckdb
@@ -24,33 +26,56 @@ def snapshot(tmp_path_factory):
     return write_rows(rows, tmp_path_factory.mktemp("differences"))
 
 
-def assert_same_patients(condition, snapshot):
+def assert_same_patients(condition, snapshot, version=3):
     sql = f"SELECT count(*) FROM (SELECT 1 FROM visits GROUP BY patient_id HAVING {condition})"
-    assert_equals_duckdb(sql, compile_sql(sql), snapshot)
+    statistic = replace(make_statistic(sql), version=version)
+    assert_equals_duckdb(sql, compile_statistic(statistic, load_default_schema()), snapshot)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unchecked overflow gives NULL")
 @pytest.mark.parametrize(
     "condition",
     [
-        "sum(total_cost * 2000000) > 0",
-        "max((total_cost::INT || '0000000000')::BIGINT * 9.5) > 0",
-        "max((total_cost / (hba1c / 1e6))::BIGINT * 1000000.5) > 0",
+        pytest.param(
+            "sum(total_cost * 2000000) > 0",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a sum is checked for 4,096 rows"
+            ),
+        ),
         "sum((total_cost || 'e18')::DOUBLE) > 0",
+        "avg(total_cost / (hba1c / 1e18)) > 1e24",
+        "sum(power(hba1c / 1e6, -5)) > 1e29",
     ],
 )
 def test_an_overflow_without_a_public_range(condition, snapshot):
     assert_same_patients(condition, snapshot)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the value is computed as a double")
+@pytest.mark.parametrize(
+    ("condition", "cause"),
+    [
+        ("max((total_cost::INT || '0000000000')::BIGINT * 9.5) > 0", "no public range"),
+        ("max((total_cost / (hba1c / 1e6))::BIGINT * 1000000.5) > 0", "no public range"),
+        ("sum((total_cost::INT || '0000000000')::BIGINT) > 0", "no public range"),
+        ("max((total_cost || 'e18')::DECIMAL(38, 2)) > 0", "64-bit limit"),
+        ("max((total_cost + 0.01)::FLOAT) > 10000000", "32 bits"),
+    ],
+)
+def test_an_unsupported_width_is_refused_and_its_advice_works(condition, cause, snapshot):
+    with pytest.raises(InvalidRequestError, match=f"{cause}.*DOUBLE"):
+        assert_same_patients(condition, snapshot)
+    assert_same_patients(re.sub(r"BIGINT|FLOAT|DECIMAL\(38, 2\)", "DOUBLE", condition), snapshot)
+
+
 @pytest.mark.parametrize(
     "condition",
     [
         "median(hba1c) > 6.4",
-        "max((total_cost + 0.01)::FLOAT) > 10000000",
+        "median(-hba1c) = -6.4",
+        "median(hba1c)::VARCHAR = '6.4'",
         "max(('90071992547409' || procedure_code)::DECIMAL(18, 3)) % 1 = 0.005",
+        "max(hba1c - total_cost * 900000000) || '' = '-8999999999999993.50'",
         "var_pop(hba1c / 7e3 + age * 20) BETWEEN 5e-11 AND 5.2e-11",
+        "corr(hba1c / 7e3 + age * 20, total_cost / 3 - hba1c / 1e4) BETWEEN -1.001 AND -0.999",
     ],
 )
 def test_the_precision_of_a_type(condition, snapshot):
@@ -69,11 +94,21 @@ def test_a_former_difference_in_precision(condition, snapshot):
     assert_same_patients(condition, snapshot)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it shares the exact form of avg")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a frame's terms are not shifted")
+def test_a_tiny_variance_in_a_window(snapshot):
+    sql = """SELECT count(DISTINCT patient_id) FROM (SELECT patient_id FROM visits QUALIFY
+        var_pop(hba1c / 7e3 + age * 20)
+        OVER (PARTITION BY patient_id ORDER BY visit_id ROWS 1 PRECEDING)
+        BETWEEN 5e-11 AND 5.2e-11)"""
+    assert_equals_duckdb(sql, compile_sql(sql), snapshot)
+
+
 def test_a_quotient_beside_an_equal_mean_keeps_its_rounding_error(tmp_path):
     rows = [generate_rows(0)[0] | {"hba1c": Decimal("6.4")}] * 3
     condition = "avg(hba1c) > 6 AND sum(hba1c) / count(hba1c) < 6.4"
-    assert_same_patients(condition, write_rows(rows, tmp_path))
+    snapshot = write_rows(rows, tmp_path)
+    assert_same_patients(condition, snapshot, version=2)
+    assert_same_patients(condition, snapshot)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its approved release has the error")

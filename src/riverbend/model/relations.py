@@ -20,7 +20,7 @@ Row order. Each row has an order key, a tuple of integers that is unique within 
 It breaks every tie in an ordering, and decides which rows the per-patient bound keeps.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Literal
 
 import msgspec
@@ -269,3 +269,27 @@ def get_columns(relation: Relation) -> tuple[Column, ...]:
 def get_output_names(relation: Relation) -> set[str]:
     """Return the names of the columns of the rows of `relation`."""
     return {column.name for column in get_columns(relation)}
+
+
+def list_column_sources(
+    relation: Relation,
+) -> Sequence[tuple[Column, Sequence[Expression | None]]]:
+    """Return the columns that `relation` defines, each with the expressions of its values."""
+    match relation:
+        case Scan():
+            return [(column, []) for column in relation.columns]
+        case Values() | UnionAll():
+            rows = relation.rows if isinstance(relation, Values) else relation.sources
+            columns = enumerate(relation.columns)
+            return [(column, [row[index] for row in rows]) for index, column in columns]
+        case Project():
+            return [(item.output, [item.expression]) for item in relation.definitions]
+        case Window():
+            return [(item.output, [item.argument]) for item in relation.functions]
+        case Group() | Join():
+            keys = relation.keys if isinstance(relation, Group) else ()
+            return [
+                *((key.output, [key.expression]) for key in keys),
+                *((item.output, [item.argument]) for item in relation.aggregates),
+            ]
+    return []

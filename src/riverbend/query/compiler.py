@@ -2,13 +2,13 @@
 
 import functools
 import sys
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec import UNSET
 from msgspec.structs import replace
 from sqlglot import exp
 
-from riverbend.model.expressions import Column, Expression, get_column_names
+from riverbend.model.expressions import Column, get_column_names
 from riverbend.model.relations import (
     Group,
     Join,
@@ -95,7 +95,7 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
             with locate_refusals(select):
                 compilation.checks.overflow.check_operator_casts(aggregation.input)
         if compilation.exact_forms:
-            aggregation = _apply_exact_forms(aggregation, compilation.exact_forms)
+            aggregation = _apply_exact_forms(aggregation, compilation)
         aggregations.append(aggregation)
     if not statistic.is_before_version_3:
         parts += list_expressions(tuple(walk_relation(query.relation)))
@@ -186,9 +186,10 @@ def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> A
     return aggregation
 
 
-def _apply_exact_forms(
-    aggregation: Aggregation, forms: Mapping[Expression, Expression]
-) -> Aggregation:
+def _apply_exact_forms(aggregation: Aggregation, compilation: Compilation) -> Aggregation:
+    keys = compilation.exact_forms.keys() - compilation.written_quotients
+    forms = {key: compilation.exact_forms[key] for key in keys}
+
     def rewrite_relation(relation: Relation) -> Relation:
         inputs = list(map(rewrite_relation, get_inputs(relation)))
         return substitute_part(replace_inputs(relation, inputs), forms)

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from riverbend.model.expressions import BOOLEAN, DATE, DOUBLE, INTEGER, TEXT, ValueType
+from riverbend.model.schema import MAX_SCALE
 
 # The most entries of a function's lookup table over one column (350 years of dates), and several.
 MAX_TABLE_SIZE = 2**17
@@ -87,6 +88,15 @@ SIGNATURES: dict[str, Signature] = {
     "text_to_boolean": Signature((TEXT,), BOOLEAN, "TRY_CAST({0} AS BOOLEAN)"),
     "text_to_integer": Signature((TEXT,), INTEGER, "TRY_CAST({0} AS BIGINT)"),
     "text_to_double": Signature((TEXT,), DOUBLE, "TRY_CAST({0} AS DOUBLE)"),
+    # A decimal with that many places, as the number of units of its last one.
+    **{
+        f"text_to_units_{scale}": Signature(
+            (TEXT,),
+            INTEGER,
+            f"(TRY_CAST({{0}} AS DECIMAL(18, {scale})) * {10**scale}::BIGINT)::BIGINT",
+        )
+        for scale in range(MAX_SCALE + 1)
+    },
     "text_to_date": Signature((TEXT,), DATE, "TRY_CAST({0} AS DATE)"),
     "remainder": Signature((DOUBLE, DOUBLE), DOUBLE, "{0} % {1}"),
     "log10": Signature((DOUBLE,), DOUBLE, "log10({0})"),

@@ -78,6 +78,8 @@ class DomainInference:
         self.scan_domains: dict[str, Domain] = {}
         # Ranges that the arithmetic of an expression hides, such as that of a sum over a count.
         self.known_ranges: dict[Expression, Callable[[], tuple[float, float]]] = {}
+        # Domains that need no inference, since the binder built the expression to have them.
+        self.known_domains: dict[Expression, Domain] = {}
         self._parameter_domains = parameter_domains
         self._is_before_version_3 = is_before_version_3
         self._facts: dict[int, tuple[Relation, _RowFacts]] = {}
@@ -210,7 +212,8 @@ class DomainInference:
         """Return the domain of `expression`, using the conditions of `facts` if `is_narrowed`."""
         if (expression, is_narrowed) not in facts.cache:
             self._charge_steps(1 + len(facts.conditions) // 8)
-            domain = self._infer_structure(expression, facts, is_narrowed)
+            domain = self.known_domains.get(expression)
+            domain = domain or self._infer_structure(expression, facts, is_narrowed)
             if expression in self.known_ranges:
                 domain = domain.restrict_range(*self.known_ranges[expression]())
             if is_narrowed and not isinstance(expression, Constant | Parameter):

@@ -5,7 +5,7 @@ out. Bounds are polynomials in the patient's row count, in the encoding of cardi
 factors are measured by tests/query/test_sql_memory.py.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import Protocol
 
 from riverbend.model.expressions import (
@@ -20,7 +20,6 @@ from riverbend.model.relations import (
     Aggregate,
     Group,
     Join,
-    Project,
     Relation,
     Scan,
     UnionAll,
@@ -28,6 +27,7 @@ from riverbend.model.relations import (
     Window,
     get_columns,
     get_inputs,
+    list_column_sources,
     walk_relation,
 )
 from riverbend.model.schema import MAX_TEXT_BYTES
@@ -143,7 +143,7 @@ class MemoryAnalysis:
         return length, byte_count
 
     def _define_columns(self, relation: Relation) -> None:
-        for column, sources in _list_column_sources(relation):
+        for column, sources in list_column_sources(relation):
             sizes = [self._measure_text(source) for source in sources]
             if column.type == TEXT:
                 lengths, byte_counts = zip(*sizes or [(MAX_TEXT_BYTES,) * 2], strict=True)
@@ -245,27 +245,3 @@ def _count_order_columns(relation: Relation) -> int:
         return 1 + max(counts)
     is_expanding = isinstance(relation, Join) and relation.kind in ("inner", "left")
     return sum(counts) if is_expanding else counts[0]
-
-
-def _list_column_sources(
-    relation: Relation,
-) -> Sequence[tuple[Column, Sequence[Expression | None]]]:
-    """Return the columns that relation defines, each with the expressions that give its values."""
-    match relation:
-        case Scan():
-            return [(column, []) for column in relation.columns]
-        case Values() | UnionAll():
-            rows = relation.rows if isinstance(relation, Values) else relation.sources
-            columns = enumerate(relation.columns)
-            return [(column, [row[index] for row in rows]) for index, column in columns]
-        case Project():
-            return [(item.output, [item.expression]) for item in relation.definitions]
-        case Window():
-            return [(item.output, [item.argument]) for item in relation.functions]
-        case Group() | Join():
-            keys = relation.keys if isinstance(relation, Group) else ()
-            return [
-                *((key.output, [key.expression]) for key in keys),
-                *((item.output, [item.argument]) for item in relation.aggregates),
-            ]
-    return []

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from riverbend.model.expressions import (
     DATE_PART_RANGES,
     DOUBLE,
+    INTEGER,
     Call,
     Column,
     Constant,
@@ -25,7 +26,7 @@ from riverbend.model.relations import (
 )
 from riverbend.query.analysis.domains import Domain
 from riverbend.query.analysis.inference import DomainInference
-from riverbend.query.builders import MAX_INTEGER
+from riverbend.query.builders import MAX_INTEGER, NUMERIC_KINDS
 from riverbend.query.limits import MAX_TEXT_LENGTH
 from riverbend.query.refusals import RefusalError
 from riverbend.query.rewriting import list_expressions
@@ -44,8 +45,9 @@ _COUNTING_FUNCTIONS = ("count", "count_distinct", "row_number", "rank", "dense_r
 
 
 class OverflowCheck:
-    """Tracks the largest magnitude of each representation. An unknown one counts as 1.
+    """Tracks the largest magnitude of each representation.
 
+    An unknown one is infinite, and counts as 1 before version 3.
     Domain inference evaluates expressions, so it runs only where this estimate is too large.
     """
 
@@ -79,18 +81,28 @@ class OverflowCheck:
 
     def _infer_magnitude(self, expression: Expression, relation: Relation) -> None:
         """Record the magnitude of `expression` if those of its operands do not bound it."""
+        if self.find_magnitude(expression, relation) < math.inf:
+            return
         match expression:
-            case Call("text_to_integer" | "text_to_double"):
-                domain = self._inference.infer_domain(expression, relation)
-                magnitude = _get_magnitude(domain)
-            case Operation("divide", (dividend, Operation() | Column() as divisor)):
+            case Call() | Operation("exp" | "power"):
+                self._magnitudes[expression] = self._narrow_magnitude(expression, relation)
+            case Operation("divide", (dividend, divisor)):
                 domain = self._inference.infer_domain(divisor, relation)
-                if (least_divisor := max(domain.low, -domain.high)) <= 0:
-                    return
-                magnitude = min(self.find_magnitude(dividend, relation) / least_divisor, 1e100)
-            case _:
-                return
-        self._magnitudes[expression] = max(self.find_magnitude(expression, relation), magnitude)
+                if 0 < (least_divisor := max(domain.low, -domain.high)) < math.inf:
+                    self._magnitudes[expression] = (
+                        self._estimate_magnitude(dividend) / least_divisor
+                    )
+
+    def assume_magnitude(self, expression: Expression, magnitude: float) -> None:
+        """Record a bound that the arithmetic of `expression` hides."""
+        if not self._is_before_version_3:
+            self._magnitudes[expression] = magnitude
+
+    def declare_magnitude(self, cast: Expression, relation: Relation, magnitude: int) -> None:
+        """Give a `cast` without a range that of the type that it names, past which DuckDB fails."""
+        if self.find_magnitude(cast, relation) == math.inf:
+            self._magnitudes[cast] = min(self._narrow_magnitude(cast, relation), magnitude)
+            _check_magnitude(self._magnitudes[cast], cast, "its value")
 
     def check_operator_casts(self, root: Relation) -> None:
         """Check the implicit casts of joins, unions and constant tables, which have no syntax."""
@@ -119,7 +131,10 @@ class OverflowCheck:
         if is_growing and self._estimate_magnitude(node) > MAX_INTEGER:
             operands = [self._narrow_magnitude(item, relation) for item in node.arguments]
             self._magnitudes[node] = _combine_magnitudes(node, operands)
-            _check_magnitude(self._magnitudes[node], node, "its value")
+            # DuckDB widens a decimal, but fails if a BIGINT or a cast overflows.
+            keeps_width = node.type == INTEGER or node.arguments[0].type == DOUBLE
+            if not (keeps_width and self._magnitudes[node] == math.inf):
+                _check_magnitude(self._magnitudes[node], node, "its value")
 
     def check_sum(self, argument: Expression, relation: Relation) -> None:
         """Check one patient's sum of `argument`."""
@@ -172,6 +187,8 @@ class OverflowCheck:
                     return _get_magnitude(self._inference.scan_domains.get(name, Domain()))
                 case Call(function=function) if not self._is_before_version_3:
                     magnitude = _CALL_MAGNITUDES.get(function, 1)
+                    if function.startswith("text_to_") and expression.type.kind in NUMERIC_KINDS:
+                        magnitude = math.inf
                     if function == "remainder":
                         magnitude = min(map(self._estimate_magnitude, expression.arguments))
                 case Operation("divide", (dividend, Operation("cast", (divisor,)))) if (
@@ -179,9 +196,12 @@ class OverflowCheck:
                 ):
                     # The least divisor other than 0 is one unit of its last decimal place.
                     magnitude = self._estimate_magnitude(dividend) * 10**divisor.type.scale
+                case Operation() if _has_pole(expression) and not self._is_before_version_3:
+                    magnitude = math.inf
                 case Operation() if expression.type.kind not in ("boolean", "text"):
                     operands = list(map(self._estimate_magnitude, expression.arguments))
-                    magnitude = min(_combine_magnitudes(expression, operands), 1e100)
+                    magnitude = _combine_magnitudes(expression, operands)
+                    magnitude = magnitude if math.inf in operands else min(magnitude, 1e100)
             self._magnitudes[expression] = magnitude
         return self._magnitudes[expression]
 
@@ -189,6 +209,16 @@ class OverflowCheck:
 def _is_exponential(operation: Operation) -> bool:
     has_constant_exponent = isinstance(operation.arguments[-1], Constant)
     return operation.operator in ("exp", "power") and not has_constant_exponent
+
+
+def _has_pole(operation: Operation) -> bool:
+    """Return whether the magnitudes of its operands give `operation` no useful bound."""
+    match operation:
+        case Operation("divide", (_, divisor)):
+            return not isinstance(divisor, Constant)
+        case Operation("power", (_, Constant(float(exponent)))):
+            return exponent < 0
+    return _is_exponential(operation)
 
 
 def _get_magnitude(domain: Domain) -> float:
@@ -201,7 +231,7 @@ def _combine_magnitudes(operation: Operation, operands: list[float]) -> float:
         case "add" | "subtract":
             return sum(operands)
         case "multiply":
-            return math.prod(operands)
+            return math.prod(operands) if all(operands) else 0
         case "cast":
             factor: float = 10 ** (operation.type.scale - first.type.scale)
             return operands[0] * factor
@@ -212,17 +242,24 @@ def _combine_magnitudes(operation: Operation, operands: list[float]) -> float:
         case "modulo":
             return min(operands)
         case "power" if isinstance(last, Constant) and isinstance(last.value, float):
+            if operands[0] == math.inf:
+                return math.inf
             return math.exp(min(math.log(max(operands[0], 1)) * max(last.value, 0), 200))
         case "sqrt":
             return math.sqrt(operands[0])
         case "ln":
-            return math.log(max(operands[0], math.e))
+            return math.log(min(max(operands[0], math.e), sys.float_info.max))
         case name if name in DATE_PART_RANGES:
             return DATE_PART_RANGES[name][1]
     return max(operands)
 
 
 def _check_magnitude(magnitude: float, expression: Expression, subject: str) -> None:
+    if magnitude == math.inf:
+        raise RefusalError(
+            "it has no public range, and so overflows the 64-bit limit for some rows; compute it "
+            "as a DOUBLE, as in x::DOUBLE * y, or cast the operand to INTEGER in place of BIGINT"
+        )
     if magnitude > MAX_INTEGER:
         unit = 10**expression.type.scale
         raise RefusalError(

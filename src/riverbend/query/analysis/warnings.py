@@ -1,18 +1,18 @@
 """Valid SQL that is probably a mistake, which noise would hide once the budget is spent."""
 
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 from riverbend.model.codes import list_code_spellings
 from riverbend.model.expressions import (
     TEXT,
-    Column,
     Constant,
+    Expression,
     Operation,
     Parameter,
-    walk_expression,
+    list_distinct_nodes,
 )
-from riverbend.model.relations import Scan, walk_relation
+from riverbend.model.relations import Relation, Scan, list_column_sources, walk_relation
 from riverbend.model.schema import Column as SchemaColumn
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import ParameterDomain
@@ -20,6 +20,7 @@ from riverbend.query.plan import Aggregation, Plan
 from riverbend.query.rewriting import list_expressions
 from riverbend.system.text import quote_value
 
+_Origin = SchemaColumn | Expression
 _MAX_LISTED_VALUES = 10
 _MAX_WARNING_COUNT = 20
 # This bounds the backtracking of a schema's pattern.
@@ -63,24 +64,45 @@ def _find_imported_spelling(column: SchemaColumn, text: str) -> str | None:
     return matches[0] if len(matches) == 1 and text not in matches else None
 
 
+def _trace_origins(
+    relations: Sequence[Relation], schema: Schema
+) -> dict[Expression, list[_Origin]]:
+    """Return, for each column, the schema columns and the expressions whose values it copies."""
+    origins: dict[Expression, list[_Origin]] = {}
+    for relation in reversed(relations):
+        if isinstance(relation, Scan):
+            table = schema.list_tables()[relation.table_index]
+            for column, source in zip(relation.columns, relation.sources, strict=True):
+                origins[column] = [table.get_column(source)]
+            continue
+        for column, sources in list_column_sources(relation):
+            items = (item for node in filter(None, sources) for item in origins.get(node, [node]))
+            origins[column] = list({id(item): item for item in items}.values())
+    return origins
+
+
 def _list_compared_texts(
     aggregation: Aggregation, schema: Schema, parameters: Mapping[str, ParameterDomain]
 ) -> Iterator[tuple[SchemaColumn, str]]:
-    """Yield (schema column, constant or parameter value) for each equality or membership test."""
+    """Yield (schema column, public text) for each equality, membership test and declared key."""
     relations = list(walk_relation(aggregation.input))
-    sources = {
-        column.name: schema.list_tables()[relation.table_index].get_column(source)
-        for relation in relations
-        if isinstance(relation, Scan)
-        for column, source in zip(relation.columns, relation.sources, strict=True)
-    }
-    roots = [root for part in (aggregation, *relations) for root in list_expressions(part)]
-    for node in (node for root in roots for node in walk_expression(root)):
-        if isinstance(node, Operation) and node.operator in ("equal", "not_equal", "in"):
-            names = [item.name for item in node.arguments if isinstance(item, Column)]
-            values = [item.value for item in node.arguments if isinstance(item, Constant)]
-            for item in node.arguments:
-                if isinstance(item, Parameter) and item.type == TEXT and item.name in parameters:
-                    values += parameters[item.name].values or ()
-            for name in sources.keys() & names:
-                yield from ((sources[name], value) for value in values if isinstance(value, str))
+    origins = _trace_origins(relations, schema)
+    comparisons = [
+        node.arguments
+        for node in list_distinct_nodes(*list_expressions((aggregation, *relations)))
+        if isinstance(node, Operation) and node.operator in ("equal", "not_equal", "in")
+    ]
+    for expression, key in zip(aggregation.keys, aggregation.table.keys, strict=True):
+        comparisons.append((expression, *(Constant(value, key.type) for value in key.values)))
+    for operands in comparisons:
+        items = [
+            item for node in operands if node.type == TEXT for item in origins.get(node, [node])
+        ]
+        values: list[object] = [item.value for item in items if isinstance(item, Constant)]
+        for item in items:
+            if isinstance(item, Parameter) and item.name in parameters:
+                values += parameters[item.name].values or ()
+        columns = [item for item in items if isinstance(item, SchemaColumn)]
+        # A text that one column of a union lacks may be meant for another.
+        if columns and all(column == columns[0] for column in columns):
+            yield from ((columns[0], value) for value in values if isinstance(value, str))

@@ -88,15 +88,19 @@ def _is_windowed(node: exp.Expr) -> bool:
     return node.arg_key == "this" and isinstance(node.parent, exp.Window)
 
 
-def make_sort_key(node: exp.Expr, expression: Expression) -> SortKey:
+def make_sort_key(block: QueryBlock, node: exp.Expr, expression: Expression) -> SortKey:
     """Return the sort key for `expression`, with the direction of the ORDER BY term `node`."""
-    return SortKey(expression, bool(node.args.get("desc")), bool(node.args.get("nulls_first")))
+    is_descending = bool(node.args.get("desc"))
+    if len(get_row_items(node.this)) > 1 and not block.is_before_version_3:
+        # Within a row value, NULL is the greatest.
+        return SortKey(expression, is_descending, nulls_first=is_descending)
+    return SortKey(expression, is_descending, bool(node.args.get("nulls_first")))
 
 
 def bind_sort_keys(block: QueryBlock, order: exp.Expr | None) -> tuple[SortKey, ...]:
     """Return the keys of the ORDER BY of an aggregate or of a window."""
     return tuple(
-        make_sort_key(term, block.bind_final(item))
+        make_sort_key(block, term, block.bind_final(item))
         for term in (order.expressions if order else ())
         for item in get_row_items(term.this)
     )

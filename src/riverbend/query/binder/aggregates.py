@@ -11,6 +11,7 @@ from riverbend.model.expressions import (
     DOUBLE,
     INTEGER,
     Column,
+    Constant,
     Expression,
     Operator,
     ValueType,
@@ -18,6 +19,7 @@ from riverbend.model.expressions import (
 from riverbend.model.relations import Aggregate, SortKey, WindowFunction
 from riverbend.model.schema import MAX_SCALE
 from riverbend.query import builders as build
+from riverbend.query.analysis.domains import Domain
 from riverbend.query.binder.aggregate_calls import AggregateCall
 from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.refusals import RefusalError
@@ -55,6 +57,7 @@ class AggregateLowering:
         self._block = block
         self._keys = keys
         self._outputs: dict[Aggregate, Column] = {}
+        self._normalize_once = functools.cache(self._normalize_value)
 
     def add_aggregate(self, function: Any, argument: Expression | None, **options: Any) -> Column:
         """Add one of the plan's aggregates unless it is already there, and return its column."""
@@ -191,6 +194,8 @@ class AggregateLowering:
                 name, build.make_cast(value, DOUBLE), condition=condition, fraction=call.fraction
             )
             if value.type.kind == "decimal":
+                if self._block.level == "patient" and not self._block.is_before_version_3:
+                    return self._truncate_quantile(quantile, call, value)
                 places = value.type.scale + _INTERPOLATED_PLACES
                 self._record_exact_form(quantile, build.make_rounded_double(quantile, places))
             return quantile
@@ -208,9 +213,15 @@ class AggregateLowering:
             if value.type.scale:
                 # Casting the sum and then dividing rounds twice, so that 19.2 / 3 is below 6.4.
                 divisor = build.make_multiply(count, build.make_constant(10.0**value.type.scale))
-                self._record_exact_form(mean, build.make_divide(_remove_scale(total), divisor))
+                exact_form = build.make_divide(_remove_scale(total), divisor)
             elif value.type == DOUBLE and self._block.level == "patient":
-                self._record_exact_form(mean, self._clamp_mean(mean, value, condition))
+                exact_form = self._clamp_mean(mean, value, condition)
+            else:
+                return mean
+            if self._block.level == "patient" and not self._block.is_before_version_3:
+                # The factor tells it from a written sum(x) / count(x), which has no exact form.
+                mean = build.make_multiply(mean, build.make_constant(1.0))
+            self._record_exact_form(mean, exact_form)
             return mean
         variance = self._lower_covariance(name, value, value, condition)
         self._record_range(
@@ -219,6 +230,23 @@ class AggregateLowering:
         return (
             variance if name.startswith("var") else build.make_operation("sqrt", DOUBLE, variance)
         )
+
+    def _truncate_quantile(
+        self, quantile: Expression, call: AggregateCall, value: Expression
+    ) -> Expression:
+        """Return an interpolated `quantile` with the decimal type of `value`, as DuckDB does."""
+        factor = 10.0**value.type.scale
+        scaled = build.make_multiply(quantile, build.make_constant(factor))
+        units = build.make_rounded_double(scaled, _INTERPOLATED_PLACES)
+        truncated = build.make_case(
+            build.make_comparison("less", quantile, build.ZERO),
+            *(build.make_operation(name, DOUBLE, units) for name in ("ceil", "floor")),
+        )
+        result = build.make_multiply(build.make_cast(truncated, INTEGER), Constant(1, value.type))
+        self._record_range(
+            result, call, value, lambda low, high: (round(low * factor), round(high * factor))
+        )
+        return result
 
     def _record_exact_form(self, result: Expression, exact_form: Expression) -> None:
         """Make the executors compute `result` as `exact_form`, which changes no release."""
@@ -258,21 +286,44 @@ class AggregateLowering:
 
         inference.known_ranges[result] = infer_range
 
-    def _remove_offset(self, value: Expression, condition: Expression | None) -> Expression:
-        """Shift a double whose range is narrow beside its magnitude to 0, to avoid cancellation."""
+    def _normalize_value(
+        self, value: Expression, condition: Expression | None
+    ) -> tuple[Expression, Expression | None]:
+        """Shift a double to 0 to avoid cancellation. Also return each group's unit, if any."""
         block = self._block
         if value.type != DOUBLE or block.level != "patient" or block.is_before_version_3:
-            return value
+            return value, None
         domain = block.compilation.inference.infer_domain(value, block.relation, condition)
-        if not 0 < domain.high - domain.low < min(abs(domain.low), abs(domain.high)):
-            return value
-        return build.make_subtract(value, build.make_constant(float(domain.low)))
+        if self._keys is None:
+            is_narrow = 0 < domain.high - domain.low < min(abs(domain.low), abs(domain.high))
+            offset = build.make_constant(float(domain.low))
+            return (build.make_subtract(value, offset) if is_narrow else value), None
+        low, high = (
+            block.add_window(
+                WindowFunction(block.compilation.create_column(end, DOUBLE), end, value, condition),
+                self._keys,
+            )
+            for end in ("min", "max")
+        )
+        # Terms have a fixed number of decimal places, so a spread below 1 is scaled up.
+        logarithm = build.make_call("log10", build.make_subtract(high, low))
+        exponent = build.make_operation("floor", DOUBLE, logarithm)
+        exponent = build.make_variadic("least", exponent, build.ZERO)
+        unit = build.make_operation("power", DOUBLE, build.make_constant(10), exponent)
+        result = build.make_divide(build.make_subtract(value, low), unit)
+        overflow = block.compilation.checks.overflow
+        spread = min(domain.high - domain.low, 2 * overflow.find_magnitude(value, block.relation))
+        known_domains = block.compilation.inference.known_domains
+        known_domains |= {result: Domain(0, max(spread, 10)), unit: Domain(0, 1)}
+        overflow.assume_magnitude(result, max(spread, 10))
+        return result, self.add_aggregate("min", unit)
 
     def _lower_covariance(
         self, name: str, first: Expression, second: Expression, condition: Expression | None
     ) -> Expression:
         count = self._count_values(first, condition)
-        first, second = (self._remove_offset(value, condition) for value in (first, second))
+        first, first_unit = self._normalize_once(first, condition)
+        second, second_unit = self._normalize_once(second, condition)
         # Doubles keep n * sum(x * y) - sum(x) * sum(y) from overflowing; it is exact below 2**53.
         # Decimals enter it as their integer representations, so that equal values give exactly 0.
         product, block = build.make_multiply(first, second), self._block
@@ -299,7 +350,12 @@ class AggregateLowering:
         divisor = build.make_multiply(count, degrees)
         if product.type.scale:
             divisor = build.make_multiply(divisor, build.make_constant(10.0**product.type.scale))
-        return build.make_divide(numerator, divisor)
+        result = build.make_divide(numerator, divisor)
+        result = functools.reduce(
+            build.make_multiply, filter(None, (first_unit, second_unit)), result
+        )
+        overflow.assume_magnitude(result, 2 * overflow.find_magnitude(product, block.relation))
+        return result
 
     def _clear_if_constant(
         self, result: Expression, value: Expression, condition: Expression | None

@@ -1,8 +1,8 @@
-"""Rounds integers and decimals in integer arithmetic, where a double would lose digits."""
+"""Rounds and prints numbers in integer arithmetic, where a double would lose digits."""
 
 from collections.abc import Sequence
 
-from riverbend.model.expressions import INTEGER, Constant, Expression
+from riverbend.model.expressions import INTEGER, Call, Constant, Expression, Operation
 from riverbend.query import builders as build
 from riverbend.query.binder.scopes import QueryBlock
 
@@ -45,3 +45,21 @@ def record_exact_rounding(
     )
     rounded = build.make_add(build.make_subtract(value, remainder), correction)
     block.compilation.exact_forms[result] = build.make_cast(rounded, result.type)
+
+
+def record_exact_text(block: QueryBlock, call: Call) -> None:
+    """Record an exact form of `call`, if it prints a large decimal as a double."""
+    match call:
+        case Call("decimal_to_text", (Operation("cast", (value,)), _)) if block.checks_overflow:
+            overflow = block.compilation.checks.overflow
+            if overflow.find_magnitude(value, block.relation) <= _MAX_EXACT_MAGNITUDE:
+                return
+            fraction = build.make_modulo(value, build.ONE)
+            whole = build.make_cast(build.make_subtract(value, fraction), INTEGER)
+            suffix = build.make_call(
+                "ltrim", build.make_cast(fraction, call.type), build.make_constant("-0")
+            )
+            text = build.make_call("concat", build.make_cast(whole, call.type), suffix)
+            # A whole part of 0 would lose the sign.
+            is_small = build.make_comparison("equal", whole, build.ZERO)
+            block.compilation.exact_forms[call] = build.make_case(is_small, call, text)

@@ -24,6 +24,12 @@ from riverbend.query.binder import dates as date_binder
 from riverbend.query.binder import functions as function_binder
 from riverbend.query.binder import predicates as predicate_binder
 from riverbend.query.binder import subqueries
+from riverbend.query.binder.exact_rounding import record_exact_text
+from riverbend.query.binder.public_texts import (
+    FINITE_ADVICE,
+    check_parsed_text,
+    check_quoted_number,
+)
 from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.binder.windows import bind_window
 from riverbend.query.refusals import RefusalError, locate_refusals
@@ -47,8 +53,9 @@ _CAST_TYPES = {
 _MAX_LITERAL_LENGTH = 60
 # A double preserves 15 digits: those of a decimal, and the 5 of a tie.
 _MAX_TIE_DIGITS = 14
-_NON_FINITE_TEXTS = ("inf", "infinity", "nan")
-_FINITE_ADVICE = "all values must be finite; for an open end, write '9999-12-31' or 1e300"
+# DuckDB's width of DECIMAL, and the magnitudes of its integers.
+_DEFAULT_PRECISION = "18"
+_INTEGER_MAGNITUDES = {"TINYINT": 2**7, "SMALLINT": 2**15, "INT": 2**31, "INT128": 2**127}
 
 
 def bind_expression(block: QueryBlock, node: exp.Expr) -> Expression:
@@ -58,24 +65,27 @@ def bind_expression(block: QueryBlock, node: exp.Expr) -> Expression:
         block.compilation.checks.check_expression(expression)
         if block.checks_overflow:
             block.compilation.checks.overflow.check_expression(expression, block.relation)
+        if isinstance(node, exp.Div | exp.IntDiv) and build.is_operation(expression, "divide"):
+            # A written sum(x) / count(x) keeps DuckDB's rounding error.
+            block.compilation.written_quotients.add(expression)
         date_binder.check_time_texts(block, node, expression)
         if not block.is_before_version_3:
-            _check_finite_texts(block, expression)
+            check_quoted_number(block, node, expression)
+            _visit_conversions(block, node, expression)
     return expression
 
 
-def _check_finite_texts(block: QueryBlock, expression: Expression) -> None:
-    """Refuse the cast of a public text that is an infinity or NaN in DuckDB, and NULL here."""
+def _visit_conversions(block: QueryBlock, node: exp.Expr, expression: Expression) -> None:
+    """Check or refine each new conversion from or to text, including the implicit ones."""
     compilation = block.compilation
-    if not isinstance(expression, Operation | Call) or expression in compilation.finite_nodes:
+    if not isinstance(expression, Operation | Call) or expression in compilation.visited_nodes:
         return
-    compilation.finite_nodes.add(expression)
+    compilation.visited_nodes.add(expression)
     for argument in expression.arguments:
-        _check_finite_texts(block, argument)
-    if isinstance(expression, Call) and expression.function in ("text_to_date", "text_to_double"):
-        texts = compilation.inference.infer_domain(expression.arguments[0], block.relation).values
-        if any(str(text).strip().lstrip("+-").lower() in _NON_FINITE_TEXTS for text in texts or ()):
-            raise RefusalError(_FINITE_ADVICE)
+        _visit_conversions(block, node, argument)
+    if isinstance(expression, Call):
+        check_parsed_text(block, node, expression)
+        record_exact_text(block, expression)
 
 
 def _bind_node(block: QueryBlock, node: exp.Expr) -> Expression:
@@ -93,7 +103,7 @@ def _bind_node(block: QueryBlock, node: exp.Expr) -> Expression:
         case exp.Literal() | exp.Boolean() | exp.Null():
             literal = _bind_literal(node)
             if literal == Constant(None, DOUBLE) and not block.is_before_version_3:
-                raise RefusalError(_FINITE_ADVICE)
+                raise RefusalError(FINITE_ADVICE)
             return literal
         case exp.Placeholder():
             return _bind_parameter(block, node)
@@ -179,14 +189,29 @@ def _bind_cast(block: QueryBlock, node: exp.Cast) -> Expression:
         time_of_day = unwrap_parentheses(node.this).name[10:]
         if not isinstance(value, Constant) or time_of_day.strip(" T0:."):
             raise RefusalError("the data has dates without a time of day; use a DATE")
-    if value.type == TEXT and target.kind == "decimal" and not block.is_before_version_3:
-        value = _correct_ties(build.make_cast(value, DOUBLE), target.scale)
-    return build.make_cast(value, target)
+    if block.is_before_version_3:
+        return build.make_cast(value, target)
+    if name == "FLOAT" and block.level == "patient":
+        raise RefusalError("FLOAT and REAL have 32 bits, which are not supported; cast to DOUBLE")
+    result = build.make_cast(value, target)
+    if value.type == TEXT and target.kind == "decimal":
+        result = _parse_decimal(value, target)
+    magnitude = _INTEGER_MAGNITUDES.get(name)
+    if target.kind == "decimal":
+        precision = node.to.expressions[0].name if node.to.expressions else _DEFAULT_PRECISION
+        magnitude = 10 ** int(precision) if precision.isdecimal() and len(precision) < 3 else 10**38
+    if magnitude and block.checks_overflow:
+        block.compilation.checks.overflow.declare_magnitude(result, block.relation, magnitude)
+    return result
 
 
-def _correct_ties(number: Expression, scale: int) -> Expression:
-    """Enlarge `number` by its parsing error, so that a tie such as '1.005' rounds away from 0."""
-    limit = build.make_constant(10.0 ** (_MAX_TIE_DIGITS - scale))
+def _parse_decimal(text: Expression, target: ValueType) -> Expression:
+    """Parse only large values as decimals, for which DuckDB takes 22 microseconds on '0e30000'."""
+    number = build.make_cast(text, DOUBLE)
+    limit = build.make_constant(10.0 ** (_MAX_TIE_DIGITS - target.scale))
     is_small = build.make_comparison("less", build.make_operation("abs", DOUBLE, number), limit)
-    factor = build.make_case(is_small, build.make_constant(1 + 2**-51), build.make_constant(1.0))
-    return build.make_multiply(number, factor)
+    large_text = build.make_case(is_small, build.NULL, text)
+    units = build.make_call(f"text_to_units_{target.scale}", large_text)
+    # The factor exceeds the parsing error, so that a tie such as '1.005' rounds away from 0.
+    rounded = build.make_cast(build.make_multiply(number, build.make_constant(1 + 2**-51)), target)
+    return build.make_variadic("coalesce", build.make_multiply(units, Constant(1, target)), rounded)

@@ -132,8 +132,10 @@ class Compilation:
         self.checks = ExpressionChecks(self.inference, declarations.is_before_version_3)
         # Expressions of patients' rows, and the more exact forms that replace them after inference.
         self.exact_forms: dict[Expression, Expression] = {}
-        # The expressions that are known to cast no public text to an infinity.
-        self.finite_nodes: set[Expression] = set()
+        # The divisions that the SQL spells out, to which no exact form applies.
+        self.written_quotients: set[Expression] = set()
+        # The expressions whose conversions from and to text have been checked.
+        self.visited_nodes: set[Expression] = set()
         self._tables = [table for table in schema.list_tables() if table.table in table_names]
         self._name_counter = itertools.count(1)
         self._source_count = 0

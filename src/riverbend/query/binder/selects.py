@@ -98,7 +98,7 @@ def bind_order_by(
             values = list(map(block.bind_final, nodes))
         else:
             values = [_bind_output_reference(block, node, items, fields) for node in nodes]
-        keys += [make_sort_key(term, value) for value in values if get_column_names(value)]
+        keys += [make_sort_key(block, term, value) for value in values if get_column_names(value)]
     return tuple(keys)
 
 
