@@ -46,6 +46,9 @@ def test_a_shared_sample_adds_no_row_to_an_aggregate(sql, tmp_path):
     "sql",
     [
         f"SELECT ({DEATHS}) AS x, ({STAYS})",
+        f"""WITH counts AS (SELECT count_if({DIED}) AS deaths, count(*) AS stays FROM visits)
+            SELECT n + 0 AS x
+            FROM (SELECT deaths n FROM counts UNION ALL SELECT stays FROM counts)""",
         f"""SELECT n AS x, total / n FROM (
             SELECT count(*) AS n, sum(age) AS total FROM visits WHERE {DIED}
             UNION ALL SELECT count(*), sum(age) FROM visits)""",

@@ -18,12 +18,15 @@ from tests.query.test_sql_shapes import assert_equals_duckdb
 MISBOUND_SQL = "SELECT quantile_disc(age, 0.5) // 10 FROM visits"
 
 
+def write_patient(row_count, directory):
+    row = generate_rows(0)[0] | {"age": 46, "total_cost": Decimal(10**7), "procedure_code": "1.005"}
+    rows = [row | {"visit_id": i, "hba1c": Decimal(64 + i % 2) / 10} for i in range(row_count)]
+    return write_rows(rows, directory)
+
+
 @pytest.fixture(scope="module")
 def snapshot(tmp_path_factory):
-    """One patient with 5,000 rows."""
-    row = generate_rows(0)[0] | {"age": 46, "total_cost": Decimal(10**7), "procedure_code": "1.005"}
-    rows = [row | {"visit_id": i, "hba1c": Decimal(64 + i % 2) / 10} for i in range(5000)]
-    return write_rows(rows, tmp_path_factory.mktemp("differences"))
+    return write_patient(1000, tmp_path_factory.mktemp("differences"))
 
 
 def assert_same_patients(condition, snapshot, version=3):
@@ -32,18 +35,24 @@ def assert_same_patients(condition, snapshot, version=3):
     assert_equals_duckdb(sql, compile_statistic(statistic, load_default_schema()), snapshot)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sum is checked for 4,096 rows")
+def test_an_overflow_of_a_sum_over_many_rows(tmp_path):
+    assert_same_patients("sum(total_cost * 2000000) > 0", write_patient(5000, tmp_path))
+
+
+@pytest.mark.parametrize("function", ["avg", "sum"])
+def test_an_aggregate_of_one_double_equals_it(function, tmp_path):
+    sql = f"""SELECT count(*) FROM (SELECT 1 FROM visits
+        QUALIFY age / 7 = {function}(age / 7) OVER (PARTITION BY patient_id, visit_id))"""
+    assert_equals_duckdb(sql, compile_sql(sql, 1000), write_rows(generate_rows(3), tmp_path))
+
+
 @pytest.mark.parametrize(
     "condition",
     [
-        pytest.param(
-            "sum(total_cost * 2000000) > 0",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a sum is checked for 4,096 rows"
-            ),
-        ),
         "sum((total_cost || 'e18')::DOUBLE) > 0",
         "avg(total_cost / (hba1c / 1e18)) > 1e24",
-        "sum(power(hba1c / 1e6, -5)) > 1e29",
+        "sum(power(hba1c / 1e6, -5)) > 1e28",
     ],
 )
 def test_an_overflow_without_a_public_range(condition, snapshot):
@@ -125,6 +134,7 @@ def test_a_request_of_version_2_gets_the_corrections(snapshot):
         (MISBOUND_SQL, 1),
         ("SELECT count(*) FROM visits WHERE admit_date < DATE 'infinity'", 1),
         ("SELECT sex, avg(age) + 1 FROM visits GROUP BY sex", 0),
+        ("SELECT count(*) FROM visits WHERE total_cost || sex LIKE '1%'", 0),
     ],
 )
 def test_a_review_warns_if_version_3_corrects_the_sql(sql, expected_count):

@@ -70,7 +70,9 @@ def _review_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Review:
         is_same = False
         release_name = f"Riverbend {'0.1' if statistic.is_version_1 else '0.2'}"
         try:
-            newest_plan = compile_statistic(replace(statistic, version=3), schema)
+            newest_plan = compile_statistic(
+                replace(statistic, version=3), schema, limits_time=False
+            )
         except InvalidRequestError as error:
             review.warnings.append(f"Only {release_name} accepted this SQL: {error}")
         else:

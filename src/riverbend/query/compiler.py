@@ -58,10 +58,11 @@ from riverbend.query.samples import list_cutoff_components, merge_samples
 from riverbend.query.syntax.parsing import parse_sql
 
 
-def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
+def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = True) -> Plan:
     """Return the plan of `statistic`, or raise InvalidRequestError that says what to rewrite.
 
-    The plan depends on the two arguments only, never on data.
+    The plan depends on the arguments only, never on data. Without `limits_time`, it is only for
+    comparison with the plan of an earlier version, which has no such row limits.
     """
     validate_statistic(statistic)
     sys.setrecursionlimit(max(sys.getrecursionlimit(), limits.RECURSION_LIMIT))
@@ -80,7 +81,11 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
         )
     compilation.declarations.check_usage(root)
     _check_size(compilation, query.relation)
-    flow = NoiseFlow(query.relation, compilation.noised_names)
+    flow = NoiseFlow(
+        query.relation,
+        compilation.noised_names,
+        separates_branches=not statistic.is_before_version_3,
+    )
     parts = [*(item.expression for item in query.fields), *list_expressions(query.order_by)]
     if not statistic.is_before_version_3:
         windows = (node for node in walk_relation(query.relation) if isinstance(node, Window))
@@ -117,7 +122,7 @@ def compile_statistic(statistic: Statistic, schema: Schema) -> Plan:
     estimate_seconds = functools.partial(
         estimate_patient_seconds, cardinalities, compilation.inference, *arguments
     )
-    if not statistic.is_before_version_3:
+    if limits_time and not statistic.is_before_version_3:
         aggregations = list(add_time_limits(aggregations, estimate_seconds))
     release = _build_release(query, aggregations, compilation)
     return Plan(

@@ -204,6 +204,14 @@ class AggregateLowering:
                 raise RefusalError("for one patient's rows, write exp(sum(ln(value)))")
             return self.add_aggregate(name, build.make_cast(value, DOUBLE), condition=condition)
         total = self._add_sum(value, condition)
+        if name == "sum" and self._rounds_terms(value):
+            product = build.make_multiply(
+                self.add_aggregate("min", value, condition=condition),
+                self._count_values(value, condition),
+            )
+            self._record_exact_form(
+                total, self._replace_if_constant(total, product, value, condition)
+            )
         if name in ("sum", "count_if"):
             return total
         count = self._count_values(value, condition)
@@ -216,6 +224,9 @@ class AggregateLowering:
                 exact_form = build.make_divide(_remove_scale(total), divisor)
             elif value.type == DOUBLE and self._block.level == "patient":
                 exact_form = self._clamp_mean(mean, value, condition)
+                if self._rounds_terms(value):
+                    low = self.add_aggregate("min", value, condition=condition)
+                    exact_form = self._replace_if_constant(exact_form, low, value, condition)
             else:
                 return mean
             if self._block.level == "patient" and not self._block.is_before_version_3:
@@ -230,6 +241,11 @@ class AggregateLowering:
         return (
             variance if name.startswith("var") else build.make_operation("sqrt", DOUBLE, variance)
         )
+
+    def _rounds_terms(self, value: Expression) -> bool:
+        """Return whether a sum of `value` has rounding errors that version 3 compensates."""
+        block = self._block
+        return value.type == DOUBLE and block.level == "patient" and not block.is_before_version_3
 
     def _truncate_quantile(
         self, quantile: Expression, call: AggregateCall, value: Expression
@@ -291,7 +307,7 @@ class AggregateLowering:
     ) -> tuple[Expression, Expression | None]:
         """Shift a double to 0 to avoid cancellation. Also return each group's unit, if any."""
         block = self._block
-        if value.type != DOUBLE or block.level != "patient" or block.is_before_version_3:
+        if not self._rounds_terms(value):
             return value, None
         domain = block.compilation.inference.infer_domain(value, block.relation, condition)
         if self._keys is None:
@@ -345,7 +361,8 @@ class AggregateLowering:
             )  # Rounding can make it negative.
         if product.type == DOUBLE and self._block.level == "patient":
             for value in dict.fromkeys((first, second)):
-                numerator = self._clear_if_constant(numerator, value, condition)
+                # A slope would divide the rounding errors.
+                numerator = self._replace_if_constant(numerator, build.ZERO, value, condition)
         degrees = count if name.endswith("pop") else build.make_subtract(count, build.ONE)
         divisor = build.make_multiply(count, degrees)
         if product.type.scale:
@@ -357,14 +374,18 @@ class AggregateLowering:
         overflow.assume_magnitude(result, 2 * overflow.find_magnitude(product, block.relation))
         return result
 
-    def _clear_if_constant(
-        self, result: Expression, value: Expression, condition: Expression | None
+    def _replace_if_constant(
+        self,
+        result: Expression,
+        replacement: Expression,
+        value: Expression,
+        condition: Expression | None,
     ) -> Expression:
-        """Return 0 if `value` is constant, or else `result`. A slope would divide its rounding."""
+        """Return `replacement` if `value` is constant, or else `result`."""
         if self._block.compilation.declarations.is_version_1:
             return result
         low, high = (self.add_aggregate(end, value, condition=condition) for end in ("min", "max"))
-        return build.make_case(build.make_comparison("equal", low, high), build.ZERO, result)
+        return build.make_case(build.make_comparison("equal", low, high), replacement, result)
 
     def _lower_regression(self, call: AggregateCall) -> Expression:
         y, x = map(build.require_number, call.arguments)
