@@ -10,6 +10,9 @@ the schemas are unavailable, every form of the result has a notice. `audit verif
 of 0.2. `run submit` warns before each run, and asks on a terminal. `submit_run` logs a warning first if the client has
 loaded the request. A new client that is given only an id submits while it fetches the request, so there only the result warns.
 
+A replica that serves a snapshot of 0.1 warns its operators in `group status`, `node check` and the console. Researchers are
+not told, since neither the hub nor a partial has the snapshot's version. Snapshots of 0.2 and 0.3 cannot be told apart.
+
 **Cost.** One call to the hub and two compilations per client and request of 0.2. A plan can differ although the answer does not.
 
-**Tests.** `tests/cli/test_version_notices.py`.
+**Tests.** `tests/cli/test_version_notices.py`, and `tests/formats/test_stored_releases.py` for snapshots.

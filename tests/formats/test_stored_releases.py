@@ -99,6 +99,9 @@ def test_a_cluster_reads_its_stored_state_and_runs_on_it(directory, expected):
         assert len(result.partials["hospital-01"]) == len(debit.partial)
         assert (result.cutoff_notices == [VERSION_1_NOTICE]) == is_version_1
         assert (VERSION_1_NOTICE in result.to_pandas().to_csv()) == is_version_1
+        with cluster.connect("hospital-01-operator") as operator:
+            status = str(operator.get_group_status())
+        assert ("imported by Riverbend 0.1" in status) == is_version_1
         wait_until(lambda: not data_owner.get_budget(DATASET).held)
         export_ledger(data_owner, directory / "continued.jsonl")
     report = verify_export(directory / "continued.jsonl", directory / "authority" / "ca.pem")

@@ -160,8 +160,14 @@ class OwnerNode(Node):
         return problems
 
     def get_warnings(self) -> list[str]:
-        """Add the datasets whose escrow allowance is low."""
-        return super().get_warnings() + list_escrow_warnings(self._list_current_budgets())
+        """Add the datasets whose escrow allowance is low, and those that release 0.1 imported."""
+        warnings = super().get_warnings() + list_escrow_warnings(self._list_current_budgets())
+        return warnings + [
+            f"{name} was imported by Riverbend 0.1, which misread some files; import it again"
+            for name, entry in self.state.governance.datasets.items()
+            if self.snapshots.has_snapshot(entry.snapshot_id)
+            and self.snapshots.get_manifest(entry.snapshot_id).format_version == 1
+        ]
 
     def _list_current_budgets(self) -> list[BudgetStatus]:
         is_current = self.state.restoration.are_budgets_current(self.replica.epoch)
