@@ -22,6 +22,8 @@ from riverbend.owner.state.restoration import Restoration
 from tests.simulation.fake_workers import FakeWorker
 
 _OBSTACLE_CHECK = "if obstacle := self.find_obstacle(run):"
+# A recovery also refuses the changes of earlier epochs, which hides two of these bugs.
+_SKIP_EPOCH_CHECK = (Changes, "has_started_in_epoch", "return ", "return True or ")
 
 
 def _skip_obstacle(reason):
@@ -135,10 +137,12 @@ RELEASE_BUGS = {
     "repeating a delayed change after a recovery": (
         "acknowledged change of .* was undone",
         (Restoration, "_is_stale", "return not started_after_receipts and", "return False and"),
+        _SKIP_EPOCH_CHECK,
     ),
     "applying a change that started in a lost history": (
         "acknowledged change of .* was undone",
         (Changes, "_is_stale", "not has_start or", ""),
+        _SKIP_EPOCH_CHECK,
     ),
     "sending an envelope before its receipt": (
         "before the receipt of its debit",
