@@ -8,9 +8,12 @@ A hospital kept an integrated request but never returned it. It dropped a partia
 
 ## Fix
 
-A hospital keeps the signed run and the sealed partial of each confirmed delivery. Before it sends a syncing hub any receipt, it returns those and the integrated requests
+A hospital keeps the signed run and the sealed partial of each confirmed delivery. Before it sends a syncing hub any receipt, it returns those and the decided requests
 that follow the hub's last receipt, so an interrupted sync starts again at the same position. At the end of the recovery, the hub rebuilds each run whose answers are all
 determined: by a returned partial, the backup, a witness, a decline, or a revocation or removal without a debit. The bytes are those that were released.
+
+At first only integrated requests were returned. A soak then showed that a decision on a lost pending request advised a repetition for ever. A decision now carries its
+request to the hospital, and a client that decides a request which the hub has lost returns it.
 
 Opening the run again instead was rejected: a hospital without a record could then have joined a result that had been read.
 
@@ -18,7 +21,7 @@ Cost: a hospital stores each delivered partial a second time, with its run and t
 
 ## What remains
 
-- **A request that no hospital has integrated.** A submission is acknowledged while its hospitals are down, so only the lost disks changed. Its author has the file, and
+- **A request that no hospital has decided.** A submission is acknowledged while its hospitals are down, so only the lost disks changed. Its author has the file, and
   submitting it again is free and regains its id, decisions and outcome.
 - **A result with a debit that is still held.** The hub accepted the envelope and its reply was lost, or the envelope never arrived and no witness committed the exclusion.
   All disks are equal, and the two results differ.

@@ -141,7 +141,7 @@ def test_a_lost_request_waits_for_the_only_hospital_that_knows_its_withdrawal(ne
             pytest.raises(UnavailableError, match=f"{A} has not connected since"),
         ):
             rika.submit_request(source)
-    assert network.rika.submit_request(source).state == "withdrawn"
+    assert network.rika.get_request(request.id).state == "withdrawn"
     with pytest.raises(ConflictError, match="withdrawn"):
         network.owners[B].approve_request(request.id)
 
@@ -173,6 +173,18 @@ def test_a_request_and_its_result_since_the_backup_survive(network):
         assert rika.wait_for_result(result.run.id).rows == result.rows
         request = rika.get_request(result.run.request_id)
         assert (request.state, request.run_count) == ("integrated", 1)
+
+
+@pytest.mark.parametrize("is_decided_before_restore", [False, True])
+def test_a_pending_request_with_a_decision_survives(network, is_decided_before_restore):
+    backup_paths = network.back_up_hub()
+    request = network.rika.submit_request(build_source())
+    network.owners[A].get_request(request.id)
+    if not is_decided_before_restore:
+        network.restore_hub(backup_paths)
+    assert network.owners[A].approve_request(request.id).state == "pending"
+    network.restore_hub(backup_paths)
+    assert network.owners[B].approve_request(request.id).state == "integrated"
 
 
 def test_a_backup_has_the_results_that_precede_it(network):

@@ -81,6 +81,7 @@ class CallGenerator:
         user_calls = [
             *[hub_calls.SubmitRequest(Unsigned("request", self._pending_request))] * 5,
             *[hub_calls.SubmitRun(Unsigned("run", run))] * 5,
+            hub_calls.ReturnRequest(Unsigned("request", self._pending_request)),
             hub_calls.GetRequestDocument(request_id),
             hub_calls.GetRequestStatus(request_id),
             hub_calls.GetRequestState(request_id),

@@ -14,8 +14,8 @@ def mark_known_issue(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@mark_known_issue("only the hub's disks hold a request that no hospital has integrated")
-def test_a_pending_request_since_the_backup_survives():
+@mark_known_issue("only the hub's disks hold a request that no hospital has decided")
+def test_an_undecided_request_since_the_backup_survives():
     hub = HubHarness()
     hub.restore(hub.empty_backup)
     for owner in "ab":

@@ -16,7 +16,7 @@ from riverbend.privacy.accountant import Accountant
 from riverbend.protocol import owner_calls
 from riverbend.protocol.documents import DecisionDocument, DecisionKind, RequestDocument, get_owner
 from riverbend.protocol.encoding import MAX_REASON_LENGTH, encode
-from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
+from riverbend.protocol.hub_calls import MAX_PAGE_SIZE, ReturnRequest
 from riverbend.protocol.ledger import NAMED_CAP_PREFIX
 from riverbend.system.errors import (
     InvalidRequestError,
@@ -66,7 +66,7 @@ class DataOwnerClient(BaseClient):
         if all(confirmations):
             # A committed decision is not reported as refused, even if the hub has lost the request.
             with contextlib.suppress(RiverbendError):
-                outcome = await self.get_request(request_id)
+                outcome = await self._get_decided_request(request_id)
         if outcome is None:
             return await self._assess_unconfirmed(documents)
         dataset = self._get_own_dataset(outcome.document)
@@ -79,6 +79,14 @@ class DataOwnerClient(BaseClient):
             return decisions.assess_approval(outcome, decision.dataset, self.name)
         recorded = await self._find_decisions(decision)
         return decisions.assess_block(outcome, decision, self.name, recorded)
+
+    async def _get_decided_request(self, request_id: str) -> models.Request:
+        """Read a request, after returning it to a hub that has lost it since it was fetched."""
+        if cached := self._requests.find_value(request_id):
+            with contextlib.suppress(NotFoundError):
+                return await self.get_request(request_id)
+            await self.call_hub(ReturnRequest(cached[0]))
+        return await self.get_request(request_id)
 
     def _get_own_dataset(self, request: RequestDocument) -> str:
         for dataset in request.draft.datasets:
@@ -117,7 +125,10 @@ class DataOwnerClient(BaseClient):
         """Return whether the hospital and the hub have committed decision."""
         with contextlib.suppress(UnavailableError):
             signed = self.credentials.sign("decision", encode(decision))
-            await self.call_hospital(owner_calls.Decide(signed))
+            cached = self._requests.find_value(decision.request_id)
+            await self.call_hospital(
+                owner_calls.Decide(signed, request=cached[0] if cached else None)
+            )
             return True
         return False
 

@@ -17,7 +17,7 @@ from riverbend.node.service import Service
 from riverbend.node.store import Command
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
-from riverbend.protocol.documents import RequestDocument, get_owner
+from riverbend.protocol.documents import RequestDocument, compute_request_id, get_owner
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.system.errors import (
     ConflictError,
@@ -61,6 +61,7 @@ class RequestApi:
         """Let service answer the calls that gateways forward."""
         register = service.register
         register(hub_calls.SubmitRequest, ["researcher"], self._submit_request)
+        register(hub_calls.ReturnRequest, ["data_owner"], self._return_request)
         register(hub_calls.WithdrawRequest, ["researcher"], self._withdraw_request)
         register(hub_calls.GetRequestDocument, _USER_ROLES, self._get_request_document)
         register(hub_calls.GetRequestStatus, _USER_ROLES, self._get_request_status)
@@ -95,6 +96,12 @@ class RequestApi:
         if error := self._state.owners.find_recovery_error():
             raise error
         await self._commit_command(commands.AddRequest(call.request, get_unix_milliseconds()))
+
+    async def _return_request(self, caller: Identity, call: hub_calls.ReturnRequest) -> None:
+        await self._read_barrier()
+        request_id = compute_request_id(call.request.payload)
+        if self._state.requests.has_deferred_report(request_id, caller.group):
+            await self._submit_request(caller, hub_calls.SubmitRequest(call.request))
 
     async def _withdraw_request(self, caller: Identity, call: hub_calls.WithdrawRequest) -> None:
         await self._find_request(caller, call.request_id)

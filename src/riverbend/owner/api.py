@@ -8,19 +8,31 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from riverbend.consensus.replica import Replica
+from riverbend.model.request_file import validate_draft
 from riverbend.node.base import get_unix_milliseconds, record_command
 from riverbend.node.service import Service
 from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import owner_calls
-from riverbend.protocol.documents import DecisionDocument, get_owner
+from riverbend.protocol.documents import (
+    DecisionDocument,
+    RequestDocument,
+    compute_request_id,
+    get_owner,
+)
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import BudgetStatus
 from riverbend.protocol.ledger import ChangeStartEntry, DataOwnerEntry
-from riverbend.system.errors import NotFoundError, PermissionDeniedError, UnavailableError
+from riverbend.system.errors import (
+    NotFoundError,
+    PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
+)
 from riverbend.system.text import check_prose
 from riverbend.transport.identity import Credentials, Identity, Role
 
+_MAX_RETURNABLE_REQUEST_BYTES = 2 * 2**20
 _STAFF_ROLES: list[Role] = ["data_owner", "operator"]
 _REPORT_WAIT_SECONDS = 3.0
 _SETTLEMENT_WAIT_SECONDS = 0.45
@@ -123,15 +135,28 @@ class OwnerApi:
             "could undo it; repeat it when the hub is reachable",
         )
 
+    def _is_returnable(self, request: Signed | None, request_id: str) -> bool:
+        """Return whether request is the authentic document. No fault in it may stop a decision."""
+        if request is None or len(encode(request)) > _MAX_RETURNABLE_REQUEST_BYTES:
+            return False
+        try:
+            signer = self._credentials.verifier.verify("request", request)
+            document = decode(request.payload, RequestDocument)
+            validate_draft(document.draft)
+        except RiverbendError:
+            return False
+        return signer.name == document.author and compute_request_id(request.payload) == request_id
+
     async def _decide_request(self, caller: Identity, call: owner_calls.Decide) -> None:
         if self._credentials.verifier.verify("decision", call.decision) != caller:
             raise PermissionDeniedError(f"{caller.name} cannot submit another member's decision")
         decision = decode(call.decision.payload, DecisionDocument)
         check_own_dataset(caller, decision.dataset)
         check_prose(decision.reason, "reason")
+        request = call.request if self._is_returnable(call.request, decision.request_id) else None
         fields = (caller.name, caller.public_key, call.decision, call.attempt_id)
         position = await record_command(
-            self._replica, commands.Decide, *fields, caller.serial_number, caller.group
+            self._replica, commands.Decide, *fields, caller.serial_number, caller.group, request
         )
         await self._wait_until(
             lambda: self._state.reported_position >= position,

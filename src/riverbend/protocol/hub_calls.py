@@ -145,6 +145,12 @@ class SubmitRequest(Call[None], frozen=True):
         return False
 
 
+class ReturnRequest(Call[None], frozen=True):
+    """Store a signed request that the hub has lost and the caller's hospital has decided."""
+
+    request: Signed
+
+
 class GetRequestDocument(Call[Signed], frozen=True):
     """Fetch a request's immutable, signed document."""
 
@@ -389,7 +395,7 @@ class LostRecords(msgspec.Struct, frozen=True, array_like=True):
 
     # True if the hub lacks a receipt or a verdict that it has acknowledged.
     is_history_lost: bool = False
-    # Integrated requests, each with the time of its integration.
+    # Decided or integrated requests, each with the time of that entry.
     requests: tuple[tuple[Signed, Count], ...] = ()
     partials: tuple[ReturnedPartial, ...] = ()
 

@@ -32,6 +32,8 @@ class Decide(Call[None], frozen=True):
     decision: Signed
     # Every copy of the call gets the outcome of the first, also a refusal.
     attempt_id: Nonce = msgspec.field(default_factory=lambda: os.urandom(16))
+    # The signed RequestDocument, which the hospital returns to a hub that loses it.
+    request: Signed | None = None
 
 
 class ListRequestDatasets(Call[tuple[list[Name], list[Name]]], frozen=True):

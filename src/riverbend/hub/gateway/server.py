@@ -61,6 +61,7 @@ class Gateway:
 
     def __init__(self, credentials: Credentials, link: ReplicaLink, store: BlobStore) -> None:
         self._link = link
+        self._credentials = credentials
         self._loop = asyncio.get_running_loop()
         self._calls: dict[asyncio.Task[None], _OutstandingCall] = {}
         link.handlers[messages.AnnounceProgress].append(self._send_progress_notices)
@@ -78,6 +79,7 @@ class Gateway:
         register(hub_calls.GetRequestDocument, ROLES, requests.get_document)
         register(hub_calls.GetRequestState, ROLES, requests.get_state)
         register(hub_calls.SubmitRequest, ["researcher"], self._submit_request)
+        register(hub_calls.ReturnRequest, ["data_owner"], self._return_request)
         register(hub_calls.SubmitRun, ["researcher"], runs.submit_run)
         register(hub_calls.GetRunStatus, ["researcher"], runs.get_status)
         register(hub_calls.ListRuns, ["researcher"], runs.list_runs)
@@ -120,6 +122,14 @@ class Gateway:
         async with self._throttle.take_turn(caller.name, len(document.draft.collaborators)):
             _validate_request(document, call.request.payload)
             return await self._forward_call(caller, call)
+
+    async def _return_request(self, caller: Identity, call: hub_calls.ReturnRequest) -> msgspec.Raw:
+        document = decode(call.request.payload, RequestDocument)
+        signer = self._credentials.verifier.verify("request", call.request)
+        if (signer.name, signer.role) != (document.author, "researcher"):
+            raise PermissionDeniedError("the request is not signed by its author")
+        _validate_request(document, call.request.payload)
+        return await self._forward_call(caller, call)
 
     def _set_outage(self, message: messages.SetOutage) -> None:
         """Fail the outstanding calls too. Their tasks go on, and callers ignore a second reply."""

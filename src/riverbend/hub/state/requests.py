@@ -217,6 +217,8 @@ class RequestTable:
             return
         request = decode(command.request.payload, RequestDocument)
         draft = request.draft
+        if is_returned and max(abs(draft.epsilon), abs(draft.max_runs)) > 2**62:
+            return
         for dataset in draft.datasets:
             query = "SELECT 1 FROM datasets WHERE name = ? AND owner NOT IN removed_owners"
             if is_returned:
@@ -408,6 +410,11 @@ class RequestTable:
         for (request_id,) in rows:
             self._execute("INSERT OR IGNORE INTO recovered_outcomes VALUES (?, 0)", (request_id,))
             self._notices.delete_notices(request_id)
+
+    def has_deferred_report(self, request_id: str, owner: str) -> bool:
+        """Return whether a decision or outcome of owner awaits the request."""
+        query = "SELECT 1 FROM deferred_reports WHERE request_id = ? AND owner = ?"
+        return bool(self._store.fetch_value(query, request_id, owner))
 
     def _defer_report(
         self, request_id: str, owner: str, endorsement: bytes | None, outcome: str | None

@@ -25,6 +25,7 @@ def _split_into_batches(items: Iterable[_Item]) -> Iterator[tuple[_Item, ...]]:
 
 
 def _iterate_requests(state: OwnerState, after_position: int) -> Iterator[tuple[Signed, int]]:
+    yield from state.decided_requests.iterate_requests(after_position)
     state.store.flush_tables()
     query = "SELECT integration_position FROM requests WHERE integration_position > ? ORDER BY 1"
     for (position,) in state.store.execute(query, (after_position,)).fetchall():

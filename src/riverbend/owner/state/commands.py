@@ -96,6 +96,8 @@ class Decide(RecordedCommand, frozen=True):
     attempt_id: bytes = b""
     serial_number: str = ""
     group: str = ""
+    # See decided_requests.py.
+    request: Signed | None = None
 
 
 class Integrate(RecordedCommand, frozen=True):

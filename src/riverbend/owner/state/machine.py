@@ -15,6 +15,7 @@ from riverbend.owner.state import (
     ledger,
     restoration,
 )
+from riverbend.owner.state.decided_requests import DecidedRequests
 from riverbend.owner.state.decision_attempts import DecisionAttempts
 from riverbend.owner.state.earlier_debits import EarlierDebits
 from riverbend.owner.state.release import ReleaseRule
@@ -45,6 +46,7 @@ class OwnerState:
         self.debits = debits.Debits(store, *parts)
         self.earlier_debits = EarlierDebits(store, self.ledger)
         self.changes = changes.Changes(store, *parts)
+        self.decided_requests = DecidedRequests(store)
         self._decisions = DecisionAttempts(self.ledger, self.governance, self.changes)
         runs = earlier_runs.EarlierRuns(self.ledger, store.open_table("earlier_runs", str))
         self.release = ReleaseRule(*parts, self.debits, runs)
@@ -102,7 +104,12 @@ class OwnerState:
                     raise ConflictError("the outcomes are from an earlier hub session")
                 self.release.record_outcomes(command)
             case commands.Decide():
-                return self._decisions.apply_decision(command)
+                position = self._decisions.apply_decision(command)
+                if command.request:
+                    self.decided_requests.add_request(
+                        command.request, position, command.recorded_at
+                    )
+                return position
             case commands.Integrate():
                 self.governance.integrate_request(command.entry, command.dataset)
             case commands.RaiseSlot():

@@ -1,0 +1,37 @@
+"""The signed requests that data owners have decided, kept for a hub that loses them."""
+
+from collections.abc import Iterator
+
+from riverbend.node.store import Store
+from riverbend.protocol.documents import compute_request_id
+from riverbend.protocol.encoding import Signed, decode, encode
+
+# position is that of the request's latest decision.
+_TABLE = """
+CREATE TABLE IF NOT EXISTS decided_requests (
+    id TEXT PRIMARY KEY, position INTEGER, decided_at INTEGER, request BLOB
+)
+"""
+
+
+class DecidedRequests:
+    """No run uses these documents; see Governance.read_integrated_request."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        store.execute(_TABLE)
+
+    def add_request(self, request: Signed, position: int, decided_at: int) -> None:
+        """Store the request of the decision at position."""
+        self._store.execute(
+            "INSERT INTO decided_requests VALUES (?1, ?2, ?3, ?4)"
+            " ON CONFLICT DO UPDATE SET position = max(position, ?2)",
+            (compute_request_id(request.payload), position, decided_at, encode(request)),
+        )
+
+    def iterate_requests(self, after_position: int) -> Iterator[tuple[Signed, int]]:
+        """Yield each request with a later decision, and the time of its first."""
+        query = "SELECT id, decided_at FROM decided_requests WHERE position > ? ORDER BY rowid"
+        for request_id, decided_at in self._store.execute(query, (after_position,)).fetchall():
+            query = "SELECT request FROM decided_requests WHERE id = ?"
+            yield decode(self._store.fetch_value(query, request_id), Signed), decided_at
