@@ -3,11 +3,13 @@
 import subprocess
 import sys
 import time
+from unittest.mock import Mock
 
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from riverbend.client.reviews import has_current_plan
 from riverbend.engine.executor import prepare_statistic
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
@@ -64,3 +66,11 @@ def test_a_chain_above_a_self_join_compiles_in_linear_time(first, snapshot):
     plan = compile_version(sql, 2)
     assert time.process_time() - start_time < MAX_CPU_SECONDS
     assert prepare_statistic(plan, snapshot).execute({})[0] == count_with_duckdb(sql, snapshot)
+
+
+def test_a_plan_that_is_too_deep_to_describe_is_still_compared(monkeypatch):
+    monkeypatch.setattr(
+        "riverbend.client.reviews.describe_aggregation", Mock(side_effect=RecursionError)
+    )
+    statistic = replace(make_statistic("SELECT count(*) AS too_deep FROM visits"), version=2)
+    assert has_current_plan(statistic, [load_default_schema()])

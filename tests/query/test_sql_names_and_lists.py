@@ -30,6 +30,10 @@ CELLS = "(SELECT visit_type, count(*) AS n FROM visits GROUP BY 1)"
         "SELECT count(*) FROM visits WHERE total_cost + '5' > 50 AND hba1c > '6.5'",
         "SELECT count(*) FROM visits WHERE TRY_CAST('6/1/2020' AS DATE) IS NULL",
         "SELECT count(*) FROM visits WHERE admit_date > DATE '2020-6-1'",
+        """SELECT sex, (age >= 65) AS is_old, count(*) FROM visits
+            GROUP BY GROUPING SETS ((sex, (age >= 65)), ((age >= 65)))""",
+        """SELECT (age >= 65) AS is_old, grouping((age >= 65)), count(*) FROM visits
+            GROUP BY GROUPING SETS (is_old, ())""",
         "SELECT systolic_bp IN [], count(*) FROM visits GROUP BY 1",
         "SELECT list_contains([], systolic_bp), count(*) FROM visits GROUP BY 1",
         "SELECT systolic_bp IN [120, NULL], count(*) FROM visits GROUP BY 1",

@@ -65,7 +65,11 @@ def _review_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Review:
     except InvalidRequestError as error:
         summary = ["Nothing with the present schema, which refuses its SQL."]
         return Review(summary, [str(error)], has_current_plan=False)
-    review = review_plan(plan, schema, statistic.parameters)
+    try:
+        review = review_plan(plan, schema, statistic.parameters)
+    except RecursionError:
+        # Only a request before version 3 can be this deep, and its results must stay readable.
+        review = Review(["Unknown."], ["Its expressions are nested too deeply to describe."])
     if statistic.is_before_version_3:
         is_same = False
         release_name = f"Riverbend {'0.1' if statistic.is_version_1 else '0.2'}"

@@ -31,6 +31,8 @@ def normalize_query(root: exp.Expr, is_before_version_3: bool) -> exp.Expr:
         _move_unnest_to_from(select)
         group = select.args.get("group")
         if group and any(isinstance(key, _SUBTOTAL_NODES) for key in group.expressions):
+            if not is_before_version_3:
+                _remove_key_parentheses(select)
             sets = _combine_sets([_list_sets(key) for key in group.expressions], group)
             copied_node_count += len(sets) * sum(1 for _ in select.walk())
             if copied_node_count > limits.MAX_EXPRESSION_NODES:
@@ -84,6 +86,19 @@ def _combine_sets(factors: list[_GroupingSets], node: exp.Expr) -> _GroupingSets
 def _check_set_count(count: int, node: exp.Expr) -> None:
     if not 1 <= count <= MAX_CELL_TABLES:
         raise RefusalError(f"write from 1 to {MAX_CELL_TABLES} grouping sets", node)
+
+
+def _remove_key_parentheses(select: exp.Select) -> None:
+    """Unwrap whole keys, items and arguments of GROUPING(), which are compared by their syntax."""
+    nodes = [item.unalias() for item in select.expressions]
+    for row in select.args["group"].find_all(exp.Tuple):
+        nodes += row.expressions
+    for root in _list_output_roots(select):
+        for part in walk_outside_subqueries(root):
+            nodes += part.expressions if get_function_name(part) in _GROUPING_FUNCTIONS else []
+    for node in nodes:
+        if isinstance(node, exp.Paren):
+            node.replace(unwrap_parentheses(node))
 
 
 def _select_sort_keys(select: exp.Select) -> None:
