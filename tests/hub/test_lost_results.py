@@ -4,7 +4,7 @@ import pytest
 
 from riverbend import ConflictError, UnavailableError
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.hub_calls import Answer, LostRecords, ReturnedPartial
+from riverbend.protocol.hub_calls import Answer, LostRecords, Outcome, ReturnedPartial
 from riverbend.protocol.ledger import OutcomeEntry
 from tests.hub.harness import HubHarness
 from tests.hub.test_lost_history import build_query
@@ -77,3 +77,14 @@ def test_no_result_is_rebuilt_without_an_abandoned_hospital():
     return_partial(hub, "a", run)
     hub.set_membership("b", is_removed=True, abandons_records=True)
     assert isinstance(hub.admit_run(), ConflictError)
+
+
+def test_a_returned_partial_refutes_the_result_of_an_abandoned_history():
+    hub = HubHarness().integrate()
+    hub.set_membership("b", is_removed=True)
+    run = hub.admit_run(datasets=("b/visits",))
+    hub.restore(hub.create_backup())
+    return_partial(hub, "b", run)
+    hub.reconnect("a")
+    assert hub.state.verdicts.is_lost(run.id)
+    assert hub.report("b", session=0, answers=build_query(run)) == [Outcome.UNKNOWN_RUN]

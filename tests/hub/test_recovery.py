@@ -350,3 +350,13 @@ def test_a_reboot_lets_no_lost_admission_undo_a_removal_since_the_restore():
     hub.reboot()
     hub.reconnect("a", outcomes=[OutcomeEntry("b/5000", "hospital_admitted")])
     assert hub.state.owners.removed_names == {"b"}
+
+
+def test_an_uncommitted_admission_in_the_backup_does_not_pass_max_runs():
+    hub = HubHarness().integrate()
+    runs = [hub.admit_run(key) for key in ("committed", "uncommitted")]
+    hub.restore(hub.create_backup())
+    hub.reconnect("a", request_ids={"lost": hub.request_id})
+    hub.reconnect("b")
+    assert [hub.state.verdicts.is_lost(run.id) for run in runs] == [False, True]
+    assert hub.state.requests.load_quota(hub.request_id).run_count == 2

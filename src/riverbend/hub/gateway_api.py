@@ -156,7 +156,8 @@ class GatewayApi:
         # No later Feed may hold a run that is older than one in the reply.
         self._feed.publish_opened_runs()
         state, runs, has_more_runs = self._state, None, False
-        if state.owners.get_session(call.owner, call.session).is_synced:
+        is_synced = state.owners.get_session(call.owner, call.session).is_synced
+        if is_synced and not state.owners.is_recovering:
             runs, has_more_runs = messages.take_page(
                 self._feed.describe_run(run)
                 for run in state.runs.inboxes[call.owner].values()

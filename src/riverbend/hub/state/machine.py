@@ -127,10 +127,12 @@ class HubState:
             return
         self.lost_results.rebuild_runs()
         self.owners.set_recovering(False)
+        self.verdicts.drop_unclaimed_runs(self.requests.release_excess_run)
         self.verdicts.resume_inherited_runs()
         for name in sorted(self.owners.records):
             if name in self.owners.removed_names and not self.owners.records[name].is_open:
                 self.verdicts.exclude_owner(name)
+            self.on_owner_change(name)
             self.requests.decide_requests(name)
 
     def apply(self, index: int, command: bytes) -> object:
@@ -453,6 +455,8 @@ class HubState:
         for returned, item in zip(
             report.lost_records.partials, logged.returned_partials, strict=False
         ):
+            run_id = decode(returned.run.payload, RunDocument).compute_id()
+            self.verdicts.reconcile_delivery(owner, run_id)
             if self.lost_results.add_partial(owner, returned, item):
                 adopted_items.append(item)
         self.lost_results.add_report(owner, report)

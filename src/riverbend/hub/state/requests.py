@@ -451,6 +451,11 @@ class RequestTable:
             query = "UPDATE requests SET run_count = run_count + 1 WHERE id = ?"
             self._execute(query, (request_id,))
 
+    def release_excess_run(self, request_id: str) -> bool:
+        """Subtract one run from a count above max_runs, and return whether it was above."""
+        query = "UPDATE requests SET run_count = run_count - 1 WHERE id = ?"
+        return bool(self._execute(f"{query} AND run_count > max_runs", (request_id,)).rowcount)
+
     def load_quota(self, request_id: str) -> RunQuota:
         """Return the quota of a request. save_quota stores the runs that it has counted."""
         query = "SELECT sequence, state, run_count, max_runs FROM requests WHERE id = ?"

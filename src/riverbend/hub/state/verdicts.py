@@ -17,6 +17,8 @@ Most epochs follow a mere power loss. Once a loss is known, these rules apply to
 - If an owner has lost a partial that may have been released, the run is lost and the debit stays.
 """
 
+from collections.abc import Callable
+
 from riverbend.hub.blobs.format import Item, is_in_tail
 from riverbend.hub.state.blobs import BlobTable
 from riverbend.hub.state.lost_results import LostResults
@@ -34,6 +36,8 @@ from riverbend.hub.state.run import (
 )
 from riverbend.hub.state.runs import RunTable
 from riverbend.node.store import Store
+from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import ANSWERED_REASON, RESTORED_REASON, Answer, Outcome
 from riverbend.protocol.ledger import OutcomeEntry
 
@@ -494,6 +498,31 @@ class VerdictRule:
                 self._save_lost_verdict(run_id, owner, is_accepted=False)
             if owners:
                 self._lose_run(run)
+
+    def reconcile_delivery(self, owner: str, run_id: str) -> None:
+        """Lose a final run that excludes owner, whose delivery another history has confirmed."""
+        entry = self._runs.find_entry(run_id)
+        if not entry or self._owners.is_run_withheld(owner, entry.sequence):
+            return
+        run, is_excluded = entry.run, owner in entry.refused_owners
+        if run and run.is_final and owner in run.owners:
+            is_excluded = not run.is_charged(owner)
+        if is_excluded and not self._find_lost_verdict(run_id, owner):
+            self._save_lost_verdict(run_id, owner, is_accepted=True)
+            self.mark_lost(run_id)
+            if run:
+                self._lose_run(run)
+
+    def drop_unclaimed_runs(self, release_excess: Callable[[str], bool]) -> None:
+        """Lose the newest unclaimed runs while release_excess accepts the id of their request.
+
+        A backup can hold an uncommitted admission, whose share of max_runs a lost run has used.
+        """
+        for run in list(filter(self._is_inherited, reversed(self._runs.running.values()))):
+            if not (run.doubtful_owners or any(map(run.is_charged, run.owners))):
+                document = decode(decode(run.signed, Signed).payload, RunDocument)
+                if release_excess(document.request_id):
+                    self._lose_run(run)
 
     def is_lost(self, run_id: str) -> bool:
         """Return whether the hub has lost a result that the run may have had."""
