@@ -14,4 +14,8 @@ allowance. The upgrade adds the copies that 0.1 and 0.2 omitted.
 **Wrong guess.** The first fix sent the copies only once the hub was seen to lack the recovered receipt. A random test of restores
 from any backup of either group failed on 15 of 100 seeds: after a backup of an abandoned history, a copy could follow a later change.
 
+**After an upgrade.** A further model tester showed that changes which 0.2 had already withheld stayed so, because reporting resumes after the
+hub's latest receipt. The first session after the upgrade now records the recovered policies and listings that are still in force.
+`test_the_upgrade_sends_the_changes_that_0_2_withheld_from_a_restored_hub` shows it.
+
 **Test.** `tests/owner/test_repeated_restores.py`, which has that random test.

@@ -63,6 +63,32 @@ def test_a_restored_hub_gets_the_recovered_changes_again(harness):
     check_restore(harness, backup)
 
 
+@pytest.mark.parametrize("later_budget", [None, 2 * UNIT])
+def test_the_upgrade_sends_the_changes_that_0_2_withheld_from_a_restored_hub(later_budget):
+    harness = RestoreHarness(is_upgraded=False)
+    harness.owner.set_data_owner("deputy", b"key")
+    harness.run_session()
+    backup, hub_backup = harness.owner.copy(), list(harness.receipts)
+    harness.owner.set_policy(budget=5 * UNIT)
+    harness.owner.set_data_owner("deputy", b"")
+    check_restore(harness, backup)
+    harness.receipts = hub_backup
+    harness.owner.hold("run")
+    harness.answer_claim("run", Outcome.ACCEPTED)
+    harness.run_session()
+    for index, owner in enumerate((harness.owner, backup, backup)):
+        harness.restore_hospital(owner)
+        for command_type in (commands.UpgradeRules, commands.RepublishDatasets):
+            harness.owner.apply(command_type)
+            harness.run_session()
+        if later_budget and not index:
+            harness.owner.set_policy(budget=later_budget)
+            harness.run_session()
+        assert harness.owner.get_budget().policy.budget == (later_budget or 5 * UNIT)
+        assert not harness.owner.state.governance.data_owners["deputy"].public_key
+        check_audit(harness.owner)
+
+
 def test_a_debit_whose_policy_release_0_2_lost_is_recovered_under_a_budget_of_0():
     harness = RestoreHarness(is_upgraded=False)
     first_policy = harness.owner.state.ledger.list_records((PolicyEntry,), 0)[0]

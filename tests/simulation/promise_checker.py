@@ -130,7 +130,9 @@ class PromiseChecker:
         blob_checker.check_blob_copies(self._deployment.groups["hub"], state)
         tentative_outcomes = dict(state.store.execute("SELECT * FROM tentative_outcomes"))
         for request_id, outcome in tentative_outcomes.items() - self._tentative_outcomes.items():
-            self._check_outcome(request_id, outcome)
+            # A new epoch announces an outcome again.
+            if (request_id, outcome) not in self._decided_outcomes:
+                self._check_outcome(request_id, outcome)
             self._decided_outcomes.add((request_id, outcome))
         self._tentative_outcomes = tentative_outcomes
         for request_id, request_state in state.store.execute("SELECT id, state FROM requests"):

@@ -28,6 +28,7 @@ _ENTRY_NAMES: dict[type, str] = {
     ledger.UnsentEntry: "unsent",
     ledger.EarlierRunsEntry: "earlier_runs",
     ledger.EarlierDebitsEntry: "earlier_debits",
+    ledger.EarlierChangesEntry: "earlier_changes",
     ledger.AnnulmentEntry: "annulment",
     ledger.RecoveryEntry: "recovery",
     ledger.UpgradeEntry: "upgrade",

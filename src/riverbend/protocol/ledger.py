@@ -282,6 +282,15 @@ class EarlierDebitsEntry(_Entry, frozen=True):
     charges: list[tuple[Name, Count]]
 
 
+class EarlierChangesEntry(_Entry, frozen=True):
+    """The records of the policies and listings in force that 0.1 or 0.2 recovered.
+
+    Those releases did not send them to a restored hub.
+    """
+
+    records: list[bytes]
+
+
 class AnnulmentEntry(_Entry, frozen=True):
     """A rejection or revocation is void: its author had been removed before a restore."""
 
@@ -323,6 +332,7 @@ LedgerEntry = (
     | UnsentEntry
     | EarlierRunsEntry
     | EarlierDebitsEntry
+    | EarlierChangesEntry
     | AnnulmentEntry
     | RecoveryEntry
     | UpgradeEntry
@@ -342,6 +352,7 @@ REPORTED_ENTRY_TYPES = (
     DeclineEntry,
     EarlierRunsEntry,
     EarlierDebitsEntry,
+    EarlierChangesEntry,
 )
 
 

@@ -1,4 +1,4 @@
-"""Receipts for the verdicts and charges of the debits that releases 0.1 and 0.2 made.
+"""Receipts for the verdicts, charges and recovered changes of releases 0.1 and 0.2.
 
 Those releases reported no verdict, and a zcdp debit gets its charge only at the upgrade. Without
 these receipts, a backup from before the upgrade would recover another amount spent.
@@ -7,8 +7,16 @@ these receipts, a backup from before the upgrade would recover another amount sp
 from dataclasses import dataclass
 
 from riverbend.node.store import Store
+from riverbend.owner.state.changes import get_subject
 from riverbend.owner.state.ledger import Ledger
-from riverbend.protocol.ledger import EarlierDebitsEntry, UnsentEntry
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.ledger import (
+    DataOwnerEntry,
+    EarlierChangesEntry,
+    EarlierDebitsEntry,
+    PolicyEntry,
+    UnsentEntry,
+)
 
 _DEBITS_PER_ENTRY = 5000
 
@@ -25,10 +33,33 @@ class EarlierDebits:
         return self._ledger.upgrade_position > 1 and not self._store.get_setting("has_debit_list")
 
     def append_entries(self) -> None:
-        """Append an EarlierDebitsEntry for each page of debits, unless that has been done."""
+        """Append the entries, unless that has been done."""
         if not self.needs_entries():
             return
         self._store.set_setting("has_debit_list", 1)
+        self._append_changes()
+        self._append_debits()
+
+    def withdraw_entry(self, position: int) -> None:
+        """Let append_entries replace an unreceipted entry that a recovery has outdated."""
+        self._ledger.exclude_from_receipts(position)
+        self._store.set_setting("has_debit_list", 0)
+
+    def _append_changes(self) -> None:
+        last_records = {}
+        for record in self._ledger.list_records((DataOwnerEntry, PolicyEntry), 0):
+            assert isinstance(record.entry, DataOwnerEntry | PolicyEntry)
+            if self._ledger.is_reported(record.position):
+                last_records[get_subject(record.entry)] = record
+        records = [
+            encode(record)
+            for record in last_records.values()
+            if record.is_recovered and record.position < self._ledger.upgrade_position
+        ]
+        if records:
+            self._ledger.append_entry(EarlierChangesEntry(records))
+
+    def _append_debits(self) -> None:
         unsent_ids: set[str] = set()
         for record in self._ledger.list_records((UnsentEntry,), 0):
             assert isinstance(record.entry, UnsentEntry)

@@ -54,12 +54,12 @@ class Ledger:
     @contextlib.contextmanager
     def append_as_recovered(self, recorded_at: int) -> Iterator[None]:
         """Mark the records that the block appends as recovered, with the time of their original."""
-        command_time = self.recorded_at
+        previous = (self.is_recovering, self.recorded_at)
         self.is_recovering, self.recorded_at = True, recorded_at
         try:
             yield
         finally:
-            self.is_recovering, self.recorded_at = False, command_time
+            self.is_recovering, self.recorded_at = previous
 
     def read_entry(self, position: int) -> LedgerEntry | None:
         """Return the entry at position, if there is one."""

@@ -16,6 +16,7 @@ from riverbend.owner.state import commands, recovered_verdicts
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.changes import Changes, get_subject
 from riverbend.owner.state.debits import Debits
+from riverbend.owner.state.earlier_debits import EarlierDebits
 from riverbend.owner.state.earlier_runs import EarlierRuns
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
@@ -282,6 +283,8 @@ class Restoration:
             if debit := self._debits.outbox.get(position):
                 # It may be an uncommitted Hold from the backup, whose budget others have spent.
                 debit.partial = b""
+            elif isinstance(entry, entries.EarlierChangesEntry | entries.EarlierDebitsEntry):
+                EarlierDebits(self._store, self._ledger).withdraw_entry(position)
             elif isinstance(entry, entries.DecisionEntry):
                 is_unlisted = self._is_recovered_after(f"data_owner/{entry.data_owner}", position)
                 if is_unlisted or position in revoked_positions:
@@ -334,6 +337,12 @@ class Restoration:
                 recovered_verdicts.recover_refunds(self._ledger, self._debits, entry)
             case entries.EarlierDebitsEntry():
                 recovered_verdicts.recover_earlier_debits(self._ledger, self._debits, entry)
+            case entries.EarlierChangesEntry():
+                for record in (decode(item, entries.LedgerRecord) for item in entry.records):
+                    self._receipted.add_origin(record)
+                    with self._ledger.append_as_recovered(record.recorded_at):
+                        self._recover_entry(record.entry, command)
+                self._ledger.append_entry(entry)
             case entries.DecisionEntry():
                 self._governance.record_decision(entry, command.keeps_approvals)
             case entries.EarlierRunsEntry():
