@@ -5,9 +5,11 @@
 **Cause.** A refused envelope was refunded in full, and counted only against an allowance on top of the budget and of each cap.
 
 **Fix.** A voided debit whose envelope may have left stays reserved. A hold must fit beside the reserve in the budget, in the zCDP
-filter and in the caps. Without faults the reserve is 0, so the whole budget can be spent. The audit recomputes the reserve, for which the
-upgrade's record states what recoveries of 0.2 forfeited. The first version computed zCDP charges without the reserve; the model test
-showed that `remaining` then promised runs that the filter refused.
+filter and in the caps. Without faults the reserve is 0, so the whole budget can be spent. The audit recomputes the reserve.
+
+**Wrong guesses.** The first version computed zCDP charges without the reserve; the model test
+showed that `remaining` then promised runs that the filter refused. It also reserved the allowance that a recovery of 0.2 had forfeited. That is no
+record of any envelope: on real processes it left a reserve of 10,000 on a budget of 5. The upgrade now reserves only voided debits.
 
 **What remains, and why.** That epsilon is not in `spent`, but the excluded hospital cannot use it in that year. Take a hospital that has sent
 an envelope and hears that the run ended without it. In one history the link delayed the envelope. In the other the hub got it in time and gave

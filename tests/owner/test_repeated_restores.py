@@ -197,24 +197,20 @@ def test_no_amount_is_left_in_the_units_of_the_backup(harness, accountants, back
 
 
 @pytest.mark.parametrize("accountant", ["basic", "zcdp"])
-def test_what_a_recovery_of_release_0_2_forfeited_stays_reserved(accountant):
+def test_the_upgrade_reserves_refused_envelopes_but_no_forfeited_allowance(accountant):
     harness = RestoreHarness(is_upgraded=False)
     backup = harness.owner.copy()
-    harness.owner.set_policy(accountant=accountant)
+    harness.owner.set_policy(accountant=accountant, escrow_allowance=20 * UNIT)
     check_restore(harness, backup)
+    for run_id in ("unsent", "sent"):
+        harness.owner.hold(run_id)
+        charge = build_budget(harness.owner.get_budget()).held
+        harness.answer_claim(run_id, Outcome.REFUSED, is_unsent=run_id == "unsent")
+    assert build_budget(harness.owner.get_budget()).escrow_used > 10
     harness.owner.apply(commands.UpgradeRules)
-    assert float(build_budget(harness.owner.get_budget()).remaining) == pytest.approx(9)
+    assert float(build_budget(harness.owner.get_budget()).reserved) == pytest.approx(float(charge))
     assert harness.owner.hold("run") == "held"
     check_audit(harness.owner)
-
-
-def test_lost_zcdp_envelopes_of_release_0_2_fix_the_accountant():
-    harness = RestoreHarness(is_upgraded=False)
-    backup = harness.owner.copy()
-    harness.owner.set_policy(accountant="zcdp")
-    check_restore(harness, backup)
-    harness.owner.apply(commands.UpgradeRules)
-    assert isinstance(harness.owner.set_policy(accountant="basic"), ConflictError)
 
 
 @pytest.mark.parametrize(

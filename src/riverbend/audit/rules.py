@@ -141,15 +141,11 @@ class LedgerRules:
             case ledger.RecoveryEntry():
                 self._check_recovery(entry)
             case ledger.UpgradeEntry():
-                self._convert_budgets(entry)
+                self._convert_budgets()
 
-    def _convert_budgets(self, upgrade: ledger.UpgradeEntry) -> None:
+    def _convert_budgets(self) -> None:
         require_condition(not self._is_upgraded, "the ledger was upgraded before")
         self._is_upgraded = True
-        for dataset, year, cost in upgrade.escrow_voided:
-            if budget := self._find_budget(dataset, year):
-                cost = max(cost, budget.escrow_voided)
-                self.budgets[dataset, year] = replace(budget, escrow_voided=cost)
         debits_by_key = collections.defaultdict(list)
         for entry, state in self._convertible_debits.values():
             debits_by_key[entry.dataset, entry.year].append((entry, state))

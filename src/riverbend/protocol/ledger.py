@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Mapping
-from typing import Annotated, Literal
+from typing import Literal
 
 import msgspec
 
@@ -308,8 +308,6 @@ class UpgradeEntry(_Entry, frozen=True):
     """The later records follow the rules of this state format version."""
 
     version: Literal[3]
-    # (dataset, year, cost). It includes what recoveries forfeited, which no other record states.
-    escrow_voided: list[tuple[Name, Count, Annotated[int, msgspec.Meta(ge=0)]]]
 
 
 LedgerEntry = (

@@ -114,7 +114,7 @@ class Budgets:
                 raise ConflictError("too little of the budget remains to move to zcdp")
         is_return = (budget.policy.accountant, policy.accountant) == ("zcdp", "basic")
         if is_return and budget.privacy_loss and budget.escrow_voided:
-            # A recovery by release 0.2 has not covered the epsilon of zcdp envelopes in flight.
+            # The reserve may have the rho of a superseded debit.
             raise ConflictError(
                 f"the accountant is fixed for {budget.year}, since a restore may have lost a debit"
             )
@@ -166,11 +166,6 @@ class Budgets:
         if self._store.get_setting("confirmed_epoch"):
             key = _get_forfeiture_key(budget)
             self._store.set_setting(key, self._store.get_setting(key) + cost)
-
-    def list_voided_costs(self) -> list[tuple[str, int, int]]:
-        """Return (dataset, year, escrow_voided) of each budget that has any."""
-        costs = ((item.dataset, item.year, item.escrow_voided) for item in self.statuses.values())
-        return sorted(item for item in costs if item[2])
 
     def list_spending(self, budget: BudgetStatus, scope: str) -> dict[str, int]:
         """Return the amount spent of a budget, by "day", "request" or "researcher"."""

@@ -92,6 +92,7 @@ class Debits:
 
     def convert_budgets(self) -> None:
         """Turn every total of costs into one of charges."""
+        self._cancel_forfeitures()
         statuses = self._budgets.statuses
         rows: dict[tuple[str, int], list[tuple[Debit, str]]] = {key: [] for key in statuses}
         if any(budget.policy.accountant == "zcdp" for budget in statuses.values()):
@@ -112,6 +113,25 @@ class Debits:
                     self._budgets.add_spending(debit.entry, debit.held_at, difference)
                 debit.charge = charge
                 self._store_charge(debit)
+
+    def _cancel_forfeitures(self) -> None:
+        """Keep only voided debits in escrow_voided. A forfeited allowance can exceed the budget."""
+        statuses = self._budgets.statuses
+        if not any(budget.escrow_voided for budget in statuses.values()):
+            return
+        for key, budget in list(statuses.items()):
+            statuses[key] = replace(budget, escrow_voided=0)
+        # A superseded debit has no row.
+        query = (
+            "SELECT record, state FROM ledger LEFT JOIN debits USING (position)"
+            " WHERE state = 'voided' OR (state IS NULL AND instr(record, ?))"
+        )
+        unsent_ids = self._ledger.list_unsent_ids()
+        for record, state in self._store.execute(query, (HoldEntry.__name__.encode(),)):
+            entry = decode(record, LedgerRecord).entry
+            if isinstance(entry, HoldEntry) and not (state and entry.run_id in unsent_ids):
+                key, charge = (entry.dataset, entry.year), Charge(entry.cost)
+                statuses[key] = charges.add_charge(statuses[key], charge, entry.is_escrow, voided=1)
 
     def replace_charge(self, run_id: str, epsilon: int) -> None:
         """Change the charge of a zcdp debit of release 0.1 or 0.2, unless it is voided."""

@@ -15,7 +15,6 @@ from riverbend.protocol.ledger import (
     EarlierChangesEntry,
     EarlierDebitsEntry,
     PolicyEntry,
-    UnsentEntry,
 )
 
 _DEBITS_PER_ENTRY = 5000
@@ -60,10 +59,7 @@ class EarlierDebits:
             self._ledger.append_entry(EarlierChangesEntry(records))
 
     def _append_debits(self) -> None:
-        unsent_ids: set[str] = set()
-        for record in self._ledger.list_records((UnsentEntry,), 0):
-            assert isinstance(record.entry, UnsentEntry)
-            unsent_ids.update(record.entry.run_ids)
+        unsent_ids = self._ledger.list_unsent_ids()
         rows = self._store.execute(
             "SELECT run_id, state, is_escrow, epsilon FROM debits LEFT JOIN charges"
             " USING (position) WHERE state = 'voided' OR NOT is_escrow OR epsilon IS NOT NULL"

@@ -11,6 +11,7 @@ from riverbend.protocol.ledger import (
     LedgerEntry,
     LedgerRecord,
     PolicyEntry,
+    UnsentEntry,
     UpgradeEntry,
     compute_record_hash,
 )
@@ -34,11 +35,11 @@ class Ledger:
         self.position: int = row[0] if row else 0
         self.record_hash = compute_record_hash(row[1]) if row else GENESIS_HASH
 
-    def record_upgrade(self, escrow_voided: list[tuple[str, int, int]]) -> None:
+    def record_upgrade(self) -> None:
         """Append the UpgradeEntry."""
         self.is_upgraded = True
         self._store.set_setting("is_upgraded", 1)
-        self.upgrade_position = self.append_entry(UpgradeEntry(3, escrow_voided))
+        self.upgrade_position = self.append_entry(UpgradeEntry(3))
         self._store.set_setting("upgrade_position", self.upgrade_position)
 
     def append_entry(self, entry: LedgerEntry, needs_receipt: bool = True) -> int:
@@ -96,6 +97,11 @@ class Ledger:
         rows = self._store.execute(query, (after_position, *tags))
         records = (decode(record, LedgerRecord) for (record,) in rows)
         return [record for record in records if type(record.entry) in entry_types]
+
+    def list_unsent_ids(self) -> set[str]:
+        """Return the runs whose refused envelope is known not to have left."""
+        entries = (record.entry for record in self.list_records((UnsentEntry,), 0))
+        return {key for item in entries if isinstance(item, UnsentEntry) for key in item.run_ids}
 
     def iterate_backward(self) -> Iterator[LedgerRecord]:
         """Yield the records, newest first."""

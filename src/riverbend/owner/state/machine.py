@@ -131,7 +131,7 @@ class OwnerState:
                 self.earlier_debits.append_entries()
             case commands.UpgradeRules():
                 if not self.ledger.is_upgraded:
-                    self.ledger.record_upgrade(self.budgets.list_voided_costs())
+                    self.ledger.record_upgrade()
                     self.debits.convert_budgets()
                     self.restoration.upgrade_recoveries()
             case commands.RestorePartial():
