@@ -1,10 +1,15 @@
 """Promises that a restore or a reboot of the whole hub still breaks. See docs/hub.md."""
 
+import contextlib
+
 import pytest
 
-from riverbend import ConflictError
+from riverbend import ConflictError, UnavailableError
+from riverbend.hub.catalog import Catalog
 from riverbend.hub.state import commands
+from riverbend.node.store import StoreRevocations
 from riverbend.protocol.hub_calls import Outcome
+from riverbend.transport.identity import Identity, RevocationList
 from tests.hub.harness import STORE, HubHarness
 from tests.hub.test_lost_history import build_query
 from tests.hub.test_lost_results import return_partial
@@ -84,3 +89,14 @@ def test_after_a_reboot_an_earlier_run_excludes_an_absent_hospital_at_its_deadli
     hub.apply(commands.EndGracePeriod(STORE))
     hub.close_run(run)
     assert hub.get_run(run).state == "incomplete"
+
+
+@mark_known_issue("a recovery shows requests, whose decisions stay readable as unknown")
+def test_a_revoked_member_reads_no_request_while_the_witnesses_are_absent():
+    hub, caller = HubHarness().integrate(), Identity("rika", "researcher", "", b"key", "1", 0)
+    backup = hub.create_backup()
+    hub.apply(StoreRevocations(RevocationList(number=1, serial_numbers=frozenset(["1"]))))
+    hub.restore(backup)
+    with contextlib.suppress(UnavailableError):
+        Catalog(hub.state).find_request(caller, hub.request_id)
+        assert hub.state.store.revocations.is_revoked(caller)
