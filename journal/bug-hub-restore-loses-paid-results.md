@@ -10,7 +10,7 @@ A hospital kept an integrated request but never returned it. It dropped a partia
 
 A hospital keeps the signed run and the sealed partial of each confirmed delivery. Before it sends a syncing hub any receipt, it returns those and the decided requests
 that follow the hub's last receipt, so an interrupted sync starts again at the same position. At the end of the recovery, the hub rebuilds each run whose answers are all
-determined: by a returned partial, the backup, a witness, a decline, or a revocation or removal without a debit. The bytes are those that were released.
+determined: by a returned partial, the backup, a witness, a decline, or the exclusions that a contributor pulled with the run. The bytes are those that were released.
 
 At first only integrated requests were returned. A soak then showed that a decision on a lost pending request advised a repetition for ever. A decision now carries its
 request to the hospital, and a client that decides a request which the hub has lost returns it.

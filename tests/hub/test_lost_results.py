@@ -10,10 +10,10 @@ from tests.hub.harness import HubHarness
 from tests.hub.test_lost_history import build_query
 
 
-def return_partial(hub, owner, run, **fields):
+def return_partial(hub, owner, run, exclusions=(), **fields):
     """Send the partial twice, as a repeated call does, and finish the sync."""
     hub.open_session(owner)
-    returned = ReturnedPartial(decode(run.signed, Signed), 0, owner.encode())
+    returned = ReturnedPartial(decode(run.signed, Signed), 0, owner.encode(), exclusions)
     for _ in range(2):
         hub.report(
             owner, number=0, lost_records=LostRecords(False, ((hub.request, 0),), (returned,))
@@ -59,17 +59,16 @@ def test_a_partial_in_the_backup_joins_a_returned_one():
     assert hub.get_run(run).partials == [b"stored", b"b"]
 
 
-@pytest.mark.parametrize("debit", ["none", "held", "settled without its partial"])
-def test_a_revocation_explains_a_missing_partial_only_without_a_debit(debit):
+@pytest.mark.parametrize("reason", ["", "revoked"])
+def test_a_later_removal_is_not_taken_for_the_reason_of_a_missing_partial(reason):
     hub, run = lose_run("before the run")
-    return_partial(hub, "a", run)
-    fields = {"none": {}, "held": {"answers": build_query(run)}}
-    fields = fields.get(debit, {"verdicts": {run.id: True}})
-    hub.reconnect("b", endorsements=hub.endorse("b", "revoke"), **fields)
-    hub.restore(hub.create_backup())
-    return_partial(hub, "a", run)
+    hub.set_membership("b", is_removed=True)
+    return_partial(hub, "a", run, exclusions=(("b", reason),) * bool(reason))
     hub.reconnect("b")
-    assert hub.state.verdicts.is_lost(run.id) == (debit != "none")
+    if reason:
+        assert hub.get_run(run).answers == ["delivered", reason]
+    else:
+        assert hub.state.verdicts.is_lost(run.id)
 
 
 def test_no_result_is_rebuilt_without_an_abandoned_hospital():

@@ -171,7 +171,10 @@ class ResearcherClient(BaseClient):
             document = self._build_request(draft, schemas)
         signed = self.credentials.sign("request", encode(document))
         await self.call_hub(hub_calls.SubmitRequest(signed))
-        return await self.get_request(documents.compute_request_id(signed.payload))
+        try:
+            return await self.get_request(documents.compute_request_id(signed.payload))
+        except NotFoundError:
+            raise UnavailableError("the hub has just lost the request; submit it again") from None
 
     async def withdraw_request(self, request_id: str) -> models.Request:
         """Withdraw one's own pending request."""

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import Final
 
 from riverbend.hub import messages
 from riverbend.hub.deadlines import Deadlines
@@ -13,6 +14,7 @@ from riverbend.protocol.encoding import encode
 from riverbend.system.timers import Timer
 from riverbend.transport.rpc import Connection
 
+_EXCLUSIONS_AT_ADMISSION: Final = ("revoked", "removed")
 _PROGRESS_INTERVAL_SECONDS = 0.2
 # While commands are applied, a gateway without changes gets an empty Feed after this long. That
 # spares it the calls with which it would check that its feed is recent.
@@ -169,7 +171,14 @@ class FeedPublisher:
 
     def describe_run(self, run: Run) -> messages.OpenedRun:
         """Return what owners pull of a running run."""
-        return messages.OpenedRun(run.sequence, self._deadlines.expiry_times[run.id], run.signed)
+        exclusions = tuple(
+            (owner, reason)
+            for reason in _EXCLUSIONS_AT_ADMISSION
+            if reason in run.answers
+            for owner in run.list_owners(reason)
+        )
+        expiry_time = self._deadlines.expiry_times[run.id]
+        return messages.OpenedRun(run.sequence, expiry_time, run.signed, exclusions)
 
 
 def _list_pending_owners(run: Run) -> list[str]:

@@ -12,7 +12,7 @@ from riverbend.hub.blobs.format import Extent, Item, get_item_length
 from riverbend.hub.state.commands import Admission, CommitArchive, StoreSession
 from riverbend.hub.state.run import Run
 from riverbend.protocol.calls import Call
-from riverbend.protocol.hub_calls import ListRuns, Outcome, Session
+from riverbend.protocol.hub_calls import Exclusions, ListRuns, Outcome, Session
 from riverbend.protocol.ledger import OutcomeEntry
 from riverbend.transport.identity import Identity, RevocationList
 
@@ -68,6 +68,7 @@ class OpenedRun(msgspec.Struct, array_like=True, gc=False):
     sequence: int
     expiry_time: float
     signed: bytes
+    exclusions: Exclusions = ()
 
 
 def take_page(runs: Iterable[OpenedRun]) -> tuple[list[OpenedRun], bool]:

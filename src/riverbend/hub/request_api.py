@@ -167,9 +167,11 @@ class RequestApi:
         self, _caller: Identity, call: hub_calls.ListDatasets
     ) -> list[msgspec.Raw]:
         await self._read_barrier()
-        if call.datasets is None and (error := self._state.owners.find_recovery_error()):
+        datasets = self._catalog.list_datasets(call.datasets)
+        may_omit = call.datasets is None or len(datasets) < len(set(call.datasets))
+        if may_omit and (error := self._state.owners.find_recovery_error()):
             raise error
-        return self._catalog.list_datasets(call.datasets)
+        return datasets
 
     async def _get_integration(
         self, caller: Identity, call: hub_calls.GetIntegration

@@ -29,6 +29,8 @@ RequestState = Literal["pending", "integrated", "rejected", "withdrawn"]
 # "unknown" is the state of a hospital that has not reported since the hub may have lost decisions.
 DecisionState = Literal["pending", "approved", "rejected", "revoked", "unknown"]
 RunState = Literal["running", "delivering", "complete", "incomplete", "failed"]
+# The (owner, reason) pairs that a run excludes as "revoked" or "removed" when an owner pulls it.
+Exclusions = tuple[tuple[Name, Literal["revoked", "removed"]], ...]
 FINAL_RUN_STATES = ("complete", "incomplete", "failed")
 # The decline of an owner that has recovered a run's debit from a receipt, without its value.
 RESTORED_REASON = "restored"
@@ -316,6 +318,7 @@ class OpenRun(msgspec.Struct, frozen=True, array_like=True):
     sequence: Count
     remaining_seconds: float
     run: Signed
+    exclusions: Exclusions = ()
 
 
 class Work(msgspec.Struct, frozen=True, array_like=True):
@@ -388,6 +391,7 @@ class ReturnedPartial(msgspec.Struct, frozen=True, array_like=True):
     run: Signed
     held_at: Count
     partial: bytes
+    exclusions: Exclusions = ()
 
 
 class LostRecords(msgspec.Struct, frozen=True, array_like=True):

@@ -147,7 +147,10 @@ class PullStreams:
         unsent_runs = (run for run in stream.runs.values() if run.sequence > previous_sequence)
         runs = [
             hub_calls.OpenRun(
-                run.sequence, run.expiry_time - now, cast(Signed, msgspec.Raw(run.signed))
+                run.sequence,
+                run.expiry_time - now,
+                cast(Signed, msgspec.Raw(run.signed)),
+                run.exclusions,
             )
             for run in messages.take_page(unsent_runs if stream.is_synced else ())[0]
         ]

@@ -103,6 +103,8 @@ class LostResults:
         self._store.execute("INSERT OR IGNORE INTO returned_runs VALUES (?, ?, ?)", row)
         if not (first_admission := self._find_admission(run_id)):
             return False
+        for name, reason in returned.exclusions:
+            self._add_answer(run_id, name, _Certainty.COMMITTED, reason)
         answer = DELIVERED if first_admission.signed == admission.signed else _UNKNOWN
         return self._add_answer(run_id, owner, _Certainty.COMMITTED, answer, item)
 
@@ -175,7 +177,7 @@ class LostResults:
         if self._requests.find_state(request_id) != "integrated":
             return
         quota = self._requests.load_quota(request_id)
-        pairs = [self._find_answer(run_id, name, quota.revoked_owners) for name in admission.owners]
+        pairs = [self._find_answer(run_id, name) for name in admission.owners]
         answers, partials = [answer for answer, _ in pairs], [item for _, item in pairs]
         if _UNKNOWN in answers or DELIVERED not in answers:
             return
@@ -188,19 +190,14 @@ class LostResults:
             [(run_id, owner) for owner in admission.owners],
         )
 
-    def _find_answer(
-        self, run_id: str, owner: str, revoked_owners: set[str]
-    ) -> tuple[str, Item | None]:
+    def _find_answer(self, run_id: str, owner: str) -> tuple[str, Item | None]:
         rows = self._store.execute(
             "SELECT certainty, answer, item FROM returned_answers WHERE run_id = ? AND owner = ?"
             " ORDER BY certainty DESC",
             (run_id, owner),
         ).fetchall()
         if not rows:
-            # The admission has excluded the owner, which leaves no record.
-            if owner in self._owners.removed_names:
-                return _UNKNOWN if self._owners.is_abandoned(owner) else "removed", None
-            return "revoked" if owner in revoked_owners else _UNKNOWN, None
+            return _UNKNOWN, None
         (certainty, answer, item), *others = rows
         if (others and others[0][0] == certainty) or (answer == DELIVERED and item is None):
             return _UNKNOWN, None

@@ -63,8 +63,6 @@ class OwnerTable:
         """Start or end the wait for every owner's records of a lost history."""
         self.is_recovering = is_recovering
         self._store.set_setting("is_recovering", is_recovering)
-        if not is_recovering:
-            self._store.execute("DELETE FROM settings WHERE name GLOB 'is_abandoned/*'")
 
     def find_recovery_error(self) -> UnavailableError | None:
         """Return the refusal of whatever the record of an awaited owner could contradict."""
@@ -81,15 +79,8 @@ class OwnerTable:
     def abandon_owner(self, owner: str) -> None:
         """Stop awaiting a removed owner."""
         if record := self.records.get(owner):
-            if record.is_removed_unsynced:
-                self._store.set_setting(f"is_abandoned/{owner}", True)
             record.is_removed_unsynced = False
             self.unsaved_names.add(owner)
-
-    def is_abandoned(self, owner: str) -> bool:
-        """Return whether this recovery lacks records that owner may have of the lost history."""
-        is_marked = self._store.get_setting(f"is_abandoned/{owner}")
-        return bool(is_marked) and not self.has_reported(owner)
 
     def await_owner(self, owner: str) -> None:
         """Note a hospital that has joined in a lost history, unless it is known."""

@@ -74,7 +74,7 @@ class RunServer:
             terms = RunTerms(
                 run_id, run.request_id, datasets[0], run.researcher, run.epsilon, is_itemized=True
             )
-            self._link.tasks.create_task(self._serve_run(open_run.run, run, terms, deadline))
+            self._link.tasks.create_task(self._serve_run(open_run, run, terms, deadline))
 
     async def recompute_partial(self, signed: Signed, dataset: str) -> Candidate | None:
         """Compute a run that already has its debit. Return None if that is not possible soon."""
@@ -94,12 +94,12 @@ class RunServer:
         return None
 
     async def _serve_run(
-        self, signed: Signed, run: RunDocument, terms: RunTerms, deadline: float
+        self, open_run: OpenRun, run: RunDocument, terms: RunTerms, deadline: float
     ) -> None:
         try:
             async with asyncio.timeout_at(deadline):
                 result = await retry_while_unavailable(
-                    lambda: self._try_run(signed, run, terms, deadline), _RETRY_SECONDS
+                    lambda: self._try_run(open_run, run, terms, deadline), _RETRY_SECONDS
                 )
         except TimeoutError:
             result = "deadline"
@@ -111,7 +111,7 @@ class RunServer:
         self._on_result(terms.run_id, result)
 
     async def _try_run(
-        self, signed: Signed, run: RunDocument, terms: RunTerms, deadline: float
+        self, open_run: OpenRun, run: RunDocument, terms: RunTerms, deadline: float
     ) -> str:
         """Return HELD or a reason to decline. Raise UnavailableError to be called again."""
         state, dataset, secret = self._state, terms.dataset, self._state.noise_secret
@@ -125,12 +125,18 @@ class RunServer:
                 raise UnavailableError(f"the integration of {run.request_id} was interrupted")
             result = state.release.find_obstacle(terms)
         if result is None:
-            task = tasks.ComputePartials(dataset, entry.snapshot_id, [signed], secret)
+            task = tasks.ComputePartials(dataset, entry.snapshot_id, [open_run.run], secret)
             candidate = await self._compute.compute_partial(task, run, deadline)
             publication_id = entry.compute_publication_id()
             inputs_id = compute_inputs_id(secret, candidate.engine_version, dataset, publication_id)
             fields = (get_unix_milliseconds(), terms, run.parameters, publication_id, candidate)
-            hold = Hold(*fields, sender=self._queue.sender.id, inputs_id=inputs_id, run=signed)
+            hold = Hold(
+                *fields,
+                sender=self._queue.sender.id,
+                inputs_id=inputs_id,
+                run=open_run.run,
+                exclusions=open_run.exclusions,
+            )
             submitted_at = deadline - run.deadline_milliseconds / 1000
             result = await self._queue.submit_hold(hold, submitted_at, deadline)
         if result == release.NOT_READY:

@@ -12,7 +12,7 @@ from riverbend.model.statistic import EncodedParameters
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol import ledger
 from riverbend.protocol.encoding import Count, Name, Signed
-from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.hub_calls import Exclusions, Outcome
 from riverbend.protocol.owner_calls import Nonce, PolicyChanges
 from riverbend.transport.identity import Identity
 
@@ -150,6 +150,7 @@ class Hold(RecordedCommand, frozen=True):
     clock_year: Count = 0
     # The signed RunDocument; see released_partials.py. None in releases 0.1 and 0.2.
     run: Signed | None = None
+    exclusions: Exclusions = ()
 
 
 # (ledger position of the debit, outcome, False for a strict claim, whose partial follows)

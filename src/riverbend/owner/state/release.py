@@ -186,8 +186,10 @@ class ReleaseRule:
         debit = self._debits.add_debit(entry, hold.candidate.plaintext)
         debit.partial = hold.candidate.partial
         if hold.run:
-            row = (debit.position, hold.run, debit.held_at, debit.partial)
-            self._debits.released_partials.add_partial(*row)
+            kept = hub_calls.ReturnedPartial(
+                hold.run, debit.held_at, debit.partial, hold.exclusions
+            )
+            self._debits.released_partials.add_partial(debit.position, kept)
         debit.sender, debit.inputs_id = hold.sender, hold.inputs_id
         return HELD
 

@@ -1,7 +1,7 @@
 """The sealed partials that the hub has accepted, kept for a hub that loses them."""
 
 from riverbend.node.store import Store
-from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import ReturnedPartial
 
 # position is that of the debit. verdict_position is the ledger's when the delivery was confirmed.
@@ -20,9 +20,9 @@ class ReleasedPartials:
         for statement in _TABLES:
             store.execute(statement)
 
-    def add_partial(self, position: int, run: Signed, held_at: int, partial: bytes) -> None:
+    def add_partial(self, position: int, partial: ReturnedPartial) -> None:
         """Store the partial of a new debit."""
-        row = (position, encode(ReturnedPartial(run, held_at, partial)))
+        row = (position, encode(partial))
         self._store.execute("INSERT INTO sealed_partials VALUES (?, NULL, ?)", row)
 
     def record_verdict(self, position: int, is_delivered: bool, ledger_position: int) -> None:
