@@ -10,7 +10,7 @@ numerator kept all 3 of its rows, and the denominator 3 of 30.
 
 **Fix.** The bound keeps rows by their rank in a sample, so two aggregations keep the same rows if they sample the same
 set. From version 3, `query/ratio_samples.py` gives both sides of a division the union of their filters as that set. This
-needs `SELECT`s that differ only in `WHERE`, and in keys that drop no row. Any other ratio of two aggregations that can
+needs `SELECT`s that differ only in their last filters. Any other ratio of two aggregations that can
 both be cut off is refused, with the advice to use one `SELECT`. None of the 150 shipped statistics is refused.
 
 **What remains.** Two columns that meet in no expression are each bounded alone. Here the first, 3,000, is exactly right,

@@ -28,6 +28,7 @@ QUERIES = [
         for function, frame in (
             *(("avg(n)", "ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING"), ("lag(n)", "")),
             *(("sum(n)", "ROWS 2 PRECEDING"), ("avg(n)", "RANGE 2 PRECEDING"), ("lead(k)", "")),
+            ("avg(n)", "ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING"),
             *(("first_value(n)", ""), ("ntile(3)", ""), ("percent_rank()", ""), ("count(*)", "")),
         )
     ),
@@ -94,6 +95,10 @@ def test_a_noised_mean_skips_empty_cells_and_keeps_small_ones(cell_counts, expec
     "query",
     [
         "SELECT sum(n * age) AS x FROM cells",
+        "SELECT sum(n) AS x FROM range(120) AS keys(age) LEFT JOIN cells USING (age)",
+        "SELECT avg(coalesce(n, 0)) AS x FROM range(120) AS keys(age) LEFT JOIN cells USING (age)",
+        """SELECT sum(n) OVER (ORDER BY age ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING) AS x
+            FROM cells""",
         "SELECT sum(n) OVER (ORDER BY age DESC) AS x FROM cells",
         "SELECT sum(n) OVER (ORDER BY age DESC RANGE 6 PRECEDING) / 7 AS x FROM cells",
         "SELECT sum(m) AS x FROM (SELECT 2 * sum(n) AS m FROM cells GROUP BY age // 10)",

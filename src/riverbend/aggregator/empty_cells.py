@@ -12,13 +12,15 @@ from dataclasses import replace
 import numpy as np
 
 from riverbend.aggregator.bounds import Bounds, concatenate_bounds, create_bounds
-from riverbend.aggregator.evaluator import Evaluator, Presence, Table
+from riverbend.aggregator.evaluator import ZERO_SUFFIX, Evaluator, Presence, Table
 from riverbend.aggregator.ranges import Flags, Indexes, count_ranges
-from riverbend.model.expressions import Expression
-from riverbend.model.relations import Aggregate, WindowFunction
+from riverbend.model.expressions import INTEGER, Constant, Expression
+from riverbend.model.relations import Aggregate, Frame, WindowFunction
 
 # The argument that does not change an aggregate, apart from NULL.
 _IDENTITIES = {"sum": 0.0, "product": 1.0}
+# These frames have every earlier or later row, however many of them are absent.
+_ALL_OTHER_ROWS = Frame("rows", None, Constant(-1, INTEGER)), Frame("rows", Constant(1, INTEGER))
 
 
 def create_presences(mask: Flags, functions: Mapping[str, str]) -> tuple[Presence, ...]:
@@ -95,7 +97,11 @@ def mask_empty_cells(
     evaluator: Evaluator, item: Aggregate | WindowFunction, function: str, table: Table, mask: Flags
 ) -> Flags:
     """Return mask without the empty cells that would change function over item's inputs."""
-    is_positional = isinstance(item, WindowFunction) and item.is_positional
+    is_positional = (
+        isinstance(item, WindowFunction)
+        and item.is_positional
+        and item.frame not in _ALL_OTHER_ROWS
+    )
     for presence in table.presences:
         empty_table = _assume_empty(table, presence)
         is_neutral = ~mask.any(axis=1, keepdims=True)
@@ -137,5 +143,12 @@ def nullify_empty_matches(matches: Table, left_rows: Indexes) -> Table:
     for name, item in (bounds | matches.bounds).items():
         nullable_bounds = replace(item, may_be_null=item.may_be_null | may_be_null)
         bounds[name] = nullable_bounds.replace_ranges(is_null, math.nan, math.nan)
+    if len(matches.presences) == 1:
+        for name, item in matches.presences[0].empty_bounds.items():
+            if (
+                name in matches.bounds
+                and (item.is_null | (item.lows == 0) & (item.highs == 0)).all()
+            ):
+                bounds[name + ZERO_SUFFIX] = matches.bounds[name]
     mask |= is_first & (match_counts == mask)[:, [0, 2, 1]]
     return replace(matches, columns=columns, bounds=bounds, presences=create_presences(mask, {}))

@@ -43,6 +43,7 @@ from riverbend.model.statistic import ParameterValue
 
 # Limits the memory of the intermediate bounds of an expression.
 _BATCH_ROW_COUNT = 2_048
+ZERO_SUFFIX = "/0"
 
 
 @dataclass(frozen=True)
@@ -64,6 +65,7 @@ class Table:
     """Rows in row order: the estimates of all columns, and the bounds of the noised ones.
 
     bounds also has "SUM/COUNT" for a mean, which is narrower than the quotient of the two columns.
+    "COLUMN/0" is a left join's column with 0 in place of NULL where it matches an empty cell.
     """
 
     row_count: int
@@ -96,13 +98,25 @@ class Table:
                 {name: bounds.slice_rows(rows) for name, bounds in self.bounds.items()},
             )
 
+    def fill_empty_matches(self, expression: Expression) -> "Table":
+        """Return narrower bounds for a consumer of expression to which NULL and 0 are equal."""
+        if isinstance(expression, Column) and (
+            item := self.bounds.get(expression.name + ZERO_SUFFIX)
+        ):
+            return replace(self, bounds=self.bounds | {expression.name: item})
+        return self
+
     def select_columns(self, *expressions: Expression | None) -> "Table":
         """Return only the columns that expressions read."""
         names = get_column_names(*expressions)
         return replace(
             self,
             columns={name: array for name, array in self.columns.items() if name in names},
-            bounds={name: bounds for name, bounds in self.bounds.items() if name in names},
+            bounds={
+                name: bounds
+                for name, bounds in self.bounds.items()
+                if name.removesuffix(ZERO_SUFFIX) in names
+            },
             presences=(),
         )
 
@@ -299,6 +313,9 @@ class Evaluator:
         if table.row_count > _BATCH_ROW_COUNT:
             batches = (self.find_bounds(expression, batch) for batch in table.split_batches())
             return concatenate_bounds(parts) if (parts := list(filter(None, batches))) else None
+        match expression:
+            case Operation("coalesce", (value, Constant(0))):
+                table = table.fill_empty_matches(value)
         inputs = [(item, self.find_bounds(item, table)) for item in expression.arguments]
         noised_inputs = [(item, bounds) for item, bounds in inputs if bounds]
         if not noised_inputs:

@@ -103,6 +103,8 @@ def _bound_ranges(
     rows = RowRanges(*ranges, *split_mask(mask), evaluator.enclosure_factor)
     if item.argument is None:
         return rows.bound_count()
+    if function == "sum":
+        table = table.fill_empty_matches(item.argument)
     values = evaluator.evaluate_bounds(item.argument, table)
     if item.function in ("first", "last", "shift"):
         order_by = item.order_by if isinstance(item, Aggregate) else ()

@@ -187,7 +187,8 @@ def _align_operands(
 
 def _create_refusal() -> RefusalError:
     return RefusalError(
-        "it divides aggregates of SELECTs that differ in more than WHERE, and "
+        "it divides aggregates of SELECTs whose rows differ by more than a filter that follows all "
+        "joins, windows and DISTINCT, and "
         "max_rows_per_patient would cut off each separately, so that 3 of 30 could become 3 of 3; "
         "compute both in one SELECT, as in COUNT(*) FILTER (WHERE ...) / COUNT(*), if necessary "
         "over a UNION ALL of their rows, or aggregate per patient first"
