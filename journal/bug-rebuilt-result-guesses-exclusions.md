@@ -4,7 +4,7 @@ An independent model tester found it in the first version of the [rebuild](bug-h
 
 ## Cause
 
-An exclusion at admission had no record, so a hospital without a debit was taken to be excluded by its present removal or revocation.
+An exclusion at admission had no record, so a hospital without a debit was taken to be excluded by its present removal or revocation. A second recovery also forgot which hospitals were abandoned.
 
 ## Fix
 

@@ -3,6 +3,7 @@
 import pytest
 
 from riverbend import ConflictError, UnavailableError
+from riverbend.hub.catalog import Catalog
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import Answer, LostRecords, Outcome, ReturnedPartial
 from riverbend.protocol.ledger import OutcomeEntry
@@ -16,7 +17,7 @@ def return_partial(hub, owner, run, exclusions=(), **fields):
     returned = ReturnedPartial(decode(run.signed, Signed), 0, owner.encode(), exclusions)
     for _ in range(2):
         hub.report(
-            owner, number=0, lost_records=LostRecords(False, ((hub.request, 0),), (returned,))
+            owner, number=0, lost_records=LostRecords(True, ((hub.request, 0),), (returned,))
         )
     fields["outcomes"] = [OutcomeEntry(hub.request_id, "integrated"), *fields.get("outcomes", ())]
     hub.report(owner, verdicts={run.id: True}, is_complete=True, **fields)
@@ -87,3 +88,31 @@ def test_a_returned_partial_refutes_the_result_of_an_abandoned_history():
     hub.reconnect("a")
     assert hub.state.verdicts.is_lost(run.id)
     assert hub.report("b", session=0, answers=build_query(run)) == [Outcome.UNKNOWN_RUN]
+
+
+def test_no_result_is_rebuilt_from_an_uncommitted_delivery_whose_debit_is_voided():
+    hub = HubHarness().integrate()
+    hub.answer("b", run := hub.admit_run(), partial=b"uncommitted")
+    hub.restore(hub.create_backup())
+    return_partial(hub, "a", run)
+    hub.reconnect("b", verdicts={run.id: False})
+    assert hub.state.verdicts.is_lost(run.id)
+
+
+def test_a_returned_request_has_the_approval_of_an_absent_hospital():
+    hub, _ = lose_run("before the request")
+    endorsements = hub.endorse("a", "approve") + hub.endorse("b", "approve")
+    records = LostRecords(requests=((hub.request, 0),), endorsements=tuple(endorsements))
+    outcomes = [OutcomeEntry(hub.request_id, "integrated")]
+    hub.reconnect("a", lost_records=records, endorsements=endorsements[:1], outcomes=outcomes)
+    assert Catalog(hub.state).list_endorsements(1) == endorsements
+
+
+def test_a_removed_hospital_can_be_the_first_to_show_a_rollback():
+    hub = HubHarness().integrate()
+    hub.set_membership("b", is_removed=True)
+    backup, run = hub.create_backup(), hub.admit_run()
+    hub.restore(backup, is_history_lost=False)
+    for owner in "ba":
+        return_partial(hub, owner, run)
+    assert not hub.state.verdicts.is_lost(run.id) and hub.get_run(run).state == "complete"

@@ -90,11 +90,8 @@ def test_a_key_whose_outside_witness_stays_absent_is_refused_for_good(restore_hu
     assert hub.admit_run("other", datasets=("a/visits",)).state == "running"
 
 
-@pytest.mark.parametrize("is_restored_again", [False, True])
 @pytest.mark.parametrize("has_claimed", [False, True])
-def test_an_abandonment_ends_the_recovery_and_refunds_no_read_partial(
-    has_claimed, is_restored_again
-):
+def test_an_abandonment_ends_the_recovery_and_changes_no_result(has_claimed):
     hub = HubHarness().integrate()
     hub.answer("a", run := hub.admit_run(), partial=b"value")
     hub.restore(backup := hub.create_backup())
@@ -106,11 +103,7 @@ def test_an_abandonment_ends_the_recovery_and_refunds_no_read_partial(
     assert "remove b --abandon-records" in str(hub.admit_run("new"))
     hub.set_membership("b", is_removed=True, abandons_records=True)
     assert hub.admit_run("new").answers == ["pending", "removed"]
-    if is_restored_again:
-        outcomes = hub.record_outcomes("a")
-        hub.restore(backup)
-        hub.reconnect("a", outcomes=outcomes)
-    assert hub.get_run(run).state == "incomplete"
+    assert hub.state.verdicts.is_lost(run.id)
     assert hub.report("b", session=0, answers=build_query(run)) == [Outcome.UNKNOWN_RUN]
 
 
@@ -360,3 +353,13 @@ def test_an_uncommitted_admission_in_the_backup_does_not_pass_max_runs():
     hub.reconnect("b")
     assert [hub.state.verdicts.is_lost(run.id) for run in runs] == [False, True]
     assert hub.state.requests.load_quota(hub.request_id).run_count == 2
+
+
+def test_another_hospital_witnesses_the_integration_of_removed_ones():
+    hub = HubHarness()
+    hub.reconnect("c")
+    for owner in "ab":
+        hub.report(owner, endorsements=hub.endorse(owner, "approve"))
+        hub.set_membership(owner, is_removed=True)
+    hub.record_outcomes("c")
+    assert hub.get_request_state() == "integrated"

@@ -84,8 +84,14 @@ class Catalog:
 
     def list_endorsements(self, sequence: int) -> list[Signed]:
         """Return the endorsed approvals of a request."""
-        query = "SELECT endorsement FROM endorsements WHERE request = ? ORDER BY owner"
-        return [decode(row[0], Signed) for row in self._state.store.execute(query, (sequence,))]
+        rows = self._state.store.execute(
+            "SELECT owner, endorsement FROM requests JOIN returned_endorsements ON request_id = id"
+            " WHERE sequence = ?",
+            (sequence,),
+        ).fetchall()
+        query = "SELECT owner, endorsement FROM endorsements WHERE request = ?"
+        endorsements = dict([*rows, *self._state.store.execute(query, (sequence,))])
+        return [decode(encoded, Signed) for _, encoded in sorted(endorsements.items())]
 
     def list_requests(
         self, caller: Identity, call: hub_calls.ListRequests

@@ -402,6 +402,8 @@ class LostRecords(msgspec.Struct, frozen=True, array_like=True):
     # Decided or integrated requests, each with the time of that entry.
     requests: tuple[tuple[Signed, Count], ...] = ()
     partials: tuple[ReturnedPartial, ...] = ()
+    # Every hospital's endorsed approval of the integrated requests.
+    endorsements: tuple[Signed, ...] = ()
 
 
 class Outcome(enum.IntEnum):

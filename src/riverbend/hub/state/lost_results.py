@@ -26,7 +26,7 @@ _TABLES = (
     "CREATE TABLE IF NOT EXISTS returned_answers (run_id TEXT, owner TEXT, certainty INTEGER,"
     " answer TEXT, item BLOB, UNIQUE (run_id, owner, certainty, answer))",
 )
-_UNKNOWN = ""
+_UNKNOWN, _VOIDED = "", "voided debit"
 # These declines can follow a contribution, or name no reason.
 _AMBIGUOUS_REASONS = (ANSWERED_REASON, RESTORED_REASON, PENDING, ACCEPTED, DELIVERED)
 
@@ -114,6 +114,8 @@ class LostResults:
             self._add_answer(run_id, owner, _Certainty.DEBIT, _UNKNOWN)
             if report.verdicts.get(run_id):
                 self._add_answer(run_id, owner, _Certainty.COMMITTED, DELIVERED)
+            elif run_id in report.verdicts:
+                self._add_answer(run_id, owner, _Certainty.DEBIT, _VOIDED)
         for answer in report.answers:
             if answer.decline_reason and answer.decline_reason not in _AMBIGUOUS_REASONS:
                 self._add_answer(answer.run_id, owner, _Certainty.DECLINE, answer.decline_reason)
@@ -199,6 +201,8 @@ class LostResults:
         if not rows:
             return _UNKNOWN, None
         (certainty, answer, item), *others = rows
-        if (others and others[0][0] == certainty) or (answer == DELIVERED and item is None):
+        # A delivery in the backup may have been uncommitted.
+        is_unusable = item is None or any(row[1] == _VOIDED for row in others)
+        if (others and others[0][0] == certainty) or (answer == DELIVERED and is_unusable):
             return _UNKNOWN, None
         return answer, item and decode_union(item, Item)

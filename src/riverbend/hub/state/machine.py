@@ -111,6 +111,8 @@ class HubState:
         self.verdicts.begin_epoch()
         if is_history_lost:
             self._begin_recovery()
+        elif self.store.get_setting("is_loss_known"):
+            self.store.set_setting("is_loss_known", self.owners.is_recovering)
         self._save_changes()
         self.on_epoch()
 
@@ -119,12 +121,14 @@ class HubState:
         if not self.owners.is_recovering:
             self.lost_results.start_collection()
             self.owners.set_recovering(True)
+        self.store.set_setting("is_loss_known", True)
         self.verdicts.record_loss()
 
     def _end_recovery(self) -> None:
         self.membership.undo_revoked_changes()
         if any(map(self.owners.is_awaited, self.owners.records)):
             return
+        self.verdicts.lose_abandoned_runs()
         self.lost_results.rebuild_runs()
         self.owners.set_recovering(False)
         self.verdicts.drop_unclaimed_runs(self.requests.release_excess_run)
@@ -424,7 +428,7 @@ class HubState:
             # Its receipt would hide from a recovery the debits of the report that it overtook.
             # This error makes the owner repeat it on the same connection, and so in order.
             raise OverloadedError(f"report {record.report_number + 1} of {owner} is not applied")
-        for endorsement in report.endorsements:
+        for endorsement in (*report.endorsements, *report.lost_records.endorsements):
             requests.decode_endorsement(endorsement)
         for request, _ in report.lost_records.requests:
             decode(request.payload, RequestDocument)
@@ -446,6 +450,9 @@ class HubState:
         owner, report = logged.owner, logged.report
         if report.lost_records.is_history_lost:
             self.verdicts.resolve_removals(owner, is_history_lost=True)
+            # An abandoned hospital does not start this epoch's recovery again.
+            if not self.store.get_setting("is_loss_known"):
+                self.owners.await_removed_owner(owner)
             if self.owners.is_awaited(owner) and not self.owners.is_recovering:
                 self._begin_recovery()
         if not self.owners.is_recovering:
@@ -459,6 +466,8 @@ class HubState:
             self.verdicts.reconcile_delivery(owner, run_id)
             if self.lost_results.add_partial(owner, returned, item):
                 adopted_items.append(item)
+        for endorsement in report.lost_records.endorsements:
+            self.requests.add_returned_endorsement(endorsement)
         self.lost_results.add_report(owner, report)
 
     def _apply_ledger_changes(

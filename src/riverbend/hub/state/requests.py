@@ -80,6 +80,12 @@ CREATE TABLE IF NOT EXISTS lost_admissions (
 _EARLIER_OUTCOMES_TABLE = """
 CREATE TABLE IF NOT EXISTS earlier_outcomes (request_id TEXT PRIMARY KEY, outcome TEXT)
 """
+# Approvals as another hospital's integration has them. Each hospital verifies them itself.
+_RETURNED_ENDORSEMENTS_TABLE = """
+CREATE TABLE IF NOT EXISTS returned_endorsements (
+    request_id TEXT, owner TEXT, endorsement BLOB, PRIMARY KEY (request_id, owner)
+)
+"""
 
 
 def decode_endorsement(signed: Signed) -> tuple[EndorsementDocument, DecisionDocument]:
@@ -128,6 +134,7 @@ class RequestTable:
         self._on_change = on_change
         store.execute(_LOST_ADMISSIONS_TABLE)
         store.execute(_EARLIER_OUTCOMES_TABLE)
+        store.execute(_RETURNED_ENDORSEMENTS_TABLE)
         if store.fetch_value("SELECT 1 FROM sqlite_schema WHERE name = 'request_runners'"):
             for statement in _RUNNERS_MIGRATION:
                 store.execute(statement)
@@ -247,6 +254,12 @@ class RequestTable:
         )
         self._apply_deferred_reports(request_id)
 
+    def add_returned_endorsement(self, signed: Signed) -> None:
+        """Keep an approval for the case that its own hospital never syncs. It decides nothing."""
+        decision = decode_endorsement(signed)[1]
+        row = (decision.request_id, get_owner(decision.dataset), encode(signed))
+        self._execute("INSERT OR IGNORE INTO returned_endorsements VALUES (?, ?, ?)", row)
+
     def withdraw_request(self, request_id: str) -> None:
         """Apply StartWithdrawal. The caller learns the outcome from a later read."""
         if self.find_state(request_id) == "pending" and not self.find_tentative_outcome(request_id):
@@ -352,13 +365,17 @@ class RequestTable:
             return
         if self._rules.is_legacy:
             self.set_outcome(request_id, outcome)
-        elif outcome != "integrated":
+        else:
             names = sorted(self._owners.records)
             names = [name for name in names if not self._notices.has_notice(name, request_id)]
             self._notices.add_notices(names, OutcomeEntry(request_id, outcome))
 
     def _may_witness(self, owner: str, request_id: str, outcome: str) -> bool:
-        is_open_to_all = outcome != "integrated" and not self._rules.is_legacy
+        is_open_to_all = not self._rules.is_legacy and (
+            outcome != "integrated"
+            or self._owners.is_recovering
+            or self._are_all_removed(request_id)
+        )
         return is_open_to_all or owner in self._get_decisions(request_id)
 
     def apply_outcome(self, owner: str, request_id: str, outcome: RequestOutcome) -> None:

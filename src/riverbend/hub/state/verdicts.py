@@ -320,11 +320,8 @@ class VerdictRule:
 
     def _add_unconfirmed_removal(self, run: Run, owner: str) -> None:
         """Keep the exclusion of owner from refunding an envelope that a lost history released."""
-        if self._precedes_loss(run):
-            self._save_lost_verdict(run.id, owner, is_accepted=True)
-        else:
-            query = "INSERT OR IGNORE INTO unconfirmed_removals VALUES (?, ?)"
-            self._store.execute(query, (owner, run.id))
+        query = "INSERT OR IGNORE INTO unconfirmed_removals VALUES (?, ?)"
+        self._store.execute(query, (owner, run.id))
 
     def resolve_removals(self, owner: str, is_history_lost: bool) -> None:
         """Decide whether the runs that excluded owner while it was unsynced may refund it."""
@@ -335,11 +332,20 @@ class VerdictRule:
 
     def abandon_owner(self, owner: str) -> None:
         """Stop waiting for the doubtful claims of a removed owner."""
-        for run in self._runs.unfinished.values():
-            if owner in run.doubtful_owners:
+        for run in list(self._runs.unfinished.values()):
+            if owner in run.doubtful_owners and self._precedes_loss(run):
+                self._lose_run(run)
+            elif owner in run.doubtful_owners:
                 run.doubtful_owners.remove(owner)
                 self._runs.mark_changed(run)
                 self._add_unconfirmed_removal(run, owner)
+
+    def lose_abandoned_runs(self) -> None:
+        """End a recovery. An unsynced owner may have contributed to the runs that await it."""
+        for run in list(filter(self._is_inherited, self._runs.unfinished.values())):
+            owners = run.list_owners(PENDING) + run.list_owners(ACCEPTED)
+            if not all(map(self._owners.has_reported, owners)):
+                self._lose_run(run)
 
     def suspend_runs(self) -> None:
         """Suspend the running runs that await only removed owners."""
@@ -350,12 +356,9 @@ class VerdictRule:
                     self._runs.suspend_run(run)
 
     def _list_refutable_owners(self, run: Run, owners: list[str]) -> tuple[str, ...]:
-        """Omit the owners whose envelope a lost history may have released."""
+        """Omit the owners whose debit can only be of an earlier admission, and so must stay."""
         return tuple(
-            name
-            for name in owners
-            if not self._owners.is_run_withheld(name, run.sequence)
-            and (self._rules.is_legacy or not self._find_lost_verdict(run.id, name))
+            name for name in owners if not self._owners.is_run_withheld(name, run.sequence)
         )
 
     def announce_removal(self, run: Run, owner: str) -> None:

@@ -1,11 +1,12 @@
 """Returning requests and released partials to a hub that may have lost them."""
 
+import itertools
 from collections.abc import Iterable, Iterator
 from typing import TypeVar
 
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.state.machine import OwnerState
-from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import LostRecords, Report, Session
 from riverbend.protocol.ledger import IntegrationEntry, LedgerRecord
 
@@ -24,15 +25,16 @@ def _split_into_batches(items: Iterable[_Item]) -> Iterator[tuple[_Item, ...]]:
         yield tuple(batch)
 
 
-def _iterate_requests(state: OwnerState, after_position: int) -> Iterator[tuple[Signed, int]]:
-    yield from state.decided_requests.iterate_requests(after_position)
+def _iterate_integrations(
+    state: OwnerState, after_position: int
+) -> Iterator[tuple[IntegrationEntry, int]]:
     state.store.flush_tables()
     query = "SELECT integration_position FROM requests WHERE integration_position > ? ORDER BY 1"
     for (position,) in state.store.execute(query, (after_position,)).fetchall():
         encoded = state.store.fetch_value("SELECT record FROM ledger WHERE position = ?", position)
         record = decode(encoded, LedgerRecord)
         assert isinstance(record.entry, IntegrationEntry)
-        yield record.entry.request, record.recorded_at
+        yield record.entry, record.recorded_at
 
 
 async def return_records(
@@ -48,8 +50,15 @@ async def return_records(
 
     if has_lost_verdict or state.reported_position > receipt_position:
         await send_records(LostRecords(is_history_lost=True))
-    for requests in _split_into_batches(_iterate_requests(state, receipt_position)):
+    decided = state.decided_requests.iterate_requests(receipt_position)
+    integrations = _iterate_integrations(state, receipt_position)
+    integrated = ((entry.request, integrated_at) for entry, integrated_at in integrations)
+    for requests in _split_into_batches(itertools.chain(decided, integrated)):
         await send_records(LostRecords(requests=requests))
+    integrations = _iterate_integrations(state, receipt_position)
+    approvals = (signed for entry, _ in integrations for signed in entry.endorsements)
+    for endorsements in _split_into_batches(approvals):
+        await send_records(LostRecords(endorsements=endorsements))
     released = state.debits.released_partials
     positions = released.list_positions(receipt_position)
     for partials in _split_into_batches(map(released.read_partial, positions)):
