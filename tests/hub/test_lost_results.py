@@ -116,3 +116,14 @@ def test_a_removed_hospital_can_be_the_first_to_show_a_rollback():
     for owner in "ba":
         return_partial(hub, owner, run)
     assert not hub.state.verdicts.is_lost(run.id) and hub.get_run(run).state == "complete"
+
+
+def test_a_rejection_of_a_returned_request_hides_no_acknowledged_approval():
+    hub = HubHarness()
+    hub.restore(hub.empty_backup)
+    hub.reconnect("a", endorsements=hub.endorse("a", "reject"))
+    records = LostRecords(requests=((hub.request, 0),))
+    hub.reconnect("b", lost_records=records, endorsements=hub.endorse("b", "approve"))
+    hub.record_outcomes("a")
+    status = Catalog(hub.state).get_request_status(1)
+    assert (status.state, status.decisions["b/visits"].state) == ("rejected", "approved")

@@ -94,7 +94,7 @@ def test_a_key_whose_outside_witness_stays_absent_is_refused_for_good(restore_hu
 def test_an_abandonment_ends_the_recovery_and_changes_no_result(has_claimed):
     hub = HubHarness().integrate()
     hub.answer("a", run := hub.admit_run(), partial=b"value")
-    hub.restore(backup := hub.create_backup())
+    hub.restore(hub.create_backup())
     hub.reconnect("a")
     if has_claimed:
         hub.open_session("b")

@@ -317,10 +317,14 @@ class RequestTable:
         was_lost = self._store.fetch_value(query, request_id)
         return bool(was_lost) and self._notices.has_notice(owner, request_id)
 
+    def _find_earlier_outcome(self, request_id: str) -> RequestOutcome | None:
+        query = "SELECT outcome FROM earlier_outcomes WHERE request_id = ?"
+        outcome: RequestOutcome | None = self._store.fetch_value(query, request_id)
+        return outcome
+
     def derive_outcome(self, request_id: str) -> OutcomeEntry | None:
         """Return a pending request's earlier tentative outcome, or what its decisions imply."""
-        query = "SELECT outcome FROM earlier_outcomes WHERE request_id = ?"
-        if outcome := self._store.fetch_value(query, request_id):
+        if outcome := self._find_earlier_outcome(request_id):
             return OutcomeEntry(request_id, outcome)
         row = self._execute(
             "SELECT approval_count = dataset_count, EXISTS (SELECT 1 FROM decisions"
@@ -345,7 +349,7 @@ class RequestTable:
             " WHERE requests.state = 'pending' AND owner = ? ORDER BY sequence",
             (owner,),
         ).fetchall():
-            if not self._rules.is_legacy:
+            if self._find_earlier_outcome(request_id):
                 # An earlier tentative outcome precedes the reports that it has deferred.
                 self._decide_request(request_id)
             if not self.find_doubt(request_id):
