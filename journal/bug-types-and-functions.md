@@ -22,6 +22,10 @@ of 0.2 that has both, both are as in 0.2.
 still loses digits if it is tiny beside the mean. DuckDB's optimizer turns `avg(x)` beside `count(x)` into a quotient with a
 rounding error. Riverbend's mean stays that of DuckDB without its optimizer.
 
+Identifiers are ranks within a patient, by length first, so SQL on the source file can differ in two ways. Ordering by bytes would give
+`10` before `9` from a CSV file and the reverse from Parquet integers. Refusing a `visit_id` that two patients share would refuse exports that number each
+patient's visits from 1, for which the present answer is the intended one. Neither was built; an expected failure shows both.
+
 **Cost.** SQL that relied on NULL being unknown within a row value or a list gives another result as a new request,
 as does a patient's median of decimals. A variance of doubles needs two more window functions.
 
