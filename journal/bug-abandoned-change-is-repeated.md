@@ -7,8 +7,10 @@ newer backup the budget was 20. A data owner's removal was undone in the same wa
 
 **Cause.** A recovery took every change whose start had no receipt for one that followed the restore.
 
-**Fix.** A change's start carries the consensus epoch. Only a change of the present epoch is repeated over a recovered change of its subject.
+**Fix.** The state notes where a restored ledger ends, and only a later change is repeated over a recovered change of its subject. A restore
+of machine images looks like a reboot. Then a change is repeated if it started in the present epoch, or if it only restricts.
 
-**Cost.** A reboot between a restore and its recovery can undo an unacknowledged change from that interval.
+**Wrong guess.** The first fix used the epoch alone. A further model tester rebooted between a restore and its recovery, which undid a removal.
 
-**Test.** `test_a_backup_of_an_abandoned_history_undoes_no_acknowledged_change` in `tests/owner/test_repeated_restores.py`.
+**Tests.** `test_a_reboot_before_the_recovery_undoes_no_restriction` and
+`test_a_backup_of_an_abandoned_history_undoes_no_acknowledged_change` in `tests/owner/test_repeated_restores.py`.

@@ -361,6 +361,27 @@ def test_a_backup_of_an_abandoned_history_undoes_no_acknowledged_change(harness)
     check_restore(harness, older_backup)
 
 
+@pytest.mark.parametrize(
+    ("is_restore_known", "budget", "expected"), [(True, 20, 20), (False, 1, 1), (False, 20, 10)]
+)
+def test_a_reboot_before_the_recovery_undoes_no_restriction(
+    harness, is_restore_known, budget, expected
+):
+    harness.run_session()
+    backup = harness.owner.copy()
+    harness.owner.set_policy(request_cap=UNIT)
+    harness.owner.set_data_owner("deputy", b"key")
+    harness.run_session()
+    harness.restore_hospital(backup)
+    harness.owner.state.begin_epoch(is_restore_known)
+    harness.owner.set_policy(budget=budget * UNIT)
+    harness.owner.set_data_owner("deputy", b"")
+    harness.owner.epoch += 1
+    harness.run_session()
+    assert harness.owner.get_budget().policy.budget == expected * UNIT
+    assert not harness.owner.state.governance.data_owners["deputy"].public_key
+
+
 @pytest.mark.parametrize("has_backup", [True, False])
 def test_a_recovery_without_the_noise_secret_keeps_the_receipted_schema(has_backup):
     harness = RestoreHarness(noise_secret=b"")

@@ -86,9 +86,8 @@ class NodeProcess(Process):
             self.node.state.flush()
 
     def begin_epoch(self, is_history_lost):
-        if self._group_name == HUB_GROUP:
-            self.activate()
-            self.node.state.begin_epoch(is_history_lost)
+        self.activate()
+        self.node.state.begin_epoch(is_history_lost)
 
     def accept_connection(self, connection, identity):
         """Return the end of connection at one of the gateways, or None if there are none."""

@@ -23,7 +23,7 @@ from tests.simulation.fake_workers import FakeWorker
 
 _OBSTACLE_CHECK = "if obstacle := self.find_obstacle(run):"
 # A recovery also refuses the changes of earlier epochs, which hides two of these bugs.
-_SKIP_EPOCH_CHECK = (Changes, "has_started_in_epoch", "return ", "return True or ")
+_SKIP_EPOCH_CHECK = (Restoration, "_list_abandoned_changes", "return {", "return set() and {")
 
 
 def _skip_obstacle(reason):

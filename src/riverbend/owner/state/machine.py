@@ -68,6 +68,11 @@ class OwnerState:
         if self.store.revocations.is_revoked(caller):
             raise PermissionDeniedError(f"certificate {caller.serial_number} was revoked")
 
+    def begin_epoch(self, is_history_lost: bool) -> None:
+        """Note where a restored ledger ends."""
+        if is_history_lost and self.ledger.is_upgraded:
+            self.restoration.record_restore()
+
     def flush(self) -> None:
         """Write the state that is only in memory."""
         self.store.flush_tables()

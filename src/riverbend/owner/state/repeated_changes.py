@@ -19,7 +19,7 @@ from riverbend.system.errors import RiverbendError
 ChangeList = list[tuple[entries.LedgerRecord, bytes]]
 
 
-def _is_restriction(policy: entries.Policy, name: str, value: object) -> bool:
+def is_restriction(policy: entries.Policy, name: str, value: object) -> bool:
     """Tell whether setting a field of policy to value raises no limit, now or later."""
     limit = policy.get_field(name)
     if value is None and name.startswith(entries.NAMED_CAP_PREFIX):
@@ -178,7 +178,7 @@ class ChangeRepeater:
                         changes = {
                             name: value
                             for name, value in changes.items()
-                            if _is_restriction(policy, name, value)
+                            if is_restriction(policy, name, value)
                         }
                         if not changes:
                             return 0

@@ -25,7 +25,7 @@ from riverbend.owner.state.receipted_records import (
     ReceiptedRecords,
     compute_origin_id,
 )
-from riverbend.owner.state.repeated_changes import ChangeRepeater
+from riverbend.owner.state.repeated_changes import ChangeRepeater, is_restriction
 from riverbend.privacy.accountant import compute_cost
 from riverbend.privacy.charges import is_within_budget
 from riverbend.protocol import ledger as entries
@@ -66,12 +66,18 @@ class Restoration:
         budgets = (self._budgets.get_budget(entry.dataset, entry.year) for entry in held)
         return all(map(is_within_budget, budgets))
 
+    def record_restore(self) -> None:
+        """Note until the next ConfirmLedger that all later records follow a restore."""
+        self._store.set_setting("restore_position", self._ledger.position)
+
     def confirm_ledger(self, command: commands.ConfirmLedger) -> None:
         """Apply ConfirmLedger."""
         if command.epoch <= self.confirmed_epoch:
             return
         self.confirmed_epoch = command.epoch
         self._store.set_setting("confirmed_epoch", command.epoch)
+        if self._store.get_setting("restore_position"):
+            self._store.set_setting("restore_position", 0)
         if command.open_runs.run_ids:
             self._earlier_runs.bind_runs(command.open_runs)
         for debit in self._debits.list_held_debits():
@@ -163,15 +169,26 @@ class Restoration:
                 self._governance.annul_block(entry, record.position)
 
     def _list_abandoned_changes(self, records: list[entries.LedgerRecord], epoch: int) -> set[int]:
-        """A change of an earlier epoch may be from a history that an earlier restore has ended."""
+        """A change in the backup may be from a history that an earlier restore has ended."""
         return {
             record.position
             for record in records
             if isinstance(record.entry, CHANGE_TYPES)
             and (nonce := self._changes.find_nonce(record.position))
-            and not self._changes.has_started_in_epoch(nonce, epoch)
+            and not self._outranks_receipts(record.entry, nonce, epoch)
             and self._is_recovered_after(get_subject(record.entry), record.position)
         }
+
+    def _outranks_receipts(self, entry: entries.LedgerEntry, nonce: bytes, epoch: int) -> bool:
+        """Tell whether a change followed the restore or, if that is unknown, only restricts."""
+        if restore_position := self._store.get_setting("restore_position"):
+            return get_nonce_position(nonce) > restore_position
+        if self._changes.has_started_in_epoch(nonce, epoch):
+            return True
+        if isinstance(entry, entries.PolicyEntry):
+            policy, names = self._budgets.get_budget(entry.dataset).policy, entry.changed_fields
+            return all(is_restriction(policy, name, entry.policy.get_field(name)) for name in names)
+        return isinstance(entry, entries.DataOwnerEntry) and not entry.public_key
 
     def _list_unreceipted_records(self, resume_position: int) -> list[entries.LedgerRecord]:
         records = []
