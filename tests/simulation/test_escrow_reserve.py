@@ -50,10 +50,11 @@ def has_strict_debit(scenario):
     return not all(debit.hold.is_escrow for debit in debits)
 
 
-def delay_reports(scenario, delay_seconds):
+def delay_reports(scenario, delay_seconds, get_transfer_seconds=lambda: 0):
     async def call_slowly(call_hub, call, *arguments):
         if isinstance(call, Report):
-            await asyncio.sleep(delay_seconds)
+            count = sum(bool(answer.partial or answer.padding) for answer in call.answers)
+            await asyncio.sleep(delay_seconds + count * get_transfer_seconds())
         return await call_hub(call, *arguments)
 
     for node in scenario.deployment.list_nodes(OWNER):
@@ -128,6 +129,31 @@ def test_a_slow_hub_gets_no_envelope_that_it_would_refuse(scenario):
     scenario.simulation.run_for(10)
     assert answers == {"delivered", "deadline"}
     assert get_budget(scenario).escrow_voided == 0
+
+
+def test_a_slow_link_loses_one_envelope_and_is_measured_again(scenario, monkeypatch):
+    monkeypatch.setattr("riverbend.owner.leader.delivery_time._MIN_MEASURED_BYTES", 1)
+    scenario.deployment.checker.is_hub_healthy, transfer_seconds = False, 6.5
+    delay_reports(scenario, 0, lambda: transfer_seconds)
+    for _ in range(4):
+        start_runs(scenario, 1, deadline_seconds=5)
+        scenario.simulation.run_for(20)
+    assert get_budget(scenario).escrow_voided == scenario.workload._epsilon
+    transfer_seconds = 0
+    scenario.simulation.run_for(20)
+    assert wait_for_answer(scenario, *start_runs(scenario, 1, deadline_seconds=5)) == "delivered"
+
+
+def test_an_overloaded_hospital_keeps_delivering(scenario):
+    set_budget(scenario, 19)
+    delay_reports(scenario, 0.8)
+    run_ids = []
+    for _ in range(50):
+        run_ids += start_runs(scenario, 1, deadline_seconds=6)
+        scenario.simulation.run_for(0.5)
+    scenario.simulation.run_for(10)
+    answers = scenario.deployment.checker.answers
+    assert [answers[key][OWNER] for key in run_ids[25:]].count("delivered") >= 4
 
 
 @mark_known_issue("a refused envelope that may have left reserves its epsilon for the year")

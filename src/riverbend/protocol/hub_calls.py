@@ -383,6 +383,8 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     is_query: bool = False
     # Whether an earlier message may have carried the envelope.
     may_have_left: bool = False
+    # The hub drops it. An owner measures its link with it.
+    padding: bytes = b""
 
 
 class ReturnedPartial(msgspec.Struct, frozen=True, array_like=True):

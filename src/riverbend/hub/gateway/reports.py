@@ -32,7 +32,7 @@ def _split_report(builder: BlobBuilder, owner: str, report: Report) -> LoggedRep
         # The receipt of a decision or a policy is too small to be worth a blob.
         content = encode(report.receipt)
         receipt = builder.add_item(content) if any(partials) else content
-    answers = [replace(answer, partial=b"") for answer in report.answers]
+    answers = [replace(answer, partial=b"", padding=b"") for answer in report.answers]
     records = report.lost_records
     items: list[Item] = [builder.add_item(item.partial) for item in records.partials]
     records = replace(

@@ -15,9 +15,11 @@ from msgspec.structs import replace
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import commit_command, get_unix_milliseconds
 from riverbend.node.store import Command
+from riverbend.owner.leader.delivery_time import DeliveryTimer
 from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.state import release
 from riverbend.owner.state.commands import DebitBatch, Hold, Settle, Verdict
+from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.privacy.charges import compute_window
 from riverbend.protocol.encoding import encode
@@ -32,6 +34,8 @@ _MAX_ESCROW_WAIT_SECONDS = 3.0
 # for the first duration, or for the second while runs are being computed.
 _IDLE_DELAY_SECONDS, _BUSY_DELAY_SECONDS = 0.12, 0.3
 _MAX_BATCH_BYTES = 2**20
+# A hold also waits for its receipt, and for the envelopes before it.
+_LATENESS_FACTOR = 2.5
 
 
 class _QueuedHold(NamedTuple):
@@ -59,8 +63,10 @@ class DebitQueue:
         self.sender = sender
         # Set by the session. Holds are proposed only when a report can follow.
         self.can_report: Callable[[], bool] = lambda: False
-        # Set by the session. Only the debits of open runs take room in the escrow window.
-        self.is_run_open: Callable[[str], bool] = lambda _: True
+        # Set by the session. Only the debits that can still be delivered fill the escrow window.
+        self.is_deliverable: Callable[[Debit], bool] = lambda _: True
+        self.delivery_timer = DeliveryTimer()
+        self._commit_seconds = 0.0
         # Set by the session while a run has no result.
         self.expects_holds = False
         # Set by the session; see Hold.
@@ -136,7 +142,9 @@ class DebitQueue:
             holds = self._take_holds() if self._holds and self.can_report() else []
             if holds or self._get_time() + TIMER_RESOLUTION_SECONDS >= self._settlement_time:
                 self.propose_deferred_commands()
+                started_at = self._get_time()
                 await self._commit_batch(self._take_verdicts(), holds)
+                self._commit_seconds = self._get_time() - started_at
                 self.resume_work()
             self._timer.schedule_at(self._settlement_time)
 
@@ -146,7 +154,9 @@ class DebitQueue:
         held_charges = self._sum_held_charges()
         holds = [item for item in self._holds if now < item.deadline and not item.result.done()]
         # A run that was slow to compute does not also wait behind later runs for the window.
-        holds.sort(key=lambda item: item.submitted_at)
+        # Under overload the oldest runs would all be late, so those come last.
+        held_byte_count = sum(len(debit.partial) for debit in state.debits.outbox.values())
+        holds.sort(key=lambda item: (self._may_be_late(item, held_byte_count), item.submitted_at))
         self._holds, taken, full_datasets, byte_count = [], [], set[str](), 0
         for queued in holds:
             terms = queued.hold.terms
@@ -170,6 +180,11 @@ class DebitQueue:
             self._timer.schedule_at(strict_time)
         return taken
 
+    def _may_be_late(self, queued: _QueuedHold, held_byte_count: int) -> bool:
+        byte_count = held_byte_count + len(queued.hold.candidate.partial)
+        seconds = self._commit_seconds + self.delivery_timer.estimate_seconds(byte_count)
+        return self._get_time() + _LATENESS_FACTOR * seconds > queued.deadline
+
     def _sum_held_charges(self) -> collections.Counter[str]:
         """Return what fills each dataset's escrow window after the verdicts of the next batch."""
         held_charges = collections.Counter[str]()
@@ -178,7 +193,7 @@ class DebitQueue:
             if entry.is_escrow and (verdict is None or verdict[1] == Outcome.OPEN):
                 policy = self._state.budgets.get_budget(entry.dataset).policy
                 # A verdict can take as long as another hospital is absent.
-                if policy.escrow_allowance is not None or self.is_run_open(entry.run_id):
+                if policy.escrow_allowance is not None or self.is_deliverable(debit):
                     held_charges[entry.dataset] += debit.charge.epsilon
         return held_charges
 

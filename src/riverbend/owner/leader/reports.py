@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from riverbend.owner.leader.debit_queue import DebitQueue
+from riverbend.owner.leader.delivery_time import DeliveryTimer
 from riverbend.owner.leader.hub_link import CALL_TIMEOUT_SECONDS, FRESHNESS_SECONDS, HubLink
 from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.state.commands import Verdict
@@ -27,9 +28,6 @@ _ENVELOPE_TIMEOUT_SECONDS = 2.0
 # takes longer than this shows an overloaded hub, for which fewer and larger reports are cheaper.
 _OVERLOAD_SECONDS = 0.15
 _RETRY_SECONDS = 0.05
-# A refused envelope reserves budget, so none first leaves within this many round trips of its
-# deadline. The hub syncs a blob and its log for an envelope, and only its log for other reports.
-_MARGIN_ROUND_TRIP_COUNT = 2
 
 
 @dataclass
@@ -53,8 +51,7 @@ class ReportStream:
     _number = _extra_window_size = 0
     # The charges of the escrow envelopes in outstanding reports, by dataset.
     _sent_charges: collections.Counter[str] = field(default_factory=collections.Counter)
-    # The duration of the last answered attempt.
-    _round_trip_seconds = 0.0
+    _timer: DeliveryTimer = field(default_factory=DeliveryTimer)
     # Whether the hub has confirmed a report that left no record and no debit untold.
     is_complete = False
 
@@ -63,7 +60,7 @@ class ReportStream:
         # The hub has every reported record up to this position.
         self._receipted_position = self._receipts.position
         self._queue.can_report = lambda: self._has_capacity() and self._link.is_hub_fresh()
-        self._queue.is_run_open = self._link.is_run_open
+        self._queue.is_deliverable, self._queue.delivery_timer = self._is_deliverable, self._timer
         while True:
             self._queue.needs_report.clear()
             if not (self._has_capacity() and self._start_report()):
@@ -89,6 +86,7 @@ class ReportStream:
             return False
         self._number, self._has_failed[report.number] = report.number, False
         is_awaited = receipts.is_awaited or report.number == 1
+        self._add_padding(claims)
         self._link.tasks.create_task(self._deliver_report(report, claims, charges, is_awaited))
         return True
 
@@ -103,7 +101,9 @@ class ReportStream:
                 continue
             may_send = self._is_receipted(debit) and self._may_send(debit)
             if may_send and self._risks_reserve(debit):
-                if not self._fits_in_window(debit):
+                earlier_byte_count = self._timer.outstanding_byte_count + byte_count
+                is_timely = self._is_deliverable(debit, earlier_byte_count)
+                if not (is_timely and self._fits_in_window(debit)):
                     continue
                 self._sent_charges[debit.entry.dataset] += debit.charge.epsilon
             if may_send or now >= self._query_times.get(position, now):
@@ -112,6 +112,7 @@ class ReportStream:
                 claims[position] = build_claim(debit, may_send, may_have_left)
                 byte_count += len(claims[position].partial)
         self._claimed_positions.update(claims)
+        self._timer.outstanding_byte_count += byte_count
         return claims, self._sent_charges - earlier_charges
 
     def _is_receipted(self, debit: Debit) -> bool:
@@ -128,10 +129,22 @@ class ReportStream:
         window = compute_window(self._state.budgets.get_budget(debit.entry.dataset))
         return not sent_charge or 2 * (sent_charge + debit.charge.epsilon) <= window
 
+    def _is_deliverable(self, debit: Debit, earlier_byte_count: int = 0) -> bool:
+        """Tell whether the run is open, and would be when an envelope first sent now arrives."""
+        seconds = self._timer.estimate_seconds(earlier_byte_count + len(debit.partial))
+        return self._link.is_run_open(debit.entry.run_id, seconds * self._risks_reserve(debit))
+
     def _may_send(self, debit: Debit) -> bool:
-        seconds = _MARGIN_ROUND_TRIP_COUNT * self._round_trip_seconds * self._risks_reserve(debit)
-        is_open = self._link.is_run_open(debit.entry.run_id, margin_seconds=seconds)
-        return is_open and self._queue.sender.may_send(debit)
+        return self._is_deliverable(debit) and self._queue.sender.may_send(debit)
+
+    def _add_padding(self, claims: dict[int, Answer]) -> None:
+        """Give one query the length of its envelope, if only the estimated time withholds that."""
+        for position in claims if self._timer.may_send_padding(self._link.get_time()) else ():
+            debit = self._state.debits.outbox[position]
+            if self._link.is_run_open(debit.entry.run_id) and not self._is_deliverable(debit):
+                claims[position] = replace(claims[position], padding=bytes(len(debit.partial)))
+                self._timer.outstanding_byte_count += len(debit.partial)
+                return
 
     async def _deliver_report(
         self,
@@ -142,7 +155,7 @@ class ReportStream:
     ) -> None:
         """Repeat a report until the hub answers, and queue its verdicts for their commit."""
         fence = self._state.outcome_fence
-        outcomes = await self._repeat_report(report, claims)
+        outcomes = await self._measure_report(report, claims)
         del self._has_failed[report.number], self._retry_events[report.number]
         self._allow_retry(report.number + 1)
         self._sent_charges -= charges
@@ -161,6 +174,22 @@ class ReportStream:
         self._queue.add_verdicts(verdicts, report.receipt_position, fence, is_urgent)
         self._queue.resume_work()
 
+    async def _measure_report(self, report: Report, claims: dict[int, Answer]) -> list[Outcome]:
+        """Time all attempts together, since a slow transfer can outlast the first."""
+        timer, started_at = self._timer, self._link.get_time()
+        byte_count = sum(len(claim.partial or claim.padding) for claim in claims.values())
+        has_padding = any(claim.padding for claim in claims.values())
+        outstanding_byte_count = timer.outstanding_byte_count
+        outcomes = await self._repeat_report(report, claims)
+        now = self._link.get_time()
+        timer.outstanding_byte_count -= byte_count
+        # A report without bytes may have waited for those of others, or overtaken them.
+        if byte_count or not outstanding_byte_count:
+            timer.record_duration(now - started_at, outstanding_byte_count)
+        if has_padding:
+            timer.record_padding(min(now - started_at, CALL_TIMEOUT_SECONDS), now)
+        return outcomes
+
     async def _repeat_report(self, report: Report, claims: dict[int, Answer]) -> list[Outcome]:
         """Retry right after the previous report. Separate timers would keep a wrong order."""
         retry_event = self._retry_events[report.number] = asyncio.Event()
@@ -170,6 +199,7 @@ class ReportStream:
             with contextlib.suppress(UnavailableError):
                 return await self._send_report(report, claims)
             self._has_failed[report.number] = True
+            claims |= {key: replace(claim, padding=b"") for key, claim in claims.items()}
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_RETRY_SECONDS):
                     await retry_event.wait()
@@ -202,8 +232,7 @@ class ReportStream:
             timeout_seconds = min(max(timeout_seconds, open_seconds), CALL_TIMEOUT_SECONDS)
         outcomes = await self._link.client.call(call, timeout_seconds)
         self._link.record_answer(sent_at)
-        self._round_trip_seconds = self._link.get_time() - sent_at
-        is_overloaded = self._round_trip_seconds > _OVERLOAD_SECONDS
+        is_overloaded = self._link.get_time() - sent_at > _OVERLOAD_SECONDS
         self._extra_window_size = 0 if is_overloaded else self._link.window_size - 1
         return outcomes[len(report.answers) :]
 
