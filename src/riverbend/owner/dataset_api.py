@@ -50,6 +50,30 @@ class DatasetApi:
         register(tasks.GetPeerStatus, ["owner"], self._get_peer_status)
         register(tasks.ReadSnapshotChunk, ["owner"], self._read_chunk)
 
+    async def check_removal(self, name: str) -> None:
+        """Raise UnavailableError while a majority of the other members lack a dataset's rows."""
+        await self._replica.read_barrier()
+        await self._peers.refresh_statuses()
+        ids_by_address = {
+            peer.endpoint.address: peer.status.snapshot_ids
+            for peer in self._peers.list_peers()
+            if peer.status
+        }
+        # None stands for a member that does not answer.
+        ids_by_name = {m.name: ids_by_address.get(m.address) for m in self._replica.members}
+        ids_by_name[self._name] = self._snapshots.list_snapshot_ids()
+        removed_ids, governance = ids_by_name.pop(name, frozenset()), self._state.governance
+        for dataset, entry in governance.datasets.items():
+            is_needed = dataset not in governance.outdated_datasets
+            if is_needed and (removed_ids is None or entry.snapshot_id in removed_ids):
+                copy_count = sum(entry.snapshot_id in (ids or ()) for ids in ids_by_name.values())
+                if copy_count <= len(ids_by_name) // 2:
+                    raise UnavailableError(
+                        f"only {copy_count} of the {len(ids_by_name)} replicas other than {name} "
+                        f"have the rows of {dataset}; repeat the removal when `group status` shows "
+                        "most of them as healthy, or import the dataset again"
+                    )
+
     async def _get_schema(
         self, _caller: Identity, call: owner_calls.GetDatasetSchema
     ) -> owner_calls.DatasetSchema | None:

@@ -24,6 +24,7 @@ from riverbend.owner.leader.session import HubSession
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state.machine import OwnerState
+from riverbend.protocol.calls import RemoveMember
 from riverbend.protocol.hub_calls import BudgetStatus
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.cores import count_cores
@@ -32,6 +33,7 @@ from riverbend.system.memory_limits import read_memory_bytes
 from riverbend.system.monitoring import Metric, Sample, create_gauge
 from riverbend.system.processes import ForkServer
 from riverbend.transport.group import GroupClient
+from riverbend.transport.identity import Identity
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import bind_socket, listen
 
@@ -69,7 +71,7 @@ class OwnerNode(Node):
         self.peers.reaches_hub = self.hub.has_responsive_endpoint
         self._api = OwnerApi(self.state, self.replica, self.credentials)
         self._api.register_calls(self.service)
-        api = DatasetApi(
+        self._dataset_api = DatasetApi(
             config.name,
             self.state,
             self.replica,
@@ -78,7 +80,7 @@ class OwnerNode(Node):
             self.workers,
             self._api,
         )
-        api.register_calls(self.service)
+        self._dataset_api.register_calls(self.service)
         self._run_results = dict.fromkeys(RUN_RESULTS, 0)
         self._leader_tasks: list[asyncio.Task[None]] = []
         self._lacks_snapshot = asyncio.Event()
@@ -189,6 +191,11 @@ class OwnerNode(Node):
                 "worker_backlog", "1 while the leader has work", self.compute.has_backlog()
             ),
         ]
+
+    async def _remove_member(self, caller: Identity, call: RemoveMember) -> None:
+        self._check_operator(caller)
+        await self._dataset_api.check_removal(call.name)
+        await super()._remove_member(caller, call)
 
     def _accept_connection(self, connection: Connection) -> None:
         peer = connection.peer

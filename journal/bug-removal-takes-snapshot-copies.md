@@ -1,0 +1,13 @@
+# `group remove` could take away the only copies of a dataset
+
+Found by a model's reading of the hub's check of its blobs, which hospitals lacked.
+
+**Symptom.** With two of four replicas unable to fetch a snapshot, the removal of a third left one copy. Replacing machines faster than
+they fetch could leave none.
+
+**Cause.** A new replica is added once it has the log. Only an import required a majority of copies.
+
+**Fix.** A removal fails with `UnavailableError`, which the client retries, while fewer than a majority of the other members have a
+verified copy. It passes if the removed replica answers and lacks the snapshot too.
+
+**Test.** `tests/owner/test_member_removal.py`.

@@ -1,0 +1,33 @@
+"""The removal of a hospital's replica keeps each snapshot on a majority."""
+
+import shutil
+
+import pytest
+
+import riverbend
+from tests.deploy.waiting import wait_until
+
+HOSPITAL = "hospital-01"
+
+
+def test_a_removal_waits_until_a_majority_of_the_other_replicas_has_the_rows(create_cluster):
+    cluster = create_cluster(hospital_count=1, replica_count=4)
+    removed_name, _, *names = cluster.get_node_names(HOSPITAL)
+    staging_paths = []
+    for name in names:
+        [path] = cluster.load_node_config(name).snapshot_directory.iterdir()
+        # A file in place of the staging directory fails each fetch, as a full disk does.
+        staging_paths.append(path.with_name(f"staging-{path.name}"))
+        staging_paths[-1].touch()
+        shutil.rmtree(path)
+    wait_until(lambda: all(node.problems for node in cluster.get_status(names)))
+    profile_path = cluster.get_profile_path(f"{HOSPITAL}-operator")
+    with (
+        riverbend.connect(profile_path, timeout_seconds=5) as operator,
+        pytest.raises(riverbend.UnavailableError, match="only 1 of the 3 replicas"),
+    ):
+        operator.remove_member(removed_name)
+    staging_paths[0].unlink()
+    with riverbend.connect(profile_path) as operator:
+        operator.remove_member(removed_name)
+    assert not cluster.get_status(names[:1])[0].problems
