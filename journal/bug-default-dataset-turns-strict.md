@@ -10,10 +10,9 @@ whole budget. A large run is held alone, and others wait for the window until th
 because a restored hub can leave a verdict undecided for as long as another hospital is absent. A recovery [forfeits nothing](bug-envelope-without-receipt.md).
 
 **Cost.** A burst that spends a whole budget takes 20 or more round trips to the hub. With a hub that slow, runs that were released strictly
-now miss their deadline, uncharged. The reserve has no yearly limit by default.
+now miss their deadline, uncharged. The reserve had no yearly limit, which was [a mistake](bug-late-run-reserves-whole-budget.md).
 
-**What remains.** A data owner who sets `escrow_allowance` chooses a limit on the reserve, and with it
-[the stall](bug-exceptions-of-strict-release-and-restores.md) beyond that limit.
+**What remains.** Any limit on the reserve brings [the stall](bug-exceptions-of-strict-release-and-restores.md) beyond that limit.
 
-**Tests.** `test_each_run_ends_at_its_deadline_however_many_envelopes_were_lost`, `test_a_recovery_reserves_nothing_and_keeps_escrow_release`
+**Tests.** `test_each_run_ends_at_its_deadline_until_a_quarter_of_the_budget_is_reserved`, `test_a_recovery_reserves_nothing_and_keeps_escrow_release`
 and `test_a_burst_spends_the_whole_budget_without_strict_release`.

@@ -6,11 +6,11 @@ The documents excused these outcomes. Each was examined again, and remains. Thei
 **A strict run waits for a paused hospital.** The hub has accepted the claim, and hears nothing. In one history the hospital has
 paused before sending. In the other it has settled and sent, and the link delays the envelope. Ending the run in the second either
 charges an excluded hospital, or refunds an envelope that left and that no allowance covers. Both promises outrank the deadline.
-A dataset is now strict only if its data owner has set an allowance; see [the stall](bug-default-dataset-turns-strict.md).
+By default a run is now strict only if it and the reserve [pass a quarter of the budget](bug-late-run-reserves-whole-budget.md).
 
 **An excluded hospital stays charged (`removed`, `lost`).** A removal ends that wait, so it meets the same two histories. After a
 restore, the disks and receipts are equal whether or not the envelope left. A refund would break the bound of strict release in one of them, and a reserve
-would only rename the charge. Computing a revoked request again would run code that is no longer approved. Under the default policy such a debit is voided.
+would only rename the charge. Computing a revoked request again would run code that is no longer approved. Under escrow release such a debit is voided.
 
 **A hospital with revoked node certificates keeps its held debits.** The hub must refuse those certificates, so the hospital hears nothing,
 whether its claim was accepted or not. Voiding would refund a released partial in the first history. It can release nothing meanwhile, and gets the

@@ -48,6 +48,20 @@ def test_an_envelope_that_another_leader_took_over_counts_as_sent(owner):
     assert owner.get_budget().escrow_voided == UNIT
 
 
+@pytest.mark.parametrize("is_strict", [False, True])
+def test_an_envelope_that_a_lost_history_may_have_sent_counts_as_sent(is_strict):
+    owner = OwnerHarness(is_upgraded=True)
+    owner.integrate()
+    owner.set_policy(escrow_allowance=0 if is_strict else None)
+    position = hold_debit(owner)
+    if is_strict:
+        owner.answer_claims()
+    owner.apply(commands.ConfirmLedger, owner.epoch + 1, EarlierRunsEntry([], []), position)
+    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, [(position, SENDER)])
+    budget = owner.get_budget()
+    assert (budget.spent if is_strict else budget.escrow_voided) == UNIT
+
+
 def test_a_refused_strict_delivery_is_refunded_only_if_it_never_left(owner):
     owner.set_policy(escrow_allowance=0)
     position = hold_debit(owner)

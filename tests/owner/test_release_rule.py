@@ -89,7 +89,7 @@ def test_a_hub_gets_no_more_envelopes_by_refusing_them(accountant, limit):
     for outcome in (Outcome.ACCEPTED, Outcome.REFUSED):
         owner, count = OwnerHarness(), 0
         owner.integrate()
-        owner.set_policy(accountant=accountant, **{limit: 5 * UNIT})
+        owner.set_policy(accountant=accountant, escrow_allowance=10 * UNIT, **{limit: 5 * UNIT})
         while owner.hold(str(count), UNIT // 4) == "held":
             assert all(claim.partial for claim in owner.list_claims().values())
             owner.answer_claims(outcome)

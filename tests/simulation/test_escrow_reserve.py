@@ -1,4 +1,4 @@
-"""Under the default policy, runs end at their deadline and sent envelopes fit in the budget."""
+"""Under the default policy, the reserve is bounded and sent envelopes fit in the budget."""
 
 import asyncio
 import functools
@@ -83,15 +83,30 @@ def test_a_recovery_reserves_nothing_and_keeps_escrow_release(scenario):
     assert not has_strict_debit(scenario)
 
 
-def test_each_run_ends_at_its_deadline_however_many_envelopes_were_lost(scenario):
-    set_budget(scenario, 3)
+def test_each_run_ends_at_its_deadline_until_a_quarter_of_the_budget_is_reserved(scenario):
+    set_budget(scenario, 12)
     scenario.is_lost = has_envelope
     for _ in range(3):
         start_runs(scenario, 1)
         scenario.outlast_deadline()
         assert scenario.deployment.checker.has_only_final_runs()
-    budget = get_budget(scenario)
-    assert (budget.spent, budget.escrow_voided) == (0, budget.policy.budget)
+    assert get_budget(scenario).spent == 0
+    check_late_envelope_is_delivered(scenario)
+    assert get_budget(scenario).escrow_voided == 3 * scenario.workload._epsilon
+
+
+def test_one_partition_does_not_reserve_the_whole_budget(scenario):
+    set_budget(scenario, 1)
+    check_late_envelope_is_delivered(scenario)
+    assert get_budget(scenario).escrow_voided == 0
+
+
+def check_late_envelope_is_delivered(scenario):
+    scenario.is_lost = has_envelope
+    [run_id] = start_runs(scenario, 1)
+    scenario.outlast_deadline()
+    scenario.is_lost = lambda _: False
+    assert wait_for_answer(scenario, run_id) == "delivered"
 
 
 @pytest.mark.parametrize("delay_seconds", [0, 0.4])
@@ -158,10 +173,11 @@ def test_an_overloaded_hospital_keeps_delivering(scenario):
 
 @mark_known_issue("a refused envelope that may have left reserves its epsilon for the year")
 def test_the_epsilon_of_a_lost_envelope_can_be_spent_again(scenario):
-    set_budget(scenario, 1)
+    set_budget(scenario, 4)
     scenario.is_lost = has_envelope
     scenario.start_run()
     scenario.outlast_deadline()
     scenario.is_lost = lambda _: False
     assert get_budget(scenario).spent == 0
-    require_outcome(wait_for_answer(scenario, start_run(scenario)), "delivered")
+    answers = [wait_for_answer(scenario, start_run(scenario)) for _ in range(4)]
+    require_outcome(answers, ["delivered"] * 4)

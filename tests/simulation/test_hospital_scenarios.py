@@ -236,8 +236,9 @@ def test_a_hospital_that_is_excluded_after_its_acceptance_is_not_charged(scenari
 
 
 @mark_known_issue("a run waits past its deadline for the envelope of an accepted strict claim")
-def test_a_strict_run_ends_at_its_deadline(scenario):
-    set_policy(scenario, escrow_allowance=0)
+@pytest.mark.parametrize("allowance", [0, None])
+def test_a_strict_run_ends_at_its_deadline(scenario, allowance):
+    set_policy(scenario, escrow_allowance=allowance, budget=3 * scenario.workload._epsilon)
     scenario.is_lost = has_envelope
     scenario.start_run()
     scenario.outlast_deadline()

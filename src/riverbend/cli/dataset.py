@@ -156,7 +156,7 @@ def list_debits(
 @click.option(
     "--escrow-allowance",
     metavar="EPSILON",
-    help='Runs beyond it are released strictly. "default" is the whole budget.',
+    help='Runs beyond it are released strictly. "default" is a quarter of the budget.',
 )
 @click.option("--request-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')
 @click.option("--researcher-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')

@@ -85,7 +85,7 @@ class Policy(msgspec.Struct, frozen=True):
 
     def get_escrow_allowance(self) -> int:
         """Return the allowance with its default resolved."""
-        return self.budget if self.escrow_allowance is None else self.escrow_allowance
+        return self.budget // 4 if self.escrow_allowance is None else self.escrow_allowance
 
     def get_escrow_window(self) -> int:
         """Return how much a leader holds in escrow at a time. In 0.1 and 0.2, the allowance."""

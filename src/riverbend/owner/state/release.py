@@ -40,9 +40,11 @@ NOT_READY = "not_ready"
 def choose_mode(budget: BudgetStatus, charge: int) -> Literal["escrow", "wait", "strict"]:
     """Tell whether charge fits in the escrow allowance now, once earlier holds settle, or never."""
     room = charges.compute_allowance(budget) - budget.escrow_voided
-    if charge > room:
-        return "strict"
-    return "escrow" if budget.escrow_held + charge <= room else "wait"
+    if budget.escrow_held + charge <= room:
+        return "escrow"
+    # Under the default allowance, a run has already waited for the escrow window.
+    is_default = budget.privacy_loss and budget.policy.escrow_allowance is None
+    return "strict" if charge > room or is_default else "wait"
 
 
 def build_query(debit: Debit, may_have_left: bool) -> Answer:

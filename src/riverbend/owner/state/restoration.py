@@ -15,7 +15,7 @@ from riverbend.node.store import Store
 from riverbend.owner.state import commands, recovered_verdicts
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.changes import Changes, get_subject
-from riverbend.owner.state.debits import Debits
+from riverbend.owner.state.debits import ANY_SENDER, Debits
 from riverbend.owner.state.earlier_debits import EarlierDebits
 from riverbend.owner.state.earlier_runs import EarlierRuns
 from riverbend.owner.state.governance import Governance
@@ -80,6 +80,9 @@ class Restoration:
             self._store.set_setting("restore_position", 0)
         if command.open_runs.run_ids:
             self._earlier_runs.bind_runs(command.open_runs)
+        for debit in self._debits.outbox.values() if self._ledger.is_upgraded else ():
+            # In a lost history, another process may have taken over the envelope and sent it.
+            debit.sender = ANY_SENDER
         for debit in self._debits.list_held_debits():
             is_allowed = self._earlier_runs.allows_inputs(debit.entry.run_id, debit.inputs_id)
             # Since the upgrade, another value of the run can have left only after its own receipt.
