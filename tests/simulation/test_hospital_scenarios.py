@@ -118,6 +118,17 @@ def test_a_corrected_clock_jump_renews_no_limit(scenario, limit, expected):
     assert wait_for_answer(scenario, start_run(scenario)) == "delivered"
 
 
+@pytest.mark.parametrize("group", ["hub", OWNER])
+def test_the_clocks_of_one_group_renew_no_budget_in_a_year_that_opened_early(scenario, group):
+    exhaust_limit(scenario)
+    set_clock_offsets(scenario, YEAR_SECONDS)
+    set_clock_offsets(scenario, 0)
+    names = scenario.deployment.groups[group].replicas
+    scenario.deployment.clock_offsets.update(dict.fromkeys(names, YEAR_SECONDS))
+    scenario.simulation.run_for(10)
+    assert wait_for_answer(scenario, start_run(scenario)) == "budget_exhausted"
+
+
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_a_removed_hospital_shows_its_budget_after_a_reboot(scenario, is_restored):
     backup = scenario.deployment.create_backup(OWNER)

@@ -152,7 +152,6 @@ class HubSession:
         self.answered_at = max(self.answered_at, answered_at)
         self._link.client.prefer_address(work.preferred_address)
         await self._store_revocations(work.revocation_list)
-        self._queue.clock_year = get_clock_year(work.clock, self._list_clocks()[0])
         if self._start_year_if_due(work.clock) and work.runs:
             self._link.tasks.create_task(self._add_runs_in_new_year(work, answered_at))
         else:
@@ -182,6 +181,7 @@ class HubSession:
         """Return whether a year is opening, or may open once more peers have sent their clocks."""
         open_year, replica_count = self._state.budgets.year, len(self._replica.members)
         clocks = self._list_clocks()
+        self._queue.clock_year = get_clock_year(hub_clock, clocks)
         year = choose_next_year(open_year, hub_clock, clocks, replica_count)
         if year and not self._is_opening_year:
             self._is_opening_year = True

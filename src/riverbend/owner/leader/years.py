@@ -1,6 +1,7 @@
 """When a budget year opens: once the hub's clock and most of the hospital's agree."""
 
 import datetime
+import statistics
 
 
 def choose_next_year(
@@ -17,9 +18,10 @@ def choose_next_year(
     return year if vote_count > replica_count // 2 else None
 
 
-def get_clock_year(hub_clock: float, own_clock: float) -> int:
-    """Return the later of the years that the two Unix times are in."""
-    return max(_get_utc_year(hub_clock), _get_utc_year(own_clock))
+def get_clock_year(hub_clock: float, replica_clocks: list[float]) -> int:
+    """Return the last year that hub_clock and most of replica_clocks have reached, at least 1."""
+    replica_year = statistics.median_low(map(_get_utc_year, replica_clocks))
+    return max(min(_get_utc_year(hub_clock), replica_year), 1)
 
 
 def _get_utc_year(unix_time: float) -> int:
