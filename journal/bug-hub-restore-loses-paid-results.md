@@ -25,7 +25,7 @@ Cost: a hospital stores each delivered partial a second time, with its run and t
   submitting it again is free and regains its id, decisions and outcome.
 - **A result with a debit that is still held.** The hub accepted the envelope and its reply was lost, or the envelope never arrived and no witness committed the exclusion.
   All disks are equal, and the two results differ.
-- **A result with a hospital that was restored too, ran 0.2 at the time or is abandoned.** No reachable disk has its envelope. A failed run has no partial to return, and no charge.
+- **A result with a hospital that was [just restored too](bug-two-restores-lose-result.md), ran 0.2 at the time or is abandoned.** No reachable disk has its envelope. A failed run has no partial to return, and no charge.
 
 ## Tests
 

@@ -99,6 +99,7 @@ class CallGenerator:
             hub_calls.PullWork(rng.randrange(3), 0, 0, 0.01, self.session, rng.random() < 0.5),
             hub_calls.GetIntegration(request_id),
             hub_calls.ListUndeliveredRuns(),
+            hub_calls.GetDeliveredPartial(self._run_ids[-1]),
             *[report] * 5,
         ]
         blob_id = rng.choice([*self._blob_files.list_sizes(), 1])

@@ -396,6 +396,12 @@ class ReturnedPartial(msgspec.Struct, frozen=True, array_like=True):
     exclusions: Exclusions = ()
 
 
+class GetDeliveredPartial(Call[ReturnedPartial | None], frozen=True):
+    """Return the caller's own partial of a run, or None if the run has none."""
+
+    run_id: Name
+
+
 class LostRecords(msgspec.Struct, frozen=True, array_like=True):
     """What an owner returns to a hub that may have lost part of its history."""
 

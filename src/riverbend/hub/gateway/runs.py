@@ -3,7 +3,7 @@
 import asyncio
 import collections
 from collections.abc import Callable
-from typing import cast
+from typing import Literal, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -39,6 +39,7 @@ _MAX_WAITED_SHARE = 0.1
 _MAX_FINAL_RUN_COUNT = 1024
 # Waits expire at multiples of this, so that the reads that follow them share a barrier.
 _WAIT_GRANULARITY_SECONDS = 0.25
+_EXCLUSION_REASONS: tuple[Literal["revoked", "removed"], ...] = ("revoked", "removed")
 
 
 def _check_result_size(run: RunDocument, value_count: int) -> None:
@@ -151,6 +152,23 @@ class RunApi:
             )
         return self._prepare_status(run, call.omits_partials)
 
+    async def get_delivered_partial(
+        self, caller: Identity, call: hub_calls.GetDeliveredPartial
+    ) -> hub_calls.ReturnedPartial | None:
+        """Answer GetDeliveredPartial."""
+        found = await self._reads.submit_input(call.run_id)
+        await self._link.check_caller(caller)
+        run = await self._decode_run(found)
+        item = dict(zip(run.owners, run.partials, strict=True)).get(caller.group)
+        if item is None:
+            return None
+        [partial] = await self._store.read_contents([item])
+        exclusions = tuple(
+            (name, reason) for reason in _EXCLUSION_REASONS for name in run.list_owners(reason)
+        )
+        signed = decode(run.signed, Signed)
+        return hub_calls.ReturnedPartial(signed, run.admitted_at, partial, exclusions)
+
     async def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> LargeReply:
         """Answer ListRuns."""
 
@@ -182,13 +200,16 @@ class RunApi:
         await self._link.check_caller(caller)
         return await self._load_run(caller, run_id, found)
 
+    async def _decode_run(self, found: FoundRun) -> Run:
+        if found.run is not None:
+            return found.run
+        assert found.archived_record
+        return decode((await self._store.read_contents([found.archived_record]))[0], Run)
+
     async def _load_run(self, caller: Identity, run_id: str, found: FoundRun) -> Run:
         if found.researcher != caller.name:
             raise PermissionDeniedError(f"run {run_id} belongs to another researcher")
-        run = found.run
-        if run is None:
-            assert found.archived_record
-            run = decode((await self._store.read_contents([found.archived_record]))[0], Run)
+        run = await self._decode_run(found)
         if run.is_final or run_id in self._final_runs:
             self._watched_runs.pop(run_id, None)
         else:

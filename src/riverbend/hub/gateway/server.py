@@ -83,6 +83,7 @@ class Gateway:
         register(hub_calls.SubmitRun, ["researcher"], runs.submit_run)
         register(hub_calls.GetRunStatus, ["researcher"], runs.get_status)
         register(hub_calls.ListRuns, ["researcher"], runs.list_runs)
+        register(hub_calls.GetDeliveredPartial, ["owner"], runs.get_delivered_partial)
         register(hub_calls.PullWork, ["owner"], PullStreams(link, credentials).pull_work)
         register(hub_calls.Report, ["owner"], reports.apply_report)
         register(hub_calls.OpenSession, ["owner"], reports.open_session)

@@ -14,7 +14,8 @@ _BATCH_BYTES = 2**20
 _Item = TypeVar("_Item")
 
 
-def _split_into_batches(items: Iterable[_Item]) -> Iterator[tuple[_Item, ...]]:
+def split_into_batches(items: Iterable[_Item]) -> Iterator[tuple[_Item, ...]]:
+    """Yield items in batches that end once their encoding has _BATCH_BYTES."""
     batch, byte_count = [], 0
     for item in items:
         batch.append(item)
@@ -53,13 +54,13 @@ async def return_records(
     decided = state.decided_requests.iterate_requests(receipt_position)
     integrations = _iterate_integrations(state, receipt_position)
     integrated = ((entry.request, integrated_at) for entry, integrated_at in integrations)
-    for requests in _split_into_batches(itertools.chain(decided, integrated)):
+    for requests in split_into_batches(itertools.chain(decided, integrated)):
         await send_records(LostRecords(requests=requests))
     integrations = _iterate_integrations(state, receipt_position)
     approvals = (signed for entry, _ in integrations for signed in entry.endorsements)
-    for endorsements in _split_into_batches(approvals):
+    for endorsements in split_into_batches(approvals):
         await send_records(LostRecords(endorsements=endorsements))
     released = state.debits.released_partials
     positions = released.list_positions(receipt_position)
-    for partials in _split_into_batches(map(released.read_partial, positions)):
+    for partials in split_into_batches(map(released.read_partial, positions)):
         await send_records(LostRecords(partials=partials))

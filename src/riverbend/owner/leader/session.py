@@ -12,6 +12,7 @@ from riverbend.node.base import commit_command, record_command
 from riverbend.node.store import StoreRevocations
 from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.leader.debit_queue import DebitQueue
+from riverbend.owner.leader.delivered_partials import fetch_delivered_partials
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.integrations import Integrator
 from riverbend.owner.leader.lost_records import return_records
@@ -119,6 +120,7 @@ class HubSession:
         if positions := state.restoration.list_recomputable_debits():
             runs = await link.call_hub(hub_calls.ListUndeliveredRuns())
             await asyncio.gather(*(self._restore_partial(run, positions) for run in runs))
+        link.tasks.create_task(fetch_delivered_partials(state, self._replica, link))
         PullStream(state, link, session.number, self._handle_work).start_pulls()
         self._reports = ReportStream(state, link, session.number, queue, receipts)
         await self._reports.send_reports()

@@ -12,7 +12,7 @@ from riverbend.model.statistic import EncodedParameters
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol import ledger
 from riverbend.protocol.encoding import Count, Name, Signed
-from riverbend.protocol.hub_calls import Exclusions, Outcome
+from riverbend.protocol.hub_calls import Exclusions, Outcome, ReturnedPartial
 from riverbend.protocol.owner_calls import Nonce, PolicyChanges
 from riverbend.transport.identity import Identity
 
@@ -218,6 +218,12 @@ class RestorePartial(Command, frozen=True):
     partial: Annotated[bytes, msgspec.Meta(min_length=1)]
 
 
+class KeepPartials(Command, frozen=True):
+    """Store the hub's copy of each recovered debit's partial, by position. None if it has none."""
+
+    partials: tuple[tuple[Count, ReturnedPartial | None], ...]
+
+
 class RepublishDatasets(RecordedCommand, frozen=True):
     """Record the imports, refunds and charges of 0.1 and 0.2 again, for their receipts."""
 
@@ -248,4 +254,5 @@ OwnerCommand = (
     | UpgradeRules
     | UndoRevokedChanges
     | RepublishDatasets
+    | KeepPartials
 )

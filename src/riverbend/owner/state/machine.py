@@ -141,6 +141,9 @@ class OwnerState:
                     self.restoration.upgrade_recoveries()
             case commands.RestorePartial():
                 self.restoration.restore_partial(command)
+            case commands.KeepPartials():
+                for key, partial in command.partials:
+                    self.debits.released_partials.keep_partial(key, partial, self.ledger.position)
             case commands.ConfirmLedger():
                 self.restoration.confirm_ledger(command)
             case StoreRevocations():

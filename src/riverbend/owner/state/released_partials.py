@@ -5,10 +5,12 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import ReturnedPartial
 
 # position is that of the debit. verdict_position is the ledger's when the delivery was confirmed.
+# missing_partials has the recovered debits whose partial has not been fetched from the hub.
 _TABLES = (
     "CREATE TABLE IF NOT EXISTS sealed_partials (position INTEGER PRIMARY KEY,"
     " verdict_position INTEGER, record BLOB)",
     "CREATE INDEX IF NOT EXISTS released_partials ON sealed_partials (verdict_position)",
+    "CREATE TABLE IF NOT EXISTS missing_partials (position INTEGER PRIMARY KEY, run_id TEXT)",
 )
 
 
@@ -36,6 +38,24 @@ class ReleasedPartials:
     def erase_partial(self, position: int) -> None:
         """Delete the partial of a debit, if it is stored."""
         self._store.execute("DELETE FROM sealed_partials WHERE position = ?", (position,))
+
+    def mark_missing(self, position: int, run_id: str) -> None:
+        """Note a recovered debit, whose partial only the hub may have."""
+        self._store.execute("INSERT INTO missing_partials VALUES (?, ?)", (position, run_id))
+
+    def list_missing(self, after_position: int, limit: int) -> list[tuple[int, str]]:
+        """Return the position and run id of the next debits of mark_missing."""
+        query = "SELECT position, run_id FROM missing_partials WHERE position > ? ORDER BY 1"
+        return self._store.execute(f"{query} LIMIT ?", (after_position, limit)).fetchall()
+
+    def keep_partial(
+        self, position: int, partial: ReturnedPartial | None, ledger_position: int
+    ) -> None:
+        """Store what the hub has for one of list_missing."""
+        query = "DELETE FROM missing_partials WHERE position = ?"
+        if self._store.execute(query, (position,)).rowcount and partial:
+            self.add_partial(position, partial)
+            self.record_verdict(position, True, ledger_position)
 
     def list_positions(self, receipt_position: int) -> list[int]:
         """Return the debits whose delivery a hub with receipts through that position may lack."""

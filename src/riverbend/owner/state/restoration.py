@@ -350,7 +350,9 @@ class Restoration:
             case entries.HoldEntry() if not self._debits.find_state(entry.run_id):
                 self._add_missing_budget(entry)
                 self._restore_accountant(entry, command.resume_position)
-                self._debits.add_debit(entry, None)
+                position = self._debits.add_debit(entry, None).position
+                if self._ledger.is_upgraded:
+                    self._debits.released_partials.mark_missing(position, entry.run_id)
             case entries.SettlementEntry():
                 recovered_verdicts.recover_settlement(self._ledger, self._debits, entry)
             case entries.UnsentEntry():

@@ -1,0 +1,15 @@
+# A hospital's restore, and later the hub's, lost a paid result
+
+Found by a model's reading of what a recovery brings back.
+
+**Symptom.** Both backups preceded a run. Although the hospital had synced in between, the result gave `ConflictError`, and its debits stayed.
+
+**Wrong guess.** The settlement of an escrow debit has no receipt, and was thought to be the cause. In 72 simulated histories, with both backups
+taken at each step of a run and the restores 0 to 8 s apart, no result changed. The hub repeats its verdict, and a hub backup that has such a
+receipt would have the result too. What the hospital lacked was its sealed partial.
+
+**Fix.** After a recovery, the hospital fetches its own partial of each settled, recovered debit from the hub, in the background.
+
+**What remains.** A restore of the hub before that has finished. No disk then has the partial.
+
+**Test.** `tests/simulation/test_delivered_partials.py`.
