@@ -8,16 +8,18 @@ import pytest
 
 from riverbend.owner import peers as peers_module
 from riverbend.owner.compute.tasks import PeerStatus
+from riverbend.owner.node import OwnerNode
 from riverbend.owner.peers import Peer, Peers
 
 
+@pytest.mark.parametrize("is_hub_silent", [True, False])
 @pytest.mark.parametrize(
     ("connected_names", "expected"),
     [(["c"] * 4, ["c"]), ([""] * 9, []), (["ac"] * 9, []), (["b", "b", "b", "ab"] * 3, [])],
     ids=["leader cut off", "hub down", "follower cut off", "follower reconnects sooner"],
 )
 def test_leadership_moves_only_to_a_peer_that_keeps_reaching_the_hub(
-    monkeypatch, connected_names, expected
+    monkeypatch, connected_names, expected, is_hub_silent
 ):
     replica = AsyncMock(members=[SimpleNamespace(name=name, address=name) for name in "abc"])
     peers = Peers(SimpleNamespace(name="a"), Mock(), replica)
@@ -32,5 +34,13 @@ def test_leadership_moves_only_to_a_peer_that_keeps_reaching_the_hub(
 
     monkeypatch.setattr(peers_module.asyncio, "sleep", advance_time)
     with pytest.raises(IndexError):
-        asyncio.run(peers.transfer_when_cut_off())
-    assert [call.args[0] for call in replica.transfer_leadership.call_args_list] == expected
+        asyncio.run(peers.transfer_when_cut_off(lambda: is_hub_silent))
+    names = [call.args[0] for call in replica.transfer_leadership.call_args_list]
+    assert names == (expected if is_hub_silent else [])
+
+
+@pytest.mark.parametrize("responsive_count", range(4))
+def test_one_responsive_hub_replica_of_three_is_not_enough(responsive_count):
+    endpoints = [SimpleNamespace(is_responsive=index < responsive_count) for index in range(3)]
+    node = SimpleNamespace(hub=SimpleNamespace(endpoints=endpoints))
+    assert OwnerNode._reaches_hub(node) == (responsive_count >= 2)

@@ -68,7 +68,7 @@ class OwnerNode(Node):
             self.state, defer_command, code, self.workers, self.peers, self.snapshots
         )
         self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
-        self.peers.reaches_hub = self.hub.has_responsive_endpoint
+        self.peers.reaches_hub = self._reaches_hub
         self._api = OwnerApi(self.state, self.replica, self.credentials)
         self._api.register_calls(self.service)
         self._dataset_api = DatasetApi(
@@ -197,6 +197,11 @@ class OwnerNode(Node):
         await self._dataset_api.check_removal(call.name)
         await super()._remove_member(caller, call)
 
+    def _reaches_hub(self) -> bool:
+        """One hub replica that answers pings may itself be cut off from the others."""
+        endpoints = self.hub.endpoints
+        return sum(item.is_responsive for item in endpoints) >= min(len(endpoints), 2)
+
     def _accept_connection(self, connection: Connection) -> None:
         peer = connection.peer
         if peer.group != self.config.group and peer.role != "admin":
@@ -212,7 +217,9 @@ class OwnerNode(Node):
             self._session = self._create_session(asyncio.get_running_loop().time())
             self.compute.clear_slots()
             watch = self.peers.watch_peers(self._list_snapshot_ids)
-            transfer = self.peers.transfer_when_cut_off()
+            transfer = self.peers.transfer_when_cut_off(
+                lambda: (self.get_hub_silence_seconds() or 0) > _MAX_HUB_SILENCE_SECONDS
+            )
             coroutines = (self._serve_sessions(), watch, transfer, self.compute.plan_statistics())
             self._leader_tasks = list(map(self.start_task, coroutines))
         elif not self.replica.is_leader:

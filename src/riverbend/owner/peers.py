@@ -28,6 +28,8 @@ class Peer:
 
     endpoint: Endpoint
     status: tasks.PeerStatus | None = None
+    # When status arrived, on the monotonic clock.
+    status_time: float = 0.0
 
     def is_ready(self, snapshot_ids: set[str]) -> bool:
         """Tell whether the peer has reported that it can compute on snapshot_ids."""
@@ -44,7 +46,7 @@ class Peers:
     _replica: Replica
     # Called when a peer has answered a status call, or failed to.
     on_status: Callable[[], None] = lambda: None
-    # Tells whether a hub replica answers this replica.
+    # Tells whether two hub replicas answer this replica.
     reaches_hub: Callable[[], bool] = lambda: True
     _peers: dict[str, Peer] = field(default_factory=dict)
 
@@ -71,8 +73,9 @@ class Peers:
             peer.status = None
 
     def list_clocks(self) -> list[float]:
-        """Return this replica's Unix time, and the last that each live peer reported."""
-        return [time.time(), *(peer.status.clock for peer in self._peers.values() if peer.status)]
+        """Return this replica's Unix time, and each live peer's, advanced by its status's age."""
+        now, peers = time.monotonic(), self._peers.values()
+        return [time.time(), *(p.status.clock + now - p.status_time for p in peers if p.status)]
 
     async def refresh_statuses(self) -> None:
         """Ask every peer for its status."""
@@ -98,7 +101,7 @@ class Peers:
             for peer in self._peers.values():
                 peer.status = None
 
-    async def transfer_when_cut_off(self) -> None:
+    async def transfer_when_cut_off(self, is_hub_silent: Callable[[], bool]) -> None:
         """Until cancelled, transfer leadership to a peer that reaches the hub if this cannot."""
         check_counts: dict[str, int] = {}
         while True:
@@ -112,7 +115,7 @@ class Peers:
                 if (peer := peers.get(member.address)) and peer.status and peer.status.reaches_hub
             }
             for name, count in check_counts.items():
-                if count >= _HUB_CHECK_COUNT:
+                if count >= _HUB_CHECK_COUNT and is_hub_silent():
                     await self._replica.transfer_leadership(name)
 
     async def _refresh_status(self, peer: Peer) -> None:
@@ -122,5 +125,5 @@ class Peers:
         if peer.status and not status:
             # Closing fails the tasks that a paused peer holds, so they are computed elsewhere.
             peer.endpoint.close()
-        peer.status = status
+        peer.status, peer.status_time = status, time.monotonic()
         self.on_status()

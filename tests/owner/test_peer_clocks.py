@@ -1,0 +1,31 @@
+"""A leader's view of its peers' clocks does not lag, although it asks them rarely."""
+
+import asyncio
+import datetime
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+from riverbend.owner import peers as peers_module
+from riverbend.owner.compute.tasks import PeerStatus
+from riverbend.owner.leader.years import choose_next_year
+from riverbend.owner.peers import Peer, Peers
+
+NEW_YEAR_TIME = datetime.datetime(2031, 1, 1, tzinfo=datetime.UTC).timestamp()
+
+
+def test_year_opens_at_midnight_with_statuses_from_before_it(monkeypatch):
+    clock = Mock()
+    monkeypatch.setattr(peers_module, "time", clock)
+
+    def choose_year(offset_seconds):
+        clock.time.return_value = now = NEW_YEAR_TIME + offset_seconds
+        clock.monotonic.return_value = 100 + offset_seconds
+        return choose_next_year(2030, now + 1, peers.list_clocks(), 3)
+
+    replica = Mock(members=[SimpleNamespace(name=name, address=name) for name in "abc"])
+    peers = Peers(SimpleNamespace(name="a"), Mock(), replica)
+    status = PeerStatus(1, frozenset(), NEW_YEAR_TIME - 4, (), True)
+    peers._peers = {name: Peer(Mock(call=AsyncMock(return_value=status))) for name in "bc"}
+    assert choose_year(-4) is None
+    asyncio.run(peers.refresh_statuses())
+    assert [choose_year(-0.1), choose_year(0.1)] == [None, 2031]
