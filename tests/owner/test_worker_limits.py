@@ -84,11 +84,11 @@ def test_accepted_plan_fits_with_the_largest_patients(tmp_path, sql, row_counts)
 
 
 @pytest.mark.parametrize("worker_count", [1, 2, 8, 64])
-@pytest.mark.parametrize("gibibytes", [1, 4, 32, 1024])
+@pytest.mark.parametrize("gibibytes", [1, 4, 64, 1024])
 def test_shares_fit_the_memory_together(gibibytes, worker_count):
     shares = divide_memory(gibibytes * GIB, worker_count)
     assert len(shares) == worker_count and sum(shares) < gibibytes * GIB
-    assert (shares[0] == MAX_WORKER_BYTES) == (gibibytes >= 32)
+    assert (shares[0] == MAX_WORKER_BYTES) == (gibibytes >= 64)
 
 
 def test_plan_runs_only_on_the_workers_that_have_its_memory():
@@ -143,3 +143,15 @@ def test_worker_gives_the_same_partial_despite_an_engine_error(study, monkeypatc
     patch_workers(monkeypatch, tmp_path, KERNEL_ERROR_PATCH)
     assert compute_values(study, task) == expected != []
     assert "a scan raised an error" in capfd.readouterr().err
+
+
+def test_long_jobs_leave_one_of_the_large_workers_for_short_ones():
+    hospital, slots = HospitalModel(worker_count=8), [create_slot(11.6), create_slot()]
+    hospital.scheduler.memory_shares = dict.fromkeys("abc", divide_memory(8 * GIB, 8))
+    slots[0].min_memory_bytes, slots[1].min_memory_bytes = 2 * GIB, GIB
+    for _ in range(12):
+        hospital.submit_run(slots[0], 0.01, timeout_seconds=300)
+    hospital.run_for(13)
+    work = hospital.submit_run(slots[1], 0.001, "other")
+    hospital.run_for(30)
+    assert hospital.get_wait(work) < 0.1

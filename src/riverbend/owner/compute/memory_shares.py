@@ -9,6 +9,8 @@ from riverbend.system.memory_limits import read_spare_bytes
 MAX_WORKER_BYTES = 8 << 30
 # A node starts at most one worker per this much memory, unless worker_count is set.
 DEFAULT_BYTES_PER_WORKER = 1 << 30
+# Every worker gets this much if possible, which is enough for an ordinary plan.
+_ORDINARY_PLAN_BYTES = 384 << 20
 # The rest is for the node itself and for the page cache.
 _WORKERS_SHARE = 7 / 8
 # The address space of the libraries that a worker loads only when a plan needs them.
@@ -18,7 +20,7 @@ _LIBRARY_BYTES = 512 << 20
 def divide_memory(memory_bytes: int, worker_count: int) -> tuple[int, ...]:
     """Return each worker's bytes. A quarter is divided equally, and the rest fills the first."""
     spare_bytes = int(memory_bytes * _WORKERS_SHARE)
-    min_bytes = max(spare_bytes // 4 // worker_count, DEFAULT_BYTES_PER_WORKER // 4)
+    min_bytes = max(spare_bytes // 4 // worker_count, _ORDINARY_PLAN_BYTES)
     shares = [min(min_bytes, spare_bytes // worker_count, MAX_WORKER_BYTES)] * worker_count
     for index in range(worker_count):
         shares[index] = min(shares[index] + spare_bytes - sum(shares), MAX_WORKER_BYTES)

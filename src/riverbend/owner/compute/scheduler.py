@@ -508,7 +508,7 @@ class Scheduler:
             end_times = (job.attempts[0].start_time + job.batch.job_seconds for job in jobs)
             if self._now + seconds > max(end_times, default=0.0):
                 return True
-        if not self._has_long_job_capacity(seconds, is_urgent):
+        if not self._has_long_job_capacity(seconds, is_urgent) or self._fills_large_workers(slot):
             return True
         # On contended cores it would slow the shorter jobs, so it waits up to its own duration,
         # while twice that remains.
@@ -532,6 +532,14 @@ class Scheduler:
         # In place of the workers that urgent jobs have taken, it gets one that no short job needs.
         is_displaced = spare_count == 0 and excess_count > 0
         return spare_count > 0 or (is_displaced and self._has_only_jobs_over(_LONG_JOB_SECONDS))
+
+    def _fills_large_workers(self, slot: Slot) -> bool:
+        """Tell whether long jobs have their share of the few workers with the memory for slot."""
+        workers = {worker for worker in self.workers if self._has_memory(worker, slot)}
+        jobs = (job for job in self._jobs if job.batch.single_job_seconds > _LONG_JOB_SECONDS)
+        count = sum(attempt.worker in workers for job in jobs for attempt in job.attempts)
+        max_count = max(1, int(_LONG_JOB_SHARES[_LONG_JOB_SECONDS] * len(workers)))
+        return len(workers) < len(self.workers) and count >= max_count
 
     def _has_only_jobs_over(self, min_seconds: float) -> bool:
         """Tell whether every queued run has jobs that are longer than min_seconds."""
@@ -582,7 +590,8 @@ class Scheduler:
             # The margin may hold real time. Parts avoid an overrun that later runs cannot afford.
             seconds += slot.get_margin_seconds(1, 1) - slot.get_margin_seconds(1)
         if self._now + deadlines.add_overhead(seconds) > work.deadline:
-            max_count = min(idle_count, self._count_spare_workers(min_seconds))
+            large_count = int(_LONG_JOB_SHARES[_LONG_JOB_SECONDS] * len(self._list_workers(work)))
+            max_count = min(idle_count, self._count_spare_workers(min_seconds), large_count or 1)
             return deadlines.find_parallel_split(work, self._now, max_count)
         worker_count = self._count_workers(_LONG_JOB_SHARES[min_seconds])
         reduction = deadlines.choose_reduction(*self._list_very_long_backlog(), worker_count)
