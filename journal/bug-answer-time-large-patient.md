@@ -18,7 +18,7 @@ an independent model tester found that 63 to 80 of 500 runs of one example then 
 and 25 ms.
 
 **Second fix.** A plan with a sort or a costly function still revealed her. p now covers every patient whom the plan includes. Up to 9 ms
-that is 100,000 rows, which holds for all 150 request files in the repository. A costlier plan gets a public limit on stored rows, and a noised count of
+that is 100,000 rows, which holds for all examples. A costlier plan gets a public limit on stored rows, and a noised count of
 the patients past it. Those patients get blocks of their own, since a kernel may evaluate a whole block. Requests from 0.1 and 0.2 must release
 what was approved, so they are padded in full. The estimate gained two measured terms: a sort by a wide value (7.7 ms for 100,000 costs,
 against 2 ms), and further aggregates over pairs (a deviation took 0.41 s, against 0.11 s).
@@ -30,8 +30,13 @@ against 2 ms), and further aggregates over pairs (a deviation took 0.41 s, again
 | Refuse her at import | It rejects supported data |
 | Pad by the snapshot's largest patient | It shows her to everyone |
 
-**Its cost.** A plan with a window or a sort is padded to at least 84 ms, where it was 25 ms, so three workers may not finish 500 runs of it
-in 30 s. A costly request from 0.1 or 0.2 is padded up to 24 times as long; a new revision gets the row limit instead. A later change of the
+An independent model tester then found the estimate wrong in both directions. It counted one sort per operator, so three wide distinct counts added 15 p.
+It also charged a text function per row where the kernels use a table, so an approved code list over `coalesce` needed 42 s, and a sort for rows that are in order
+already, so 25 of 500 runs of an example failed. Sorts are now counted per aggregate and per word of keys, as the kernels execute them
+(`tests/privacy/test_sort_estimates.py`).
+
+**Its cost.** A plan with a sort is padded to at least 84 ms, where it was 25 ms, so three workers may not finish 500 runs of it
+in 30 s. A costly request from 0.1 or 0.2 is padded up to 24 times as long, which can pass the default deadline; a new revision gets the row limit instead. A later change of the
 estimate must keep the limits of version 3, since they are part of a release.
 
 **What remains.** A request from 0.1 over pairs would be padded for hours, and a limit would change what was approved. The other uncovered

@@ -9,6 +9,7 @@ uncharged, 3 times of 3, and without her it completed.
 
 **Fix.** The estimate multiplies by half the length, so such SQL needs the same long deadline on any data. Searches and trims count the product of both texts' lengths.
 A pattern's size now comes from the parser that limits it, which also expands Unicode classes.
+Text lengths come from the check that limits them too: another model tester hid a long text in the replacement of an empty match.
 
 **Cost.** The estimate for that statistic is 21 times its measured time.
 

@@ -126,7 +126,7 @@ def test_a_constant_table_is_costly_only_if_its_rows_overlap(condition, largest_
 
     seconds = estimate_seconds((f"E{100 + i}", i, i) for i in range(40))
     # The largest patient's time is that of one sort.
-    sort_seconds = pytest.approx(0.0021, rel=0.05)
+    sort_seconds = pytest.approx(0.0036, rel=0.05)
     assert seconds == (sort_seconds if largest_patient_seconds else _CLASS_SECONDS["linear"])
     assert estimate_seconds((f"E{i // 39}", 0, i) for i in range(40)) > 2 * seconds
 

@@ -102,13 +102,28 @@ def test_estimate_covers_the_measured_time_of_a_deviation_over_pairs():
     [
         "regexp_replace({0}, '[Qb]*Q[Qb]{{300}}z|[Qb]', 'x', 'g') = 'x'",
         "regexp_replace({0}, '[Qb]*Q([Qb]{{20}})(?i){{15}}z|[Qb]', 'x', 'g') = 'x'",
+        "regexp_replace(replace(regexp_replace(lpad(diagnosis_code, 0, 'a'), '^', '{1}'), "
+        "'c', 'Q'), '[Qb]*Q[Qb]{{300}}z|[Qb]', 'x', 'g') = 'x'",
     ],
 )
 def test_padding_covers_a_replacement_that_rescans_the_text_of_her_code(tmp_path, condition):
     text = "".join(np.random.default_rng(0).choice(["b", "c"], 800))
-    condition = condition.format(f"replace('{text}', 'c', if(diagnosis_code > '', 'Q', 'R'))")
+    condition = condition.format(f"replace('{text}', 'c', if(diagnosis_code > '', 'Q', 'R'))", text)
     plan = compile_plan(f"SELECT count(*) FROM visits WHERE {condition}")
     prepared = prepare_statistic(plan, open_snapshot(write_patient(tmp_path, 1)))
     start_time = time.thread_time()
     prepared.execute({})
     assert time.thread_time() - start_time < 4 * plan.patient_seconds
+
+
+@pytest.mark.parametrize(
+    "pattern", [r"\C{1,99}" * 90, "a{0,999}" * 9, r"\pL{13}"], ids=["bytes", "optional", "letters"]
+)
+def test_padding_covers_a_pattern_that_only_her_row_causes_to_be_compiled(tmp_path, pattern):
+    plan = compile_plan(f"""SELECT count(*) FROM (SELECT max(total_cost) AS cost FROM visits
+        GROUP BY patient_id) WHERE regexp_matches(cost::VARCHAR, '{pattern}')""")
+    prepared = prepare_statistic(plan, open_snapshot(write_patient(tmp_path, 1)))
+    prepared.execute({})
+    start_time = time.thread_time()
+    prepared.execute({})
+    assert time.thread_time() - start_time < 3 * plan.patient_seconds

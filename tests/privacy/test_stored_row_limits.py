@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.synthetic import generate_batches
+from riverbend.query.analysis.warnings import list_warnings
 from riverbend.query.compiler import compile_statistic
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
@@ -42,6 +43,11 @@ def test_only_patients_past_the_limit_are_left_out_and_counted(snapshot):
     assert assert_same_values(plan, snapshot, {}).tolist() == [101, 2]
     parts = [prepare_statistic(plan, snapshot).execute({}, index, 40) for index in range(40)]
     assert np.sum(parts, 0).tolist() == [101, 2]
+
+
+def test_a_warning_states_the_limit():
+    [warning] = list_warnings(compile_plan(COSTLY_SQL), SCHEMA)
+    assert "more than 8,192 stored rows" in warning
 
 
 def test_no_function_is_evaluated_on_the_rows_of_a_left_out_patient(snapshot, monkeypatch):

@@ -111,16 +111,17 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         with locate_refusals(select):
             aggregations[index] = _finish_aggregation(aggregations[index], compilation)
     columns_read = _list_columns_read(aggregations, schema)
-    memory = KernelMemory(aggregations, compilation.cardinalities, compilation.checks.text_lengths)
-    duckdb_reason = memory.find_duckdb_reason()
-    costs = CostAnalysis(compilation.cardinalities, compilation.inference)
-    cost_class = costs.find_cost_class(aggregations, uses_duckdb=duckdb_reason is not None)
     cardinalities, texts = compilation.cardinalities, compilation.checks.text_lengths
+    memory = KernelMemory(aggregations, cardinalities, texts, compilation.inference)
+    # The executor can change the release, which an earlier request has to keep.
+    duckdb_reason = memory.find_duckdb_reason(counts_tables=not statistic.is_before_version_3)
+    costs = CostAnalysis(cardinalities, compilation.inference)
+    cost_class = costs.find_cost_class(aggregations, uses_duckdb=duckdb_reason is not None)
     arguments = cost_class, duckdb_reason is not None, statistic.is_version_1
     aggregations = [add_row_limits(item, cardinalities, texts, *arguments) for item in aggregations]
     aggregations = list(map(project_shared_expressions, aggregations))
     estimate_seconds = functools.partial(
-        estimate_patient_seconds, cardinalities, compilation.inference, *arguments
+        estimate_patient_seconds, cardinalities, compilation.inference, texts, schema, *arguments
     )
     if limits_time and not statistic.is_before_version_3:
         aggregations = list(add_time_limits(aggregations, estimate_seconds))
@@ -133,7 +134,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         estimate_seconds(aggregations),
         duckdb_reason,
         max(limits.MAX_PATIENT_BYTES // 2 // memory.row_bytes, 1),
-        min(memory.patient_bytes, limits.MAX_PATIENT_BYTES),
+        limits.MAX_PATIENT_BYTES if duckdb_reason else memory.patient_bytes + memory.table_bytes,
     )
 
 

@@ -46,6 +46,7 @@ from riverbend.model.expressions import (
     get_column_names,
     walk_expression,
 )
+from riverbend.query.analysis.lookup_tables import discards_text_tables
 from riverbend.query.limits import MAX_BOUND_CONSTANT_ROWS
 from riverbend.query.rewriting import list_expressions
 
@@ -201,9 +202,11 @@ def _bind_lookup(binder: Binder, join: relations.Join, table: relations.Values) 
         has_match, tests = keyed
     elif len(table.rows) <= MAX_BOUND_CONSTANT_ROWS:
         expressions = _select_branches(binder, join.condition or Constant(True, BOOLEAN), table)
+        # The first row's tables are kept, with those that all rows share.
+        discards_tables = discards_text_tables(join)
         conditions = [
-            _bind_condition(binder, expression, table, row)
-            for expression, row in zip(expressions, table.rows, strict=True)
+            _bind_condition(binder, expression, table, row, discards_tables and index > 0)
+            for index, (expression, row) in enumerate(zip(expressions, table.rows, strict=True))
         ]
         has_match = to_condition(binder.combine_logic("or", conditions))
         tests = [test for test in map(to_table, conditions) if test]
@@ -271,11 +274,15 @@ def _select_branches(
 
 
 def _bind_condition(
-    binder: Binder, condition: Expression, table: relations.Values, row: Sequence[Expression]
+    binder: Binder,
+    condition: Expression,
+    table: relations.Values,
+    row: Sequence[Expression],
+    discards_tables: bool,
 ) -> Term:
     for column, expression in zip(table.columns, row, strict=True):
         binder.define_column(column, binder.bind_term(expression))
-    return binder.bind_term(condition)
+    return binder.bind_uncached(condition) if discards_tables else binder.bind_term(condition)
 
 
 def _look_up_columns(

@@ -163,6 +163,16 @@ class Binder:
             self._batch_cache[key] = facts, result
         return result
 
+    def bind_uncached(self, expression: Expression) -> Term:
+        """Like bind_term, but keep none of the intermediate tables that no cache had before."""
+        caches: list[dict[Any, Any]] = [self._static_cache, self._batch_cache, self._terms]
+        sizes = list(map(len, caches))
+        term = self.bind_term(expression)
+        for cache, size in zip(caches, sizes, strict=True):
+            while len(cache) > size:
+                cache.popitem()
+        return term
+
     def bind_terms(self, expressions: Iterable[Expression | None]) -> list[Term]:
         """Return the term of each expression that is present."""
         return [self.bind_term(item) for item in expressions if item is not None]

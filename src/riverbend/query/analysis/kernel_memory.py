@@ -28,6 +28,8 @@ from riverbend.model.relations import (
 from riverbend.query import limits
 from riverbend.query.analysis.cardinality import CardinalityAnalysis, evaluate_bound
 from riverbend.query.analysis.constant_matches import count_constant_matches
+from riverbend.query.analysis.inference import DomainInference
+from riverbend.query.analysis.lookup_tables import LookupTables, discards_text_tables
 from riverbend.query.analysis.text_lengths import TextLengthCheck
 from riverbend.query.plan import Aggregation
 from riverbend.query.rewriting import list_expressions
@@ -37,6 +39,8 @@ _VALUE_BYTES = {"boolean": 1, "date": 4}
 _OPERATOR_BYTES = 24
 _TEXT_OBJECT_BYTES = 80
 _CHARACTER_BYTES = 4
+# The flag of NULL and the truth values of a table's entry. Its value is also held as a code.
+_ENTRY_BYTES = 3
 
 
 class KernelMemory:
@@ -47,22 +51,54 @@ class KernelMemory:
         aggregations: Sequence[Aggregation],
         cardinalities: CardinalityAnalysis,
         texts: TextLengthCheck,
+        inference: DomainInference,
     ) -> None:
         self._cardinalities = cardinalities
         self._texts = texts
+        self._inference = inference
         self._row_counts: dict[int, int] = {}
         steps = list(map(self._list_steps, aggregations))
         self.patient_bytes = max(sum(count * size for count, size in item) for item in steps)
         self.row_bytes = max(sum(size for _, size in item) for item in steps)
+        # The lookup tables with several entries for each text that only she has.
+        self.table_bytes = sum(map(self._measure_tables, aggregations))
 
-    def find_duckdb_reason(self) -> str | None:
+    def find_duckdb_reason(self, counts_tables: bool) -> str | None:
         """Return why DuckDB executes the plan, or None if the kernels do."""
-        if self.patient_bytes <= limits.MAX_PATIENT_BYTES:
+        byte_count = self.patient_bytes + self.table_bytes * counts_tables
+        if byte_count <= limits.MAX_PATIENT_BYTES:
             return None
         return (
-            f"its intermediate values could take {self.patient_bytes / 2**30:.1f} GiB for one "
+            f"its intermediate values could take {byte_count / 2**30:.1f} GiB for one "
             f"patient, and the limit of the kernels is {limits.MAX_PATIENT_BYTES / 2**30:g} GiB"
         )
+
+    def _measure_tables(self, aggregation: Aggregation) -> int:
+        tables, byte_count = LookupTables(aggregation.input, self._inference), 0
+        for part in (aggregation, *walk_relation(aggregation.input)):
+            nodes = list_distinct_nodes(*list_expressions(part))
+            functions = [node for node in nodes if isinstance(node, Operation | Call)]
+            row_count, kept_nodes = 1, set[Expression](functions)
+            if isinstance(part, Join) and isinstance(part.right, Values):
+                if len(part.right.rows) <= limits.MAX_BOUND_CONSTANT_ROWS:
+                    row_count = len(part.right.rows)
+                if discards_text_tables(part):
+                    # A function without a table reads the tables of its arguments for each row.
+                    readers = (n for n in functions if not tables.count_entries_per_text(n, 1))
+                    kept_nodes = {item for node in readers for item in node.arguments}
+                    kept_nodes.update(list_expressions(part))
+            for node in functions:
+                copy_count = row_count if node in kept_nodes else min(row_count, 2)
+                # _list_steps covers a table with one entry per text.
+                if (count := tables.count_entries_per_text(node, copy_count)) > 1:
+                    byte_count += count * self._measure_entry(node)
+        return byte_count * limits.MAX_PATIENT_ROW_COUNT
+
+    def _measure_entry(self, node: Expression) -> int:
+        byte_count = _ENTRY_BYTES + 2 * _VALUE_BYTES.get(node.type.kind, 8)
+        if isinstance(node, Call) and node.type == TEXT:
+            byte_count += _TEXT_OBJECT_BYTES + _CHARACTER_BYTES * self._measure_text(node)
+        return byte_count
 
     def _list_steps(self, aggregation: Aggregation) -> list[tuple[int, int]]:
         """Return the row count and the bytes per row of everything that is computed."""

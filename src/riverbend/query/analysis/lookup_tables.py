@@ -2,8 +2,28 @@
 
 import math
 
-from riverbend.model.expressions import DOUBLE, TEXT, Call, Column, Expression, Operation
-from riverbend.model.relations import Project, Relation, Values, get_columns, walk_relation
+from riverbend.model.expressions import (
+    BOOLEAN,
+    DOUBLE,
+    TEXT,
+    Call,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+    Parameter,
+    get_column_names,
+    list_distinct_nodes,
+)
+from riverbend.model.relations import (
+    Join,
+    Project,
+    Relation,
+    Values,
+    get_columns,
+    get_output_names,
+    walk_relation,
+)
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.functions import MAX_JOINT_TABLE_SIZE, MAX_TABLE_SIZE, NOMINAL_DICTIONARY_SIZE
 
@@ -17,6 +37,7 @@ class LookupTables:
         self._origins = {
             column: node for node in walk_relation(relation) for column in get_columns(node)
         }
+        self._result_counts: dict[Expression, float] = {}
         self._sources: dict[Expression, frozenset[Column]] = {}
 
     def find_sources(self, expression: Expression) -> frozenset[Column]:
@@ -46,6 +67,47 @@ class LookupTables:
         ]
         return math.prod(counts) <= (MAX_JOINT_TABLE_SIZE if counts[1:] else MAX_TABLE_SIZE)
 
+    def count_entries_per_text(self, expression: Expression, constant_row_count: int) -> int:
+        """Return the entries that each text of a stored dictionary adds to expression's tables.
+
+        A join binds its condition for each of the constant_row_count rows of its constant table.
+        """
+        sources = self.find_sources(expression)
+        stored = [item for item in sources if not isinstance(self._origins[item], Values)]
+        if not any(map(self._has_dictionary, stored)) or not self.has_table(expression):
+            return 0
+        if stored[1:] and not _may_have_joint_table(expression):
+            return 0
+        count = int(math.prod(map(self._count_values, stored))) // NOMINAL_DICTIONARY_SIZE
+        return count * (constant_row_count if len(stored) < len(sources) else 1)
+
+    def _has_dictionary(self, column: Column) -> bool:
+        return column.type == TEXT and self._count_values(column) == NOMINAL_DICTIONARY_SIZE
+
+    def count_results(self, expression: Expression) -> float:
+        """Return how many codes the kernels give `expression`. A function of few has a table."""
+        if expression not in self._result_counts:
+            count = math.prod(map(float, map(self._count_values, self.find_sources(expression))))
+            arguments = expression.arguments if isinstance(expression, Operation | Call) else ()
+            variables = [item for item in arguments if self.find_sources(item)]
+            match expression:
+                case Column() if isinstance(origin := self._origins[expression], Project):
+                    definitions = {item.output: item.expression for item in origin.definitions}
+                    variables = [definitions[expression]]
+                case Operation("case" | "coalesce") if expression.type == TEXT:
+                    variables = [item for item in arguments if item.type == expression.type]
+                case Operation("add" | "subtract") if all(
+                    isinstance(item, Column) for item in variables
+                ):
+                    pass
+                case Operation("modulo", (_, Constant(int(divisor)))):
+                    count = min(count, 2 * abs(divisor))
+                case _ if variables[1:]:
+                    variables = []
+            count = min(count, sum(map(self.count_results, variables)) or count)
+            self._result_counts[expression] = min(count, 3) if expression.type == BOOLEAN else count
+        return self._result_counts[expression]
+
     def _count_values(self, column: Column) -> float:
         if isinstance(origin := self._origins[column], Values):
             return len(origin.rows)
@@ -55,3 +117,22 @@ class LookupTables:
         if column.type == TEXT:
             return NOMINAL_DICTIONARY_SIZE
         return math.inf if column.type == DOUBLE else domain.high - domain.low + 1
+
+
+def discards_text_tables(join: Join) -> bool:
+    """Tell whether the kernels keep only the result of the condition for each constant row.
+
+    Its tables of texts are large. With a parameter, each run would have to compute them again.
+    """
+    nodes = list_distinct_nodes(join.condition) if join.condition else []
+    names = get_output_names(join.right)
+    columns = (get_column_names(n) for n in nodes if isinstance(n, Call) and n.type == TEXT)
+    has_parameter = any(isinstance(node, Parameter) for node in nodes)
+    return not has_parameter and any(item & names and item - names for item in columns)
+
+
+def _may_have_joint_table(expression: Expression) -> bool:
+    """Tell whether the kernels tabulate expression over combinations of several columns."""
+    if isinstance(expression, Operation):
+        return any(item.type == TEXT for item in (expression, *expression.arguments))
+    return isinstance(expression, Call)

@@ -7,8 +7,6 @@ The factors were measured in journal/review-of-privacy.md.
 import math
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from riverbend.model.expressions import (
     DOUBLE,
     TEXT,
@@ -31,6 +29,7 @@ from riverbend.model.relations import (
     get_output_names,
     walk_relation,
 )
+from riverbend.model.schema import Schema
 from riverbend.query import limits
 from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis, evaluate_bound
 from riverbend.query.analysis.constant_matches import count_constant_matches
@@ -38,7 +37,10 @@ from riverbend.query.analysis.costs import sorts_rows
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.join_search import is_searched
 from riverbend.query.analysis.lookup_tables import LookupTables
-from riverbend.query.analysis.pattern_checks import measure_regexp
+from riverbend.query.analysis.pattern_checks import estimate_compilation_time, measure_regexp
+from riverbend.query.analysis.sort_costs import MERGE_TIME, SortCosts, find_first_row_markers
+from riverbend.query.analysis.text_lengths import TextLengthCheck
+from riverbend.query.functions import MAX_TABLE_SIZE
 from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 from riverbend.query.plan import Aggregation, CostClass
 from riverbend.query.rewriting import list_expressions
@@ -58,10 +60,8 @@ _READ_SECONDS, _DUCKDB_READ_SECONDS = 0.0004, 0.02
 # An idle hospital pads a run to this many times the estimate, and needs this much time besides.
 _MIN_PADDING_RATIO, _RUN_OVERHEAD_SECONDS = 43, 2
 # All times are in nanoseconds. These are per row.
-_SIMPLE_TIME, _DOUBLE_TIME, _OPERATOR_TIME, _SORT_TIME, _TEXT_TIME = 0.25, 4, 2, 30, 1000
+_SIMPLE_TIME, _DOUBLE_TIME, _OPERATOR_TIME, _TEXT_TIME = 0.25, 4, 2, 1000
 _SLIDING_DISTINCT_TIME = 300
-# A sort by a value with too many possible values for a lookup table takes this much longer.
-_WIDE_SORT_TIME = 130
 # Over this many rows, each aggregate after the two of a mean waits this long for main memory.
 _MIN_UNCACHED_AGGREGATE_ROWS, _UNCACHED_AGGREGATE_TIME = 2**20, 22
 _FUNCTION_TIMES = {
@@ -108,6 +108,8 @@ _NATIVE_UNITS = {
 def estimate_patient_seconds(
     cardinalities: CardinalityAnalysis,
     inference: DomainInference,
+    texts: TextLengthCheck,
+    schema: Schema,
     cost_class: CostClass,
     uses_duckdb: bool,
     is_version_1: bool,
@@ -116,7 +118,7 @@ def estimate_patient_seconds(
     """Return the time of the plan's cost class, or of its operators if they take longer."""
 
     def estimate_seconds(row_count: int) -> float:
-        arguments = row_count, uses_duckdb, cardinalities, inference
+        arguments = row_count, uses_duckdb, cardinalities, inference, texts, schema
         return sum(_PatientTime(item, *arguments).estimate_seconds() for item in aggregations)
 
     has_pairs = cost_class.endswith("_pairs")
@@ -144,13 +146,18 @@ class _PatientTime:
         uses_duckdb: bool,
         cardinalities: CardinalityAnalysis,
         inference: DomainInference,
+        texts: TextLengthCheck,
+        schema: Schema,
     ) -> None:
         self._aggregation = aggregation
         self._row_count = row_count
         self._uses_duckdb = uses_duckdb
         self._cardinalities = cardinalities
         self._tables = LookupTables(aggregation.input, inference)
+        markers = () if uses_duckdb else find_first_row_markers(aggregation)
+        self._sorts = SortCosts(schema, self._tables, cardinalities, markers)
         self._inference = inference
+        self._texts = texts
         self._row_counts: dict[int, int] = {}
         nodes = list(walk_relation(aggregation.input))
         # The ids of the relations whose row counts have a product of at most max_row_product.
@@ -176,19 +183,14 @@ class _PatientTime:
             return self._lengths[node]
         if isinstance(node, Operation | Call):
             lengths = list(map(self._measure_text, node.arguments))
-            match node.function if isinstance(node, Call) else None:
-                case "concat":
-                    length = sum(lengths)
-                case "replace" | "regexp_replace":
-                    length = lengths[0] * max(lengths[2], 1)
-                case "lpad" | "rpad":
-                    length = max(int(item or 0) for item in self._list_values(node.arguments[1]))
-                case None:
-                    length = max(lengths)
-                case _:
-                    length = lengths[0] or max(*lengths, _CODE_LENGTH)
+            if isinstance(node, Operation):
+                length = max(lengths)
+            elif node.type == TEXT and any(item.type == TEXT for item in node.arguments):
+                length = int(self._texts.bound_length(node, lengths))
+            else:
+                length = _CODE_LENGTH
         elif node.type == TEXT and not get_column_names(node):
-            length = max(len(str(item)) for item in self._list_values(node))
+            length = int(self._texts.bound_length(node, ()))
         else:
             length = self._max_length
         self._lengths[node] = min(max(length, 0), limits.MAX_TEXT_LENGTH) * (node.type == TEXT)
@@ -208,6 +210,13 @@ class _PatientTime:
             return 0
         size = self._measure_pattern(node.arguments[1])
         return size * _REGEXP_BYTE_TIME * (size > limits.MAX_REGEXP_SIZE)
+
+    def _estimate_repeated_compilation_time(self, node: Expression) -> int:
+        """Without a lookup table, the kernels compile a pattern for each block that has a row."""
+        if self._uses_duckdb or not (isinstance(node, Call) and node.function.startswith("regexp")):
+            return 0
+        patterns = self._list_values(node.arguments[1])
+        return max(estimate_compilation_time(str(item)) for item in patterns)
 
     def _estimate_text_time(self, node: Expression) -> int:
         """Return the time of one evaluation that grows with the lengths of its text and pattern."""
@@ -244,27 +253,24 @@ class _PatientTime:
         if not isinstance(relation, Group | Join | Window):
             return time
         functions = relation.functions if isinstance(relation, Window) else relation.aggregates
-        row_time = _OPERATOR_TIME * max(len(functions), 1) + _SORT_TIME * self._sorts_rows(relation)
+        row_time = _OPERATOR_TIME * max(len(functions), 1)
+        sort_time = self._sorts.estimate_row_time(relation)
         if row_count > _MIN_UNCACHED_AGGREGATE_ROWS:
             row_time += max(len(functions) - 2, 0) * _UNCACHED_AGGREGATE_TIME
-        elif not all(map(self._tables.has_table, _list_sorted_values(relation))):
-            row_time += _WIDE_SORT_TIME
+            # Pairs repeat each value in runs, which merge more quickly.
+            sort_time //= 2
+        row_time += max(sort_time, MERGE_TIME * self._uses_duckdb * sorts_rows(relation))
         if isinstance(relation, Window):
             names = [item.function for item in relation.functions if item.frame.start]
             time += names.count("count_distinct") * row_count * _SLIDING_DISTINCT_TIME
         return time + _weigh_rows(row_count) * row_time
 
-    def _sorts_rows(self, relation: Group | Join | Window) -> bool:
-        if isinstance(relation, Group) and not relation.keys and not self._uses_duckdb:
-            # The kernels count the distinct values of a small domain with a table.
-            aggregates = tuple(
-                item
-                for item in relation.aggregates
-                if item.function != "count_distinct"
-                or not (item.argument and self._tables.has_table(item.argument))
-            )
-            relation = replace(relation, aggregates=aggregates)
-        return sorts_rows(relation)
+    def _has_argument_table(self, node: Operation | Call) -> bool:
+        """Tell whether the kernels tabulate node over the codes of its one variable argument."""
+        variables = [item for item in node.arguments if self._tables.find_sources(item)]
+        if self._uses_duckdb or variables[1:] or _may_raise(node):
+            return False
+        return self._tables.count_results(variables[0]) <= MAX_TABLE_SIZE // 2
 
     def _reads_several_columns(self, join: Join) -> bool:
         sources = self._tables.find_sources(join.condition) if join.condition else ()
@@ -317,8 +323,12 @@ class _PatientTime:
                 exception_count = sum(map(_may_raise, walk_expression(node)))
                 call_time = _KERNEL_CALL_TIME + exception_count * _DUCKDB_CALL_TIME
                 row_time = _SIMPLE_TIME
+            elif self._has_argument_table(node):
+                call_time, row_time = _KERNEL_CALL_TIME, _SIMPLE_TIME
+                stack += node.arguments
             else:
                 row_time = max(row_time, self._estimate_text_time(node))
+                call_time += self._estimate_repeated_compilation_time(node)
                 stack += node.arguments
             times[node] = call_time + _weigh_rows(row_count) * row_time
         return sum(times.values())
@@ -330,13 +340,6 @@ def _binds_constant_rows(join: Join) -> bool:
         and len(join.right.rows) <= limits.MAX_BOUND_CONSTANT_ROWS
         and join.kind != "aggregate"
     )
-
-
-def _list_sorted_values(relation: Group | Join | Window) -> list[Expression]:
-    if isinstance(relation, Window):
-        return [key.expression for key in relation.order_by[:1]]
-    quantiles = (item for item in relation.aggregates if item.function.startswith("quantile"))
-    return [item.argument for item in quantiles if item.argument]
 
 
 def _weigh_rows(row_count: int) -> float:

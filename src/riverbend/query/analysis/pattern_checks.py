@@ -2,7 +2,7 @@
 
 import itertools
 import re
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from riverbend.model.expressions import (
     TEXT,
@@ -32,6 +32,8 @@ _REGEXP_TOKEN_PATTERN = re.compile(
 )
 # A class such as \pL compiles to about as many instructions as this many bytes of a pattern.
 _UNICODE_CLASS_SIZE = 1500
+# Nanoseconds of compilation. RE2's time is quadratic in the optional elements of a pattern.
+_LITERAL_TIME, _CLASS_TIME, _UNICODE_CLASS_TIME, _BRANCH_PAIR_TIME = 10_000, 30_000, 3_000_000, 7
 
 
 class PatternCheck:
@@ -116,19 +118,52 @@ def _check_regexp_sizes(patterns: Iterable[Value]) -> None:
 
 def measure_regexp(pattern: str) -> int:
     """Return the bytes of `pattern` after each counted repetition is expanded."""
-    # For each open group, the size of each of its items.
+
+    def count_bytes(token: re.Match[str]) -> int:
+        if token["counts"] or token["skipped"]:
+            return 0
+        return len(token[0].encode()) + _UNICODE_CLASS_SIZE * _count_unicode_classes(token)
+
+    return _sum_expanded_tokens(pattern, count_bytes)
+
+
+def estimate_compilation_time(pattern: str) -> int:
+    """Return the nanoseconds in which DuckDB compiles `pattern`."""
+
+    def estimate_token_time(token: re.Match[str]) -> int:
+        is_class = token[0][0] in ".[\\"
+        time = _CLASS_TIME if is_class else _LITERAL_TIME
+        return time + _UNICODE_CLASS_TIME * _count_unicode_classes(token)
+
+    def count_branches(token: re.Match[str]) -> int:
+        if token["counts"]:
+            low, comma, high = token["counts"].partition(",")
+            return max(int(high or 0) - int(low), 1) if comma else 0
+        return token[0] in ("?", "*", "+")
+
+    time = _sum_expanded_tokens(pattern, estimate_token_time)
+    return time + _BRANCH_PAIR_TIME * _sum_expanded_tokens(pattern, count_branches) ** 2
+
+
+def _count_unicode_classes(token: re.Match[str]) -> int:
+    return token[0].lower().count("\\p")
+
+
+def _sum_expanded_tokens(pattern: str, get_weight: Callable[[re.Match[str]], int]) -> int:
+    # For each open group, the weight of each of its items.
     groups = [[0]]
     for token in _REGEXP_TOKEN_PATTERN.finditer(pattern):
         if token["counts"]:
             groups[-1][-1] *= max(1, *map(int, filter(None, token["counts"].split(","))))
+        if token["counts"] or token["skipped"]:
+            groups[-1][-1] += get_weight(token)
         elif token[0] == "(":
-            groups.append([1])
+            groups.append([get_weight(token)])
         elif token[0] == ")" and groups[1:]:
-            size = sum(groups.pop())
-            groups[-1].append(size)
-        elif not token["skipped"]:
-            class_count = token[0].lower().count("\\p")
-            groups[-1].append(len(token[0].encode()) + _UNICODE_CLASS_SIZE * class_count)
+            weight = sum(groups.pop())
+            groups[-1].append(weight)
+        else:
+            groups[-1].append(get_weight(token))
     return sum(map(sum, groups))
 
 

@@ -41,6 +41,12 @@ def list_warnings(
             "Filter or aggregate before joining, and carry fewer columns and shorter texts."
         )
     for aggregation in plan.aggregations:
+        if aggregation.limits_stored_rows:
+            warnings.add(
+                f"Patients with more than {aggregation.max_row_product:,} stored rows in a table "
+                "are left out and counted, because the SQL is costly for each row. To raise that "
+                "limit, use fewer sorts and fewer text, date or floating-point functions."
+            )
         for column, text in _list_compared_texts(aggregation, schema, parameters or {}):
             name, values = column.name, column.values
             if values and text not in values:

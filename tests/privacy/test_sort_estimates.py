@@ -1,0 +1,96 @@
+"""The estimate of a patient's time follows the sorts and tables that the kernels really use."""
+
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from riverbend.engine import _kernels as kernels
+from riverbend.engine.executor import prepare_statistic
+from riverbend.engine.scalars import row_functions
+from riverbend.owner.compute.slots import Slot
+from riverbend.query.compiler import compile_statistic
+from tests.engine.cases import load_case
+from tests.examples import EXAMPLES_DIRECTORY
+from tests.privacy.test_large_patients import SCHEMA
+from tests.privacy.test_stored_row_limits import write_patients
+from tests.query.harness import make_statistic
+from tests.simulation.hospital_model import HospitalModel
+
+GROUP = "(SELECT {} AS n FROM visits GROUP BY patient_id) WHERE n = 1"
+WINDOW = "(SELECT {} OVER (PARTITION BY patient_id {}) AS n FROM visits) WHERE n = 1"
+FIRST_ROW = WINDOW.format("row_number()", "ORDER BY total_cost, age")
+
+
+@pytest.fixture(scope="module")
+def snapshot(tmp_path_factory):
+    return write_patients(tmp_path_factory.mktemp("sorts"), [3000])
+
+
+def compile_without_row_limit(source):
+    statistic = make_statistic(f"SELECT count(*) FROM {source}")
+    return compile_statistic(replace(statistic, version=2), SCHEMA)
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        GROUP.format(" + ".join(f"count(DISTINCT total_cost * age + {n})" for n in range(3))),
+        GROUP.format(" + ".join(f"median(total_cost * {n} + age)" for n in range(1, 6))),
+        GROUP.format("count(DISTINCT diagnosis_code)"),
+        WINDOW.format("rank()", "ORDER BY sex, total_cost, hba1c") + " OR n = 3",
+        WINDOW.format(
+            "lag(age)", "ORDER BY sex" + "".join(f", total_cost * {n}01" for n in range(9))
+        ),
+        WINDOW.format("count(*)", ", total_cost, diagnosis_code"),
+        WINDOW.format("lag(age)", "ORDER BY admit_date"),
+        FIRST_ROW,
+        FIRST_ROW + " OR n = 3",
+    ],
+)
+def test_estimate_follows_the_number_of_wide_sorts(source, snapshot, monkeypatch):
+    plan = compile_without_row_limit(source)
+    monkeypatch.setattr(kernels, "sort_spans", sort_spans := Mock(wraps=kernels.sort_spans))
+    prepare_statistic(plan, snapshot).execute({})
+    # One such sort of 100,000 rows was measured to take 8 to 9 ms.
+    assert (
+        0.008 * sort_spans.call_count < plan.patient_seconds < 0.016 * sort_spans.call_count + 0.001
+    )
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        " OR ".join(f"coalesce(procedure_code, diagnosis_code) LIKE 'E{n}%'" for n in range(20)),
+        "upper(if(age > 9, procedure_code, diagnosis_code)) LIKE '%1'",
+        "dayname(admit_date + length_of_stay) = 'Friday'",
+        "dayname(admit_date + total_cost::INT) = 'Friday'",
+        "procedure_code || diagnosis_code LIKE '%1'",
+    ],
+    ids=range(5),
+)
+def test_text_function_is_costly_only_without_a_table(condition, snapshot, monkeypatch):
+    plan, evaluate = (
+        compile_without_row_limit(f"visits WHERE {condition}"),
+        Mock(wraps=row_functions._evaluate_rows),
+    )
+    monkeypatch.setattr(row_functions, "_evaluate_rows", evaluate)
+    prepare_statistic(plan, snapshot).execute({})
+    assert (plan.patient_seconds > 0.002) == evaluate.called
+
+
+SORTING_EXAMPLE = pytest.param(
+    "temporal/emergency_revisits",
+    marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="each margin holds a worker"
+    ),
+)
+
+
+@pytest.mark.parametrize("name", ["temporal/hba1c_change", "diabetes", SORTING_EXAMPLE])
+def test_three_workers_finish_a_burst_of_an_example_after_an_upgrade(name):
+    plan, _ = load_case(EXAMPLES_DIRECTORY / f"{name}.toml")
+    hospital, slot = HospitalModel(), Slot(plan.patient_seconds, 64, earlier_overrun_count=20)
+    works = [hospital.submit_run(slot, 0.002) for _ in range(500)]
+    hospital.run_for(30)
+    assert max(map(hospital.get_wait, works)) < 30

@@ -1,0 +1,75 @@
+"""The bound on memory covers the lookup tables that one patient's own codes enlarge."""
+
+import tracemalloc
+
+import pytest
+from msgspec.structs import replace
+
+from riverbend.engine.executor import prepare_statistic
+from riverbend.engine.memory import compute_min_memory_bytes
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.schema import load_schema
+from riverbend.owner.compute.memory_shares import divide_memory
+from riverbend.query.compiler import compile_statistic
+from riverbend.query.limits import MAX_PATIENT_BYTES, MAX_PATIENT_ROW_COUNT
+from tests.engine.test_engine_differential import assert_same_values
+from tests.examples import EXAMPLES_DIRECTORY
+from tests.privacy.test_large_patients import SCHEMA, compile_plan
+from tests.privacy.test_stored_row_limits import write_patients
+from tests.query.harness import make_statistic
+
+CODE_COUNT = 16_000
+PREFIXES = ", ".join(f"('{index}')" for index in range(100, 400))
+JOIN_SQL = f"""SELECT count(*) FROM visits JOIN (VALUES {PREFIXES}) t(prefix)
+    ON starts_with(diagnosis_code, prefix)"""
+
+
+@pytest.fixture(scope="module")
+def snapshot(tmp_path_factory):
+    codes = list(map(str, range(CODE_COUNT)))
+    return write_patients(tmp_path_factory.mktemp("codes"), [CODE_COUNT], diagnosis_code=codes)
+
+
+def build_sql(term, term_count):
+    return JOIN_SQL + "".join(" AND " + term.format(index + 2) for index in range(term_count))
+
+
+@pytest.mark.parametrize(
+    ("term", "term_count"),
+    [
+        ("", 0),
+        ("strpos(diagnosis_code, prefix) * {} < age", 3),
+        ("replace(diagnosis_code, prefix, '{}') <> '29'", 2),
+    ],
+)
+def test_bound_covers_the_tables_of_each_constant_row(snapshot, term, term_count):
+    plan = compile_plan(build_sql(term, term_count))
+    assert not plan.duckdb_reason
+    assert assert_same_values(plan, snapshot, {})[0] > 0
+    statistic = prepare_statistic(plan, snapshot)
+    tracemalloc.start()
+    try:
+        statistic.execute({})
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes * MAX_PATIENT_ROW_COUNT / CODE_COUNT < plan.patient_bytes
+
+
+def test_tables_past_the_limit_select_duckdb_unless_the_request_is_earlier():
+    statistic = make_statistic(build_sql("strpos(diagnosis_code, prefix) * {} < age", 10))
+    assert compile_statistic(statistic, SCHEMA).duckdb_reason
+    plan = compile_statistic(replace(statistic, version=2), SCHEMA)
+    assert not plan.duckdb_reason and plan.patient_bytes > MAX_PATIENT_BYTES
+
+
+def test_every_example_keeps_4096_rows_and_fits_every_worker_of_a_small_machine():
+    paths = list(EXAMPLES_DIRECTORY.rglob("*.toml"))
+    assert len(paths) > 30
+    for path in paths:
+        schema = load_schema("omop") if path.parent.name == "omop" else SCHEMA
+        plan = compile_statistic(load_request_draft(path).statistic, schema)
+        assert compute_min_memory_bytes(plan.patient_bytes) <= min(divide_memory(4 << 30, 4)), path
+        for aggregation in plan.aggregations:
+            assert aggregation.max_unchecked_rows >= 4096, path
+            assert not aggregation.limits_stored_rows, path
