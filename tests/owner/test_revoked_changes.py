@@ -252,3 +252,19 @@ def test_an_acknowledged_change_stands_after_a_revocation_and_a_restore_of_the_h
     store_revocation(harness.owner)
     harness.run_session()
     assert harness.read_facts() == expected
+
+
+@pytest.mark.parametrize("subject", ["name", "key"])
+def test_a_replayed_change_of_release_0_2_is_not_judged_by_a_later_revocation(subject):
+    """Replicas whose checkpoint has the change do not know its author's certificate."""
+    harness = RestoreHarness(is_upgraded=False)
+    harness.owner.set_policy(budget=50 * UNIT)
+    harness.owner.apply(commands.UpgradeRules)
+    revocations = RevocationList(1, frozenset(["stolen"]), b"pem")
+    if subject == "name":
+        revocations = replace(revocations, issue_limits={"CN=op": 1})
+    else:
+        revocations = replace(revocations, public_keys=frozenset([DATA_OWNER[1]]))
+    harness.owner.state.apply(0, encode(StoreRevocations(revocations)))
+    harness.run_session()
+    assert harness.owner.get_budget().policy.budget == 50 * UNIT

@@ -93,6 +93,7 @@ class ReportStream:
     def _build_claims(self) -> tuple[dict[int, Answer], collections.Counter[str]]:
         """Return the claims of the next report, and what they add to _sent_charges."""
         claims: dict[int, Answer] = {}
+        full_datasets: set[str] = set()
         byte_count, now, earlier_charges = 0, self._link.get_time(), self._sent_charges.copy()
         for position, debit in self._state.debits.outbox.items():
             if position > self._receipts.position or byte_count >= _MAX_PARTIAL_BYTES:
@@ -102,8 +103,11 @@ class ReportStream:
             may_send = self._is_receipted(debit) and self._may_send(debit)
             if may_send and self._risks_reserve(debit):
                 earlier_byte_count = self._timer.outstanding_byte_count + byte_count
-                is_timely = self._is_deliverable(debit, earlier_byte_count)
-                if not (is_timely and self._fits_in_window(debit)):
+                if not self._is_deliverable(debit, earlier_byte_count):
+                    continue
+                # Later, smaller charges would keep the window from ever having room for this one.
+                if debit.entry.dataset in full_datasets or not self._fits_in_window(debit):
+                    full_datasets.add(debit.entry.dataset)
                     continue
                 self._sent_charges[debit.entry.dataset] += debit.charge.epsilon
             if may_send or now >= self._query_times.get(position, now):

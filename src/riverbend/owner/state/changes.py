@@ -61,8 +61,10 @@ class Changes:
 
     def save_caller(self, nonce: bytes, command: commands.Change | commands.Decide) -> None:
         """Note the certificate that made a change or a decision."""
-        row = (nonce, encode(build_caller(command)))
-        self._store.execute("REPLACE INTO certificates VALUES (?, ?)", row)
+        # Commands of 0.1 and 0.2 name none, and only some replicas replay them under this release.
+        if command.serial_number:
+            row = (nonce, encode(build_caller(command)))
+            self._store.execute("REPLACE INTO certificates VALUES (?, ?)", row)
 
     def list_revoked_positions(self, after_position: int) -> set[int]:
         """Return the positions of the later changes and decisions of revoked certificates."""
