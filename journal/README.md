@@ -199,6 +199,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [What restores and strict release can still lose](bug-exceptions-of-strict-release-and-restores.md)
 - [Accepted SQL hung the compiler or a worker](bug-exponential-sql.md)
 - [An honest ledger export failed verification if a strict debit was refunded meanwhile](bug-export-races-strict-refund.md)
+- [`EXTRACT(DOW FROM ...)` was refused](bug-extract-day-of-week.md)
 - [A blob whose fsync had failed counted as a verified copy](bug-failed-blob-sync-counts-as-copy.md)
 - [After a failed fsync, the next reboot lost the log or the database](bug-failed-fsync-leaves-hole.md)
 - [Noise alone made results state that they were biased](bug-false-bias-notice.md)
@@ -257,6 +258,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Two new limits stopped requests that 0.1 or 0.2 had approved](bug-limits-stop-approved-requests.md)
 - [`E11.9 I10` ran as one code, and was paid for](bug-list-parameter-separators.md)
 - [A command could ignore Ctrl-C or SIGTERM](bug-lost-signal.md)
+- [A median of decimal sums crashed the compiler, and hid a paid result of 0.2](bug-median-of-unbounded-decimals.md)
 - [A failed write of `NAME.membership` was neither retried nor reported](bug-membership-write-not-retried.md)
 - [Running out of memory was a free, exact bit about one patient](bug-memory-failure-reveals-patient.md)
 - [A replica's status stated what it did not know](bug-misleading-replica-status.md)
@@ -283,7 +285,9 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A quoted fraction in arithmetic was rounded to an integer](bug-quoted-fraction.md)
 - [The random checks missed kinds of fault, and three deliberate bugs](bug-random-checks-miss-fault-kinds.md)
 - [A rank by a ratio was inverted](bug-rank-by-ratio.md)
+- [One rare category made all empty cells count again](bug-rare-category-fills-empty-cells.md)
 - [A ratio of two separately bounded counts was biased](bug-ratio-of-separate-counts.md)
+- [Three spellings of a ratio kept different rows](bug-ratio-spellings.md)
 - [A rebooted majority waits while one replica is down](bug-rebooted-majority-waits.md)
 - [A rebuilt result lost a contributor, or gave another reason](bug-rebuilt-result-guesses-exclusions.md)
 - [A rebuilt result included a partial whose debit was voided](bug-rebuilt-result-has-voided-partial.md)
@@ -293,6 +297,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [An approval that was refused applied when a paused follower resumed](bug-refused-approval-applies-later.md)
 - [Runs that got a definite refusal were executed and charged](bug-refused-runs-are-charged.md)
 - [After a hub restore, a removal or a power loss refunded a partial that had been read](bug-removal-refunds-released-partial.md)
+- [`group remove` could take away the only copies of a dataset](bug-removal-takes-snapshot-copies.md)
 - [After a restore, a removed data owner could export the ledger](bug-removed-data-owner-exports-after-restore.md)
 - [A restored hub refused a removed hospital's sync, and that hospital's next restore lost its debits](bug-removed-hospital-cannot-sync.md)
 - [The recovery of a removed hospital stopped the hub for 7 to 18 s](bug-removed-hospital-recovery-stalls-hub.md)
@@ -333,6 +338,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Totals shared their simulated noise](bug-shared-replicates.md)
 - [A shared scan revealed whether it had finished by its deadline](bug-shared-scan-interrupt.md)
 - [With slow hub disks, one finished run blocked its hospital until that run's deadline](bug-slow-hub-repeats-envelope.md)
+- [A slow link reserved the budget, run after run](bug-slow-link-reserves-budget.md)
 - [On a slow link, pulls, reports and results were repeated without end](bug-slow-links-repeat-transfers.md)
 - [The difference of two small groups' means had the interval (0, 0)](bug-small-group-intervals.md)
 - [At epsilon 7, the interval of a total over many cells covered 25% of the time](bug-small-noise-interval.md)
@@ -341,6 +347,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The interval of a quantile of sparse values covered in half of the runs](bug-sparse-quantile-interval.md)
 - [Two checker rules reported correct histories](bug-stale-supersession-and-budget-checks.md)
 - [A subquery over noised cells made every interval infinite](bug-subquery-infinite-intervals.md)
+- [A sum of no values counted as 0 in aggregates over cells](bug-sum-of-no-values.md)
 - [A call outlasted `timeout_seconds` while its connection was transferring](bug-transfer-outlasts-timeout.md)
 - [IN over a series used only its first 2,001 terms](bug-truncated-series.md)
 - [Types and functions differed from DuckDB](bug-types-and-functions.md)

@@ -113,6 +113,72 @@ def test_a_sum_of_counts_is_as_narrow_over_cells_that_may_be_empty(query):
     assert widths[0] == pytest.approx(widths[1], rel=0.25)
 
 
+FILTERED_SUMS = """FROM (SELECT sum(length_of_stay) FILTER (WHERE age < 4) AS s, count(*) AS c
+    FROM visits GROUP BY age)"""
+SERIES = "FROM range(30) AS keys(k) LEFT JOIN cells USING (k)"
+
+
+@pytest.mark.parametrize("aggregate", ["avg(s)", "min(s)", "count(s)", "sum(s + 5000)"])
+def test_a_filtered_sum_without_values_may_be_null(aggregate):
+    sql = f"SELECT {aggregate} AS x, sum(c) {FILTERED_SUMS}"
+    release = compile_sql(sql, 1, keys={"age": list(range(12))}).release
+    totals = [500_000] * 4 + [0] * 8 + [9_000] * 12 + [0] * len(release.cutoff_components)
+    expected = {"avg": 500_000, "min": 500_000, "cou": 4, "sum": 2_020_000}[aggregate[:3]]
+    assert is_covered(
+        combine_partials(release, [totals], 100 * EPSILON, {}).intervals[0]["x"], expected
+    )
+
+
+@pytest.mark.parametrize("aggregate", ["sum(s)", "avg(coalesce(s, 0))"])
+def test_a_sum_is_as_narrow_over_sums_that_may_be_null(aggregate):
+    sql = f"SELECT {aggregate} AS x, sum(c) {FILTERED_SUMS}"
+    release, widths = compile_sql(sql, 1, keys={"age": list(range(60))}).release, []
+    for total in (0, 10**7):
+        totals = [10**7] * 4 + [total] * 56 + [9_000] * 60 + [0] * len(release.cutoff_components)
+        low, high = combine_partials(release, [totals], EPSILON, {}).intervals[0]["x"]
+        widths.append(high - low)
+    assert widths[0] == pytest.approx(widths[1], rel=0.25)
+
+
+@pytest.mark.parametrize(
+    "sums",
+    [
+        f"SELECT sum(n) AS t {SERIES} GROUP BY k // 3",
+        f"SELECT sum(n) OVER (ORDER BY k RANGE 2 PRECEDING) AS t {SERIES}",
+        "SELECT sum(n) FILTER (WHERE k % 4 = 0) AS t FROM cells GROUP BY k // 4",
+        """SELECT sum(n) OVER (ORDER BY k RANGE BETWEEN 2 PRECEDING AND 1 PRECEDING) AS t
+            FROM cells""",
+    ],
+)
+@pytest.mark.parametrize("aggregate", ["avg(t)", "min(t)", "count(t)"])
+def test_a_sum_of_only_empty_cells_may_be_null(sums, aggregate):
+    query = f"SELECT {aggregate} AS x FROM ({sums})"
+    assert_coverage(measure_coverage(query, "gaps", 10 * EPSILON, 1, 16), query, may_overcover=True)
+
+
+def combine_counts_by_sex(query, women, others):
+    """Return the result of query over counts for the ages 0 to 15, of women and of a rare sex."""
+    sql = f"WITH cells AS (SELECT sex, age, count(*) AS n FROM visits GROUP BY ALL) {query}"
+    release = compile_sql(sql, 1, keys={"sex": ["F", "U"], "age": list(range(16))}).release
+    totals = women + others + [0] * len(release.cutoff_components)
+    return combine_partials(release, [totals], 10 * EPSILON, {})
+
+
+LATEST_COUNT = "SELECT n AS x FROM cells WHERE sex = 'F' ORDER BY age DESC LIMIT 1"
+
+
+@pytest.mark.parametrize("query", [LATEST_COUNT, "SELECT avg(n) AS x FROM cells WHERE sex = 'F'"])
+def test_a_rare_category_does_not_fill_the_empty_cells_of_another(query):
+    table = combine_counts_by_sex(query, [1000] * 10 + [0] * 6, [6] * 10 + [0] * 6)
+    assert table.rows == [{"x": 1000}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an interval is that of its cell")
+def test_the_interval_of_the_last_row_covers_a_cell_that_noise_hides():
+    table = combine_counts_by_sex(LATEST_COUNT, [1000] * 10 + [2] + [0] * 5, [0] * 16)
+    assert is_covered(table.intervals[0]["x"], 2)
+
+
 def test_a_limit_takes_empty_cells_last():
     query = "SELECT age, n FROM cells ORDER BY age DESC LIMIT 3"
     release, values = compile_release(query, [800, 900] + [0] * 109)

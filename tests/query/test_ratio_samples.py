@@ -17,6 +17,11 @@ RATIOS = [
     f"SELECT a.n / (a.n + b.n) AS x FROM ({DEATHS}) a, ({STAYS} WHERE NOT {DIED}) b",
     f"SELECT sum(n) / ({STAYS}) AS x FROM ({DEATHS} GROUP BY sex)",
     f"SELECT sum(age) / (SELECT sum(age) FROM visits) AS x, count(hba1c) FROM visits WHERE {DIED}",
+    f"SELECT exp(ln(({DEATHS})) - ln(({STAYS}))) AS x",
+    f"SELECT ({DEATHS}) * (1.0 / ({STAYS})) AS x",
+    f"SELECT sum(a.n * b.w) AS x FROM ({DEATHS}) a, (SELECT pow(n, -1) AS w FROM ({STAYS})) b",
+    f"""WITH steps AS (SELECT 1 AS step, * FROM ({DEATHS}) UNION ALL SELECT 2, * FROM ({STAYS}))
+        SELECT a.n / b.n AS x FROM steps a JOIN steps b ON b.step = a.step + 1""",
     f"SELECT min(n) / max(n) AS x FROM ({DEATHS} UNION ALL {STAYS})",
     f"""WITH numbered AS (SELECT *, count(*) OVER (PARTITION BY patient_id) AS total FROM visits)
         SELECT count(*) / (SELECT count(*) FROM numbered WHERE total > 1) AS x

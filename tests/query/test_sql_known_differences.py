@@ -145,6 +145,31 @@ def test_identifiers_compare_as_in_the_source_file(patient_ids, visit_ids, sql, 
     assert assert_same_values(compile_sql(sql), snapshot, {}, sql)[0] == expected
 
 
+def test_a_median_of_decimals_without_a_public_range(snapshot):
+    sql = """SELECT avg(least(cost, 50)) FROM (SELECT median(total) AS cost FROM (
+        SELECT patient_id, sum(total_cost) AS total FROM visits GROUP BY patient_id, hba1c)
+        GROUP BY patient_id)"""
+    assert_equals_duckdb(sql, compile_sql(sql, bounds={"least(cost, 50)": [0, 50]}), snapshot)
+
+
+@pytest.mark.parametrize("part", ["DOW", "DAYOFWEEK", "weekday"])
+def test_extract_gives_the_day_of_the_week(part, snapshot):
+    sql = f"SELECT sum(EXTRACT({part} FROM admit_date + 1) * 7 + dayofweek(admit_date)) FROM visits"
+    assert_equals_duckdb(sql, compile_sql(sql, 1000), snapshot)
+
+
+def test_a_defect_of_version_3_hides_no_earlier_review(monkeypatch):
+    def compile_earlier_versions(statistic, schema, **options):
+        if statistic.version == 3:
+            raise OverflowError("a defect")
+        return compile_statistic(statistic, schema, **options)
+
+    monkeypatch.setattr("riverbend.query.compiler.compile_statistic", compile_earlier_versions)
+    statistic = replace(make_statistic("SELECT count(*) + 17 FROM visits"), version=2)
+    review = _review_encoded(encode(statistic), encode(load_default_schema()))
+    assert review.summary and review.warnings and not review.has_current_plan
+
+
 def test_a_quotient_beside_an_equal_mean_keeps_its_rounding_error(tmp_path):
     rows = [generate_rows(0)[0] | {"hba1c": Decimal("6.4")}] * 3
     condition = "avg(hba1c) > 6 AND sum(hba1c) / count(hba1c) < 6.4"

@@ -35,6 +35,21 @@ def create_presences(mask: Flags, functions: Mapping[str, str]) -> tuple[Presenc
     return () if mask.all() else (Presence(mask, bounds),)
 
 
+def allow_null_sum(
+    name: str, total: Bounds, may_lack_values: Flags | bool = True
+) -> dict[str, Bounds]:
+    """Return the entries of Table.bounds for a sum, given a total that is 0 without values."""
+    may_be_zero = (total.lows[:, :1] <= 0) & (total.highs[:, :1] >= 0)
+    may_be_null = total.may_be_null | (may_be_zero & may_lack_values)
+    if not may_be_null.any():
+        return {name: total}
+    filled = total.replace_ranges(total.is_null, 0, 0)
+    return {
+        name: replace(total, may_be_null=may_be_null),
+        name + ZERO_SUFFIX: replace(filled, may_be_null=np.zeros_like(may_be_null)),
+    }
+
+
 def compute_presence_mask(table: Table) -> Flags:
     """Return whether plain SQL has each row: by the estimates, certainly, and possibly."""
     masks = [np.ones((table.row_count, 3), np.bool_), *(item.mask for item in table.presences)]
@@ -46,6 +61,7 @@ def _assume_empty(table: Table, presence: Presence) -> Table:
     enclosures = {
         name: replace(item, lows=item.lows[:, :1], highs=item.highs[:, :1])
         for name, item in table.bounds.items()
+        if name.removesuffix(ZERO_SUFFIX) not in presence.empty_bounds
     }
     return Table(table.row_count, table.columns, enclosures | presence.empty_bounds)
 

@@ -65,7 +65,7 @@ class Table:
     """Rows in row order: the estimates of all columns, and the bounds of the noised ones.
 
     bounds also has "SUM/COUNT" for a mean, which is narrower than the quotient of the two columns.
-    "COLUMN/0" is a left join's column with 0 in place of NULL where it matches an empty cell.
+    "COLUMN/0" is a sum, or a left join's column, with 0 where it is NULL for lack of values.
     """
 
     row_count: int

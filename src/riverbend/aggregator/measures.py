@@ -83,7 +83,8 @@ def mask_present_cells(totals: Totals, table_index: int) -> Flags:
     """Return whether each cell has patients: by the estimates, certainly, and possibly.
 
     The estimates take the uncertain cells as empty only if noise explains their total count too.
-    A test of each cell would drop the small cells with negative noise, and keep the others.
+    A test of each cell would drop the small cells with negative noise, and keep the others. The
+    cells of a rare key value, whose total noise does not explain, are left out of that total.
     """
     release, scales = totals.release, totals.scales[table_index]
     table, sums, margins = release.tables[table_index], [], []
@@ -97,11 +98,27 @@ def mask_present_cells(totals: Totals, table_index: int) -> Flags:
     if index is None:
         return mask
     mask[:, 0] = mask[:, 2] = is_certain | (sums[index] + margins[index] > 0)
-    if is_certain.any() and (uncertain_count := int((~is_certain).sum())):
-        draw_count = totals.owner_count * table.components[index].bin_count * uncertain_count
-        margin = compute_margin(scales[index], draw_count, _FALSE_PRESENCE_RATE)
-        if sums[index][~is_certain].sum() <= margin:
-            mask[:, 0] = is_certain
+    if not is_certain.any():
+        return mask
+    counts = np.where(is_certain, 0, sums[index])
+    cell_draw_count = totals.owner_count * table.components[index].bin_count
+
+    def has_patients(count: float, cell_count: int) -> bool:
+        draw_count = cell_draw_count * cell_count
+        return count > 0 and count > compute_margin(scales[index], draw_count, _FALSE_PRESENCE_RATE)
+
+    is_present = is_certain.reshape([len(key.values) for key in table.keys]).copy()
+    if is_present.ndim > 1 and has_patients(counts.sum(), int((~is_certain).sum())):
+        for axis in range(is_present.ndim):
+            slices = (
+                np.moveaxis(np.reshape(item, is_present.shape), axis, 0)
+                for item in (counts, ~is_certain, is_present)
+            )
+            for slice_counts, is_uncertain, flags in zip(*slices, strict=True):
+                flags |= has_patients(slice_counts.sum(), int(is_uncertain.sum()))
+    is_other = ~is_present.ravel()
+    if not has_patients(counts[is_other].sum(), int(is_other.sum())):
+        mask[:, 0] &= ~is_other
     return mask
 
 

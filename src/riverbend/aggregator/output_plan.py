@@ -18,7 +18,7 @@ from riverbend.aggregator.bounds import (
     concatenate_bounds,
     get_centers,
 )
-from riverbend.aggregator.evaluator import Evaluator, Table
+from riverbend.aggregator.evaluator import ZERO_SUFFIX, Evaluator, Table
 from riverbend.aggregator.join_bounds import (
     JoinResult,
     aggregate_matches,
@@ -201,6 +201,8 @@ class _Executor:
                 columns[name] = self.evaluator.encode_values(totals.expand_key(table_index, source))
                 continue
             columns[name], bounds[name] = estimate_measure(totals, table_index, measure, components)
+            if column in (totals.release.nullable_sums or ()):
+                bounds |= empty_cells.allow_null_sum(name, bounds[name])
             self._measures[name] = table_index, measure
             functions[name] = measure.function
         table = Table(cell_table.cell_count, columns, bounds)
@@ -218,6 +220,8 @@ class _Executor:
                 bounds[name] = column_bounds
             if isinstance(expression, Column):
                 self._register_alias(name, expression.name)
+                if filled_bounds := table.bounds.get(expression.name + ZERO_SUFFIX):
+                    bounds[name + ZERO_SUFFIX] = filled_bounds
         expressions = {item.output.name: item.expression for item in project.definitions}
         presences = empty_cells.project_presences(self.evaluator, table, expressions)
         return replace(table, columns=columns, bounds=bounds, presences=presences)

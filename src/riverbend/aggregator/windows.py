@@ -18,7 +18,13 @@ from riverbend.aggregator.bounds import (
     merge_alternatives,
     select_bounds,
 )
-from riverbend.aggregator.empty_cells import create_presences, mask_empty_cells, mask_empty_groups
+from riverbend.aggregator.empty_cells import (
+    allow_null_sum,
+    compute_presence_mask,
+    create_presences,
+    mask_empty_cells,
+    mask_empty_groups,
+)
 from riverbend.aggregator.evaluator import Evaluator, Table
 from riverbend.aggregator.order_bounds import OrderBounds, list_certain_keys
 from riverbend.aggregator.ranges import (
@@ -117,6 +123,36 @@ def _bound_ranges(
     return rows.bound_aggregate(function, values, fraction)
 
 
+def _find_ranges_without_values(
+    evaluator: Evaluator,
+    item: Aggregate | WindowFunction,
+    table: Table,
+    order: Indexes,
+    ranges: tuple[Indexes, Indexes],
+    mask: Flags,
+) -> Flags:
+    """Return whether plain SQL may have each range's output row, but no value of item in it."""
+    assert item.argument is not None
+    has_value = ~evaluator.evaluate_bounds(item.argument, table).may_be_null
+    if item.condition is not None:
+        has_value = has_value & evaluator.evaluate_bounds(item.condition, table).is_true
+    is_certain, is_possible = split_mask(mask)
+    is_present = compute_presence_mask(table)[:, 1:2]
+    has_certain_value = count_ranges((has_value & is_certain & is_present)[order], *ranges) > 0
+    # A group exists only if one of its rows does, and so does a frame that has the current row.
+    has_only_values = count_ranges((is_possible & ~has_value)[order], *ranges) == 0
+    has_own_row = isinstance(item, Aggregate) or _has_current_row(item.frame)
+    return np.asarray(~(has_certain_value | (has_only_values & has_own_row)))
+
+
+def _has_current_row(frame: Frame) -> bool:
+    for offset, sign in ((frame.start, -1), (frame.end, 1)):
+        distance = offset.value if isinstance(offset, Constant) else None
+        if offset is not None and not (isinstance(distance, int) and sign * distance >= 0):
+            return False
+    return True
+
+
 def _list_conjuncts(condition: Expression | None) -> set[Expression]:
     if isinstance(condition, Operation) and condition.operator == "and":
         return set(condition.arguments)
@@ -205,6 +241,9 @@ def execute_group(evaluator: Evaluator, group: Group, table: Table, mask: Flags)
         elif _depends_on_noise(table, item_mask, *expressions, *_list_inputs(item)):
             for name, function, rows in functions:
                 bounds[name] = _bound_ranges(evaluator, item, table, order, ranges, rows, function)
+                if function == "sum":
+                    flags = _find_ranges_without_values(evaluator, item, table, order, ranges, rows)
+                    bounds |= allow_null_sum(name, bounds[name], flags)
     result = Table(len(starts), columns, bounds, selected_share=table.selected_share)
     if not keys:
         return result
@@ -326,6 +365,14 @@ class _MaskedWindow:
         )
         return select_bounds(is_stable, result, default)
 
+    def find_frames_without_values(self, item: WindowFunction) -> Flags:
+        """Return whether plain SQL may have each row, but no value of item in its frame."""
+        order, frames = self._all_rows.order, self._all_rows.find_frames(item)
+        flags = _find_ranges_without_values(
+            self._evaluator, item, self._table, order, frames, self._mask
+        )
+        return flags[np.argsort(order)]
+
     def _find_stable_frames(
         self, item: WindowFunction, order_bounds: OrderBounds
     ) -> tuple[tuple[Indexes, Indexes], Flags]:
@@ -383,6 +430,9 @@ def execute_window(evaluator: Evaluator, window: Window, table: Table, mask: Fla
                     if_present = ~is_skipped | rows[:, -1:], bounds[name]
                     if_empty = is_skipped, create_bounds(values, values)
                     bounds[name] = merge_alternatives([if_present, if_empty])
+                if function == "sum":
+                    flags = masked_window.find_frames_without_values(item)
+                    bounds |= allow_null_sum(name, bounds[name], flags)
     return replace(table, columns=columns, bounds=bounds)
 
 

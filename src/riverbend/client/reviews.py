@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import logging
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -20,6 +21,8 @@ from riverbend.query.plan import Plan
 from riverbend.query.release_equality import has_same_release
 from riverbend.query.render.description import describe_aggregation, list_cutoff_suffixes
 from riverbend.system.errors import InvalidRequestError
+
+_logger = logging.getLogger(__name__)
 
 
 class Review(NamedTuple):
@@ -79,6 +82,10 @@ def _review_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Review:
             )
         except InvalidRequestError as error:
             review.warnings.append(f"Only {release_name} accepted this SQL: {error}")
+        except Exception:
+            # This comparison is advisory, and no defect in it may hide a paid result.
+            _logger.exception("cannot compile a request of %s as version 3", release_name)
+            review.warnings.extend(list_version_notices(statistic))
         else:
             is_same = has_same_release(newest_plan, plan.release, plan.columns_read)
             is_same &= newest_plan.aggregations == plan.aggregations

@@ -245,7 +245,14 @@ def _build_release(
         query.order_by,
         has_noised_selection=selection.has_noised_selection or UNSET,
         row_count_indexes=_list_row_count_indexes(output, compilation) or UNSET,
+        nullable_sums=_list_nullable_sums(output, compilation) or UNSET,
     )
+
+
+def _list_nullable_sums(output: Relation, compilation: Compilation) -> tuple[Column, ...]:
+    consumers = (node for node in walk_relation(output) if isinstance(node, Group | Window))
+    columns = dict.fromkeys(column for scan in list_scans(*consumers) for column in scan.columns)
+    return tuple(column for column in columns if column in compilation.nullable_sums)
 
 
 def _list_row_count_indexes(output: Relation, compilation: Compilation) -> tuple[int | None, ...]:

@@ -14,7 +14,7 @@ from riverbend.model.release import CutoffCause, Key
 from riverbend.query import builders as build
 from riverbend.query.analysis.domains import Domain
 from riverbend.query.analysis.inference import DomainInference
-from riverbend.query.analysis.noise_flow import ALL_CELLS, Quotient
+from riverbend.query.analysis.noise_flow import Quotient
 from riverbend.query.optimizer.shared_expressions import count_nodes
 from riverbend.query.plan import Aggregation, Contribution, Sample
 from riverbend.query.refusals import RefusalError
@@ -143,10 +143,6 @@ def _group_samples(
     groups: list[set[_SampleId]] = []
     for dividend, divisor in quotients:
         measures = dividend | divisor
-        # Within one row of a union, a ratio reads one branch.
-        has_same_tables = {table for table, _ in dividend} == {table for table, _ in divisor}
-        if has_same_tables and all(name != ALL_CELLS for _, name in measures):
-            continue
         samples = {
             (table, index)
             for table, item in enumerate(aggregations)

@@ -1,14 +1,15 @@
 """Traces the noised measures through an output plan."""
 
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Sequence
 
 from riverbend.model.expressions import (
+    Call,
     Column,
     Expression,
     Operation,
     get_column_names,
-    walk_expression,
+    list_distinct_nodes,
 )
 from riverbend.model.relations import (
     Filter,
@@ -36,6 +37,19 @@ _Branches = frozenset[tuple[int, int]]
 _ANY_ROW: _Branches = frozenset()
 _Sources = dict[_Branches, frozenset[MeasureId]]
 
+# The functions by which a product or a difference becomes a ratio, and which arguments are noised.
+_INVERSIONS = {"divide": [False, True], "power": [True, False]}
+_INVERSIONS |= {name: [True] for name in ("ln", "log2", "log10")}
+
+
+def _get_function_name(node: Operation | Call) -> str:
+    return node.operator if isinstance(node, Operation) else node.function
+
+
+def _may_share_row(first: _Branches, second: _Branches) -> bool:
+    """Return False if first and second name two branches of one union."""
+    return len(dict(first | second)) == len(first | second)
+
 
 class NoiseFlow:
     """Knows from which measures each column of `relation` derives.
@@ -55,6 +69,7 @@ class NoiseFlow:
         # For each expression, the measures that it combines.
         self.combinations: set[frozenset[MeasureId]] = set()
         self._measures: dict[str, _Sources] = {}
+        self._inverted_names: set[str] = set()
         for node in reversed(list(walk_relation(relation))):
             match node:
                 case Scan():
@@ -66,6 +81,7 @@ class NoiseFlow:
                             self.trace_expressions([column])
                 case UnionAll() if separates_branches:
                     for index, column in enumerate(node.columns):
+                        self._record_inversion(column, [row[index] for row in node.sources])
                         self._measures[column.name] = {
                             branches | {(id(node), branch)}: measures
                             for branch, row in enumerate(node.sources)
@@ -93,20 +109,48 @@ class NoiseFlow:
                             self.combinations.add(measures)
                             self._measures[part.output.name] = {_ANY_ROW: measures | cells}
 
-    def _define_column(self, column: Column, expressions: Iterable[Expression]) -> None:
+    def _define_column(self, column: Column, expressions: Sequence[Expression]) -> None:
         self._measures[column.name] = self._trace_sources(expressions)
+        self._record_inversion(column, expressions)
+
+    def _record_inversion(self, column: Column, expressions: Iterable[Expression]) -> None:
+        if any(map(self._is_inverted, expressions)):
+            self._inverted_names.add(column.name)
 
     def list_quotients(self, expressions: Iterable[Expression]) -> set[Quotient]:
-        """Return the divisions of one noised value by another within `expressions`."""
+        """Return the ratios of noised values in `expressions`, also as a * (1 / b) or by ln."""
         quotients = set()
-        for node in (node for root in expressions for node in walk_expression(root)):
-            match node:
-                case Operation("divide" | "integer_divide", (dividend, divisor)):
-                    quotients.add((self._find_measures([dividend]), self._find_measures([divisor])))
+        for node in (node for root in expressions for node in self._list_ratios(root)):
+            left, right = (self._find_sources([item]) for item in node.arguments)
+            for first, second in itertools.product(left, right):
+                if _may_share_row(first, second):
+                    quotients.add((left[first], right[second]))
         return set(filter(all, quotients))
 
-    def _find_measures(self, expressions: Iterable[Expression]) -> frozenset[MeasureId]:
-        return frozenset[MeasureId]().union(*self._find_sources(expressions).values())
+    def _list_ratios(self, root: Expression) -> Iterator[Operation | Call]:
+        has_inversion = self._is_inverted(root)
+        for node in list_distinct_nodes(root):
+            if not isinstance(node, Operation | Call):
+                continue
+            inversions = map(self._is_inverted, node.arguments)
+            match _get_function_name(node):
+                case "divide" | "integer_divide":
+                    yield node
+                case "multiply" if has_inversion and any(inversions):
+                    yield node
+                case "add" | "subtract" if has_inversion and all(inversions):
+                    yield node
+
+    def _is_inverted(self, expression: Expression) -> bool:
+        """Return whether expression has a reciprocal, power or logarithm of a noised value."""
+        for node in list_distinct_nodes(expression):
+            if isinstance(node, Column) and node.name in self._inverted_names:
+                return True
+            if isinstance(node, Operation | Call) and _get_function_name(node) in _INVERSIONS:
+                is_noised = [bool(self._find_sources([item])) for item in node.arguments]
+                if is_noised == _INVERSIONS[_get_function_name(node)]:
+                    return True
+        return False
 
     def _find_sources(self, expressions: Iterable[Expression]) -> _Sources:
         sources: _Sources = {}
@@ -118,8 +162,7 @@ class NoiseFlow:
     def _trace_sources(self, expressions: Iterable[Expression]) -> _Sources:
         sources = self._find_sources(expressions)
         for first, second in itertools.combinations_with_replacement(sources, 2):
-            # No row comes from two branches of one union.
-            if len(dict(first | second)) == len(first | second):
+            if _may_share_row(first, second):
                 self.combinations.add(sources[first] | sources[second])
         return sources
 

@@ -259,8 +259,12 @@ class AggregateLowering:
             *(build.make_operation(name, DOUBLE, units) for name in ("ceil", "floor")),
         )
         result = build.make_multiply(build.make_cast(truncated, INTEGER), Constant(1, value.type))
+
+        def convert_to_units(end: float) -> float:
+            return round(end * factor) if math.isfinite(end) else end
+
         self._record_range(
-            result, call, value, lambda low, high: (round(low * factor), round(high * factor))
+            result, call, value, lambda low, high: (convert_to_units(low), convert_to_units(high))
         )
         return result
 

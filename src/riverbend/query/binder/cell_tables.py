@@ -194,7 +194,11 @@ class CellTableBuilder:
         clamped = self._clamp_value(argument, call, column_names)
         if call.name == "sum":
             indexes = [self._add_value_component("sum", label, clamped, call)]
-            return self._add_measure(name or label, "sum", indexes, argument.type)
+            total = self._add_measure(name or label, "sum", indexes, argument.type)
+            may_lack_values = clamped.entry_condition is not None or not self._keys
+            if may_lack_values and not self._block.is_before_version_3:
+                self._compilation.nullable_sums.add(total)
+            return total
         argument_label = format_node(call.argument_nodes[0])
         if isinstance(node, exp.Filter):
             argument_label += f" {format_node(node.expression)}"
@@ -426,6 +430,7 @@ class CellTableBuilder:
             self._compilation.inference.scan_domains[column.name] = make_listed_domain(key.values)
         for measure, column in self._measures.values():
             is_nullable = measure.function not in ("count", "sum")
+            is_nullable |= column in self._compilation.nullable_sums
             self._compilation.inference.scan_domains[column.name] = Domain(is_nullable=is_nullable)
         columns = (*self.key_columns, *measure_columns)
         for column in columns:

@@ -89,6 +89,7 @@ class _Parser(DuckDBParser):
     """Keeps each function call under its DuckDB name, and limits backtracking."""
 
     FUNCTIONS: typing.ClassVar = {}
+    EXTRACT_FUNCTIONS: typing.ClassVar = {}
     FUNCTION_PARSERS: typing.ClassVar = {
         name: DuckDBParser.FUNCTION_PARSERS[name]
         for name in ("CAST", "TRY_CAST", "EXTRACT", "SUBSTRING", "TRIM", "POSITION")
