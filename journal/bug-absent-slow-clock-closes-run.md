@@ -9,6 +9,7 @@ After all replicas had restarted, the run's age came from the clocks of those th
 ## Fix
 
 Wall clocks are used only if every machine answers. Otherwise the run gets a whole deadline from the restart.
+After a restore that [reopened expired runs](bug-restore-reopens-expired-run.md), so the rule now applies only without a known loss of history.
 
 ## Tests
 

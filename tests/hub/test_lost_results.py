@@ -127,3 +127,47 @@ def test_a_rejection_of_a_returned_request_hides_no_acknowledged_approval():
     hub.record_outcomes("a")
     status = Catalog(hub.state).get_request_status(1)
     assert (status.state, status.decisions["b/visits"].state) == ("rejected", "approved")
+
+
+def exclude_absent_hospital(backup_age):
+    """Return a restored hub, a run that b was never offered, and the records of its witness."""
+    hub = HubHarness().integrate()
+    hub.reboot()
+    hub.reconnect("a")
+    backups = {"before the run": hub.create_backup()}
+    run = hub.admit_run(is_key_new=True)
+    backups["before the answer"] = hub.create_backup()
+    hub.answer("a", run, partial=b"a")
+    backups["after the answer"] = hub.create_backup()
+    hub.apply_batch(expired_run_ids=[run.id])
+    outcomes = hub.record_outcomes("a")
+    assert hub.get_run(run).answers == ["delivered", "deadline"] and not hub.list_notices("a")
+    hub.restore(backups[backup_age])
+    return hub, run, outcomes
+
+
+@pytest.mark.parametrize("backup_age", ["before the run", "before the answer", "after the answer"])
+@pytest.mark.parametrize("has_earlier_debit", [False, True])
+def test_the_exclusion_of_a_hospital_that_was_absent_since_a_reboot_survives(
+    backup_age, has_earlier_debit
+):
+    hub, run, outcomes = exclude_absent_hospital(backup_age)
+    hub.reconnect("b", answers=build_query(run) * has_earlier_debit)
+    return_partial(hub, "a", run, outcomes=outcomes)
+    assert hub.admit_run().answers == ["delivered", "deadline"]
+    if has_earlier_debit:
+        # Only another admission can have caused that debit, and may have released its partial.
+        assert hub.report("b", answers=build_query(run)) == [Outcome.UNKNOWN_RUN]
+
+
+def test_a_removal_that_precedes_every_answer_survives():
+    hub = HubHarness().integrate()
+    backup, run = hub.create_backup(), hub.admit_run()
+    hub.set_membership("b", is_removed=True)
+    outcomes = hub.record_outcomes("a")
+    hub.answer("a", run, partial=b"a")
+    hub.restore(backup)
+    hub.reconnect("b", answers=build_query(run))
+    return_partial(hub, "a", run, outcomes=outcomes)
+    assert hub.admit_run().answers == ["delivered", "removed"]
+    assert hub.report("b", session=0, answers=build_query(run)) == [Outcome.REFUSED]

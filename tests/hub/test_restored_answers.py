@@ -163,3 +163,14 @@ def test_a_deferred_decline_counts_as_an_answer_that_the_hub_knows():
     hub.reconnect("b", answers=[Answer(run.id, "restored")])
     hub.answer("b", run, decline_reason="already_answered")
     assert not hub.state.verdicts.is_lost(run.id)
+
+
+@pytest.mark.parametrize(("is_settled", "expected"), [(False, "deadline"), (True, "accepted")])
+def test_a_strict_claim_that_a_lost_history_accepted_has_no_deadline(is_settled, expected):
+    hub = HubHarness().integrate()
+    run = hub.admit_run(datasets=("b/visits",))
+    hub.restore(hub.create_backup())
+    hub.reconnect("b", answers=[Answer(run.id, is_query=True, is_settled=is_settled)])
+    hub.reconnect("a")
+    hub.close_run(run)
+    assert hub.get_run(run).answers == [expected]

@@ -160,6 +160,7 @@ def install_fakes(simulation):
     clock = SimpleNamespace(
         time=lambda: get_process().get_unix_time(),
         time_ns=lambda: int(get_process().get_unix_time() * 1e9),
+        monotonic=lambda: simulation.now,
     )
     replacements = {
         "hub.node.ChildTemplate": hub_children.FakeChildTemplate,

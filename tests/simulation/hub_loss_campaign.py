@@ -41,6 +41,7 @@ RARE_PATHS = (
     "hub restored",
     "hub restored from one disk",
     "hub restored with a hospital",
+    "incomplete result lost",
     "integrated shown after its loss",
     "lost request submitted again",
     "rejected shown after its loss",
@@ -137,21 +138,27 @@ class HubLossChecker(PromiseChecker):
             self._path_counts[f"{state} shown after its loss"] += 1
 
     def observe_lost_result(self, run_id):
-        if self._shown_results.get(run_id) == "complete":
-            self._path_counts["complete result lost"] += 1
-            owners = [owner for key, owner in self._contributions if key == run_id]
+        state, answers = self._shown_results.get(run_id, ("", {}))
+        if state in ("complete", "incomplete"):
+            self._path_counts[f"{state} result lost"] += 1
             assert (
                 run_id in self._unconfirmed_ids
                 or self._path_counts["blob lost on every disk"]
-                or any(self.restore_counts[owner] for owner in owners)
-            ), "a result that its hospitals hold was lost"
+                or any(self.restore_counts[owner] for owner in answers)
+                or any(self._lacks_witness(run_id, *pair) for pair in answers.items())
+            ), f"a result that its hospitals hold was lost: {run_id} {answers}"
+
+    def _lacks_witness(self, run_id, owner, answer):
+        subject_id = {"deadline": run_id, "removed": f"{run_id}/{owner}"}.get(answer)
+        return subject_id and not self._witnesses[subject_id]
 
     def check_run_status(self, run_id, status, earlier_answers):
         if status.state not in hub_calls.FINAL_RUN_STATES:
             return
         owners = list(map(get_owner, decode(status.run.payload, RunDocument).datasets))
         is_intact = not any(self.restore_counts[owner] for owner in owners)
-        earlier_state = self._shown_results.setdefault(run_id, status.state)
+        answers = dict(zip(owners, status.answers, strict=True))
+        earlier_state = self._shown_results.setdefault(run_id, (status.state, answers))[0]
         if is_intact and earlier_state == "complete":
             assert status.state == "complete", f"a complete run became {status.state}"
         for owner, answer, encoded in zip(owners, status.answers, status.partials, strict=True):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.simulation.hub_loss_campaign import HubLossChecker, HubLossWorkload
 from tests.simulation.network_campaign import wait_until
 from tests.simulation.test_envelope_scenarios import DATASET, OWNER, open_scenario
 
@@ -66,3 +67,30 @@ def test_the_slow_clock_of_an_absent_replica_closes_no_run_early():
         assert run_id in deployment.get_leader_state("hub").runs.running
         simulation.run_for(10)
         assert run_id not in deployment.get_leader_state("hub").runs.running
+
+
+def test_a_slow_clock_reopens_no_expired_run_after_a_restore():
+    with open_scenario(0, HubLossChecker, HubLossWorkload) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        replicas = [
+            replica
+            for owner in deployment.owners
+            for replica in deployment.groups[owner].replicas.values()
+        ]
+        for replica in replicas:
+            replica.crash()
+        run_id = scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+        simulation.run_for(2)
+        backup = deployment.create_backup("hub")
+        simulation.run_for(DEADLINE_SECONDS)
+
+        def get_answers():
+            return deployment.get_leader_state("hub").runs.find_entry(run_id).run.answers
+
+        assert get_answers() == ["deadline"]
+        deployment.clock_offsets[min(backup.disks)] = -600
+        deployment.restore_backup("hub", backup)
+        for replica in replicas:
+            replica.start()
+        simulation.run_for(10)
+        assert get_answers() == ["deadline"]

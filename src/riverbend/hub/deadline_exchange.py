@@ -4,6 +4,7 @@ A replica that has restarted, paused or been cut off commits a request, and ever
 with the time that remains by its own timers. A delay only lengthens such a time, so each adopts the
 shortest. Wall clocks decide only for a run that no replica has timed, and then the slowest does.
 If a machine does not answer, its clock may have stamped the run, which then gets a whole deadline.
+Deadlines.track_runs has another rule for the runs that precede a known loss of history.
 """
 
 import asyncio

@@ -84,6 +84,10 @@ class Deadlines:
         for run in running.values():
             if run.id not in self.expiry_times:
                 self.track_run(run, is_replayed=True)
+        # A lost history may have shown that these runs ended, so the fastest clock closes them.
+        for run_id in sorted(self.untimed_run_ids | self._restarted_run_ids):
+            if self._state.verdicts.precedes_loss(running[run_id]):
+                self._time_run(running[run_id], self._get_unix_milliseconds())
 
     def get_age_seconds(self, run: Run) -> float:
         """Return the time since the submission of a tracked run."""
@@ -113,9 +117,11 @@ class Deadlines:
     def time_by_wall_clock(self, unix_milliseconds: int) -> None:
         """Derive the expiry times of the untimed runs from their admitted_at."""
         for run_id in sorted(self.untimed_run_ids | self._restarted_run_ids):
-            run = self._state.runs.running[run_id]
-            age_seconds = (unix_milliseconds - run.admitted_at) / 1000
-            self._shorten_time(run, max(_get_duration_seconds(run) - age_seconds, 0))
+            self._time_run(self._state.runs.running[run_id], unix_milliseconds)
+
+    def _time_run(self, run: Run, unix_milliseconds: int) -> None:
+        age_seconds = (unix_milliseconds - run.admitted_at) / 1000
+        self._shorten_time(run, max(_get_duration_seconds(run) - age_seconds, 0))
 
     def _shorten_time(self, run: Run, remaining_seconds: float) -> None:
         self.untimed_run_ids.discard(run.id)

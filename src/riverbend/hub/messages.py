@@ -265,7 +265,7 @@ class FinishArchive(Call[None], frozen=True):
 
 
 class CheckRemoval(Call[None], frozen=True):
-    """The replica's call to its maintenance process, before it removes a member."""
+    """The replica's call to its maintenance process, when it adds a voter or removes a member."""
 
     store_names: list[str]
     copy_count: int

@@ -85,6 +85,7 @@ class HubNode(Node):
         state.on_request_change = request_api.waiters.notify_key
         state.on_owner_change = self._feed.record_owner_change
         state.on_epoch = self._handle_epoch
+        state.on_loss = self._deadlines.track_runs
         replica.on_restored = self._handle_restored
         replica.on_members_change = self._publish_settings
         replica.on_role_change = self._handle_role_change
@@ -244,14 +245,28 @@ class HubNode(Node):
             self._deadlines.forget_run(run.id)
         self._feed.record_run_change(run)
 
+    async def _add_member(self, caller: Identity, call: calls.AddMember) -> None:
+        """A new voter lets the group lose more disks only once its majority has the blobs."""
+        await super()._add_member(caller, call)
+        if not call.member.is_learner:
+            await self.replica.read_barrier()
+            try:
+                await self._check_blob_copies(removed_name="")
+            except UnavailableError as error:
+                raise UnavailableError(f"{call.member.name} is added, but {error}") from None
+
     async def _remove_member(self, caller: Identity, call: calls.RemoveMember) -> None:
         self._check_operator(caller)
-        names = [m.name for m in self.replica.members if m.name != call.name and not m.is_learner]
+        await self._check_blob_copies(call.name)
+        await super()._remove_member(caller, call)
+
+    async def _check_blob_copies(self, removed_name: str) -> None:
+        voters = [member for member in self.replica.members if not member.is_learner]
+        names = [member.name for member in voters if member.name != removed_name]
         if self._maintenance_child is None:
             raise UnavailableError(f"{self.config.name} is starting")
         check = messages.CheckRemoval(names, len(names) // 2 + 1)
         await self._maintenance_child.call(encode(check))
-        await super()._remove_member(caller, call)
 
     async def _supervise_child(self, listeners: list[socket.socket]) -> None:
         while True:

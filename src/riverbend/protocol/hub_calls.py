@@ -385,6 +385,8 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     may_have_left: bool = False
     # The hub drops it. An owner measures its link with it.
     padding: bytes = b""
+    # Whether the debit of a query is settled, so that some history has accepted its strict claim.
+    is_settled: bool = False
 
 
 class ReturnedPartial(msgspec.Struct, frozen=True, array_like=True):

@@ -232,13 +232,13 @@ class OutcomeEntry(_Entry, frozen=True):
     A restored hub learns it back from here.
     """
 
-    # The id of a request or an expired run. Otherwise "RUN/HOSPITAL" for the exclusion of a removed
-    # hospital, and "HOSPITAL/NUMBER" for a removal or admission.
+    # The id of a request or an expired run. Otherwise "RUN/HOSPITAL" for excluding a hospital that
+    # is removed or was never offered the run, and "HOSPITAL/NUMBER" for a removal or admission.
     subject_id: Name
     outcome: Literal[
         RequestOutcome, "expired", "owner_excluded", "hospital_removed", "hospital_admitted"
     ]
-    # The owners that a run excludes.
+    # The excluded owners that were offered the run. Only their debits are voided.
     excluded_owners: tuple[Name, ...] = ()
 
 

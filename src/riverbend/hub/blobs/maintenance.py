@@ -256,7 +256,7 @@ async def check_removal(link: ReplicaLink, store: BlobStore, call: messages.Chec
     await asyncio.wait([checks], timeout=2.0)
     if count := sum(copy_count < call.copy_count for copy_count in copy_counts.values()):
         raise UnavailableError(
-            f"{count} blobs have fewer than {call.copy_count} verified copies on the remaining "
-            "voters; repeat the removal when `group status` shows those as healthy, and they have "
-            "had time to read their blobs"
+            f"{count} blobs have fewer than {call.copy_count} verified copies on "
+            f"{', '.join(call.store_names)}; repeat the command when `group status` shows those as "
+            "healthy, and they have had time to read their blobs"
         )

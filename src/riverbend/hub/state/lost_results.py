@@ -29,6 +29,7 @@ _TABLES = (
 _UNKNOWN, _VOIDED = "", "voided debit"
 # These declines can follow a contribution, or name no reason.
 _AMBIGUOUS_REASONS = (ANSWERED_REASON, RESTORED_REASON, PENDING, ACCEPTED, DELIVERED)
+_EXCLUSION_REASONS = {"expired": "deadline", "owner_excluded": "removed"}
 
 
 class _Certainty(enum.IntEnum):
@@ -125,11 +126,10 @@ class LostResults:
             self._add_exclusions(entry)
 
     def _add_exclusions(self, entry: OutcomeEntry) -> None:
-        if entry.outcome == "owner_excluded":
+        if reason := _EXCLUSION_REASONS.get(entry.outcome):
             run_id, _, owner = entry.subject_id.partition("/")
-            self._add_answer(run_id, owner, _Certainty.COMMITTED, "removed")
-        for owner in entry.excluded_owners if entry.outcome == "expired" else ():
-            self._add_answer(entry.subject_id, owner, _Certainty.COMMITTED, "deadline")
+            for name in (owner,) if owner else entry.excluded_owners:
+                self._add_answer(run_id, name, _Certainty.COMMITTED, reason)
 
     def add_lost_run(self, run: Run, is_inherited: bool) -> None:
         """Take over or release the partials of a run that is being discarded."""
@@ -187,6 +187,12 @@ class LostResults:
             self._requests.count_lost_run(request_id, run_id)
         self._runs.restore_run(admission, quota.sequence, answers, partials)
         self._store.execute("DELETE FROM lost_runs WHERE id = ?", (run_id,))
+        # Another admission may have released a debit that no witness has refuted.
+        self._store.execute(
+            "INSERT OR IGNORE INTO lost_verdicts SELECT run_id, owner, 1 FROM returned_answers"
+            " WHERE run_id = ? AND certainty = ?",
+            (run_id, int(_Certainty.DEBIT)),
+        )
         self._store.execute_many(
             "DELETE FROM returned_answers WHERE run_id = ? AND owner = ?",
             [(run_id, owner) for owner in admission.owners],

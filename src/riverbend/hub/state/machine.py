@@ -68,6 +68,8 @@ class HubState:
         # Called with an owner whose session has changed, or that has a new notice.
         self.on_owner_change: Callable[[str], None] = lambda _: None
         self.on_epoch: Callable[[], None] = lambda: None
+        # Called when the inherited runs are known to precede a lost history.
+        self.on_loss: Callable[[], None] = lambda: None
         self.on_deadlines: Callable[[commands.ShareDeadlines], None] = lambda _: None
         # The runs that each owner has answered since this process started. It decides nothing here.
         self.answer_counts: collections.Counter[str] = collections.Counter()
@@ -123,6 +125,7 @@ class HubState:
             self.owners.set_recovering(True)
         self.store.set_setting("is_loss_known", True)
         self.verdicts.record_loss()
+        self.on_loss()
 
     def _end_recovery(self) -> None:
         self.membership.undo_revoked_changes()

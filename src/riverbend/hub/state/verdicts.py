@@ -134,15 +134,21 @@ class VerdictRule:
                 run.doubtful_owners = list(filter(run.is_charged, run.doubtful_owners))
                 self._runs.mark_changed(run)
             if run.stage == Stage.ANNOUNCED:
-                self._notices.delete_notices(run.id)
+                self._delete_expiry_notices(run)
                 self._set_stage(run, Stage.EXPIRED)
+
+    def _delete_expiry_notices(self, run: Run) -> None:
+        self._notices.delete_notices(run.id)
+        for owner in run.list_owners(PENDING):
+            self._notices.delete_notices(f"{run.id}/{owner}")
 
     def record_loss(self) -> None:
         """Note that a lost history is known to have followed the inherited runs."""
         self._store.set_setting("last_sequence_before_loss", self._last_inherited_sequence)
         self.start_grace_period()
 
-    def _precedes_loss(self, run: Run) -> bool:
+    def precedes_loss(self, run: Run) -> bool:
+        """Return whether a lost history is known to have followed the admission of run."""
         return run.sequence <= self._store.get_setting("last_sequence_before_loss")
 
     def _is_inherited(self, run: Run) -> bool:
@@ -217,7 +223,7 @@ class VerdictRule:
             return Outcome.REFUSED
         query = "SELECT 1 FROM deferred_claims WHERE run_id = ? AND owner = ?"
         is_valueless = reason == RESTORED_REASON and answer.may_have_left
-        is_valueless = is_valueless and self._precedes_loss(run)
+        is_valueless = is_valueless and self.precedes_loss(run)
         if is_valueless and not self._store.fetch_value(query, run.id, owner):
             if previous == PENDING and not self._are_witnesses_synced(run):
                 self._add_doubtful_owner(run, owner)
@@ -333,7 +339,7 @@ class VerdictRule:
     def abandon_owner(self, owner: str) -> None:
         """Stop waiting for the doubtful claims of a removed owner."""
         for run in list(self._runs.unfinished.values()):
-            if owner in run.doubtful_owners and self._precedes_loss(run):
+            if owner in run.doubtful_owners and self.precedes_loss(run):
                 self._lose_run(run)
             elif owner in run.doubtful_owners:
                 run.doubtful_owners.remove(owner)
@@ -367,7 +373,10 @@ class VerdictRule:
             entry = OutcomeEntry(
                 f"{run.id}/{owner}", "owner_excluded", self._list_refutable_owners(run, [owner])
             )
-            self._notices.add_notices(self._choose_witnesses(run), entry)
+            witnesses = self._choose_witnesses(run)
+            if len(witnesses) < _WITNESS_COUNT:
+                witnesses += self._list_pending_members(run)
+            self._notices.add_notices(witnesses, entry)
 
     def resume_inherited_runs(self) -> None:
         """Record the declines and removals that have waited for a hospital to sync or leave."""
@@ -446,10 +455,11 @@ class VerdictRule:
                 self._runs.record_answer(run, owner, ACCEPTED)
         excluded_owners, witnesses = self._list_pending_members(run), self._choose_witnesses(run)
         if excluded_owners and witnesses:
-            entry = OutcomeEntry(
-                run.id, "expired", self._list_refutable_owners(run, excluded_owners)
-            )
-            self._notices.add_notices(witnesses, entry)
+            refutable_owners = self._list_refutable_owners(run, excluded_owners)
+            # These precede the entry whose commit closes the run.
+            for owner in sorted(set(excluded_owners) - set(refutable_owners)):
+                self._notices.add_notices(witnesses, OutcomeEntry(f"{run.id}/{owner}", "expired"))
+            self._notices.add_notices(witnesses, OutcomeEntry(run.id, "expired", refutable_owners))
         else:
             self.close_run(run_id)
 
@@ -468,17 +478,12 @@ class VerdictRule:
     def apply_expiry(self, witness: str, entry: OutcomeEntry) -> None:
         """Adopt the exclusions that the ledger of witness holds."""
         self._notices.delete_notice(witness, entry.subject_id)
-        is_removal = entry.outcome == "owner_excluded"
-        run_id = entry.subject_id.partition("/")[0] if is_removal else entry.subject_id
+        run_id, _, owner = entry.subject_id.partition("/")
         if self._owners.is_recovering and not self._owners.has_reported(witness):
             self._refute_deliveries(run_id, entry.excluded_owners)
-        if is_removal and (run := self._runs.unfinished.get(run_id)):
-            if not self._owners.has_reported(witness):
-                awaited_owners = {*run.list_owners(PENDING), *run.list_owners(ACCEPTED)}
-                for owner in sorted(awaited_owners & {entry.subject_id.partition("/")[2]}):
-                    if owner not in entry.excluded_owners:
-                        self._save_lost_verdict(run_id, owner, is_accepted=True)
-                    self._runs.record_answer(run, owner, "removed")
+        if owner and (run := self._runs.unfinished.get(run_id)):
+            if owner in run.owners and not self._owners.has_reported(witness):
+                self._adopt_exclusion(run, owner, entry)
         elif run := self._runs.unfinished.get(run_id):
             if run.stage == Stage.ANNOUNCED or not self._owners.has_reported(witness):
                 for owner in sorted(set(entry.excluded_owners) & set(run.list_owners(PENDING))):
@@ -489,6 +494,16 @@ class VerdictRule:
             self.mark_lost(run_id)
             for owner in entry.excluded_owners:
                 self._save_lost_verdict(run_id, owner, is_accepted=False)
+
+    def _adopt_exclusion(self, run: Run, owner: str, entry: OutcomeEntry) -> None:
+        is_removal = entry.outcome == "owner_excluded"
+        if run.get_answer(owner) == PENDING or (is_removal and run.get_answer(owner) == ACCEPTED):
+            if owner not in entry.excluded_owners:
+                self._save_lost_verdict(run.id, owner, is_accepted=True)
+            if is_removal:
+                self._runs.record_answer(run, owner, "removed")
+            else:
+                self._exclude_late_owner(run, owner)
 
     # Lost histories
 
@@ -540,6 +555,9 @@ class VerdictRule:
         if answer.decline_reason == ANSWERED_REASON:
             is_lost = is_pending and owner not in self._get_deferred_declines(run)
         elif not _may_have_left(answer, partial):
+            if answer.is_settled and is_pending and self.may_have_ended(run):
+                # A lost history has accepted this strict claim, whose delivery has no deadline.
+                self._add_doubtful_owner(run, owner)
             return run
         else:
             # An owner pulls only once it is synced, so it did not get this admission of the run.
@@ -623,7 +641,7 @@ class VerdictRule:
                 self._save_lost_verdict(run.id, owner, answer in CHARGED_ANSWERS)
         self._lost_results.add_lost_run(run, self._is_inherited(run))
         self._blobs.advance_generation()
-        self._notices.delete_notices(run.id)
+        self._delete_expiry_notices(run)
         self._runs.discard_run(run)
 
     def mark_lost(self, run_id: str) -> None:

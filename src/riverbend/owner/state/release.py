@@ -49,7 +49,9 @@ def choose_mode(budget: BudgetStatus, charge: int) -> Literal["escrow", "wait", 
 
 def build_query(debit: Debit, may_have_left: bool) -> Answer:
     """Return the answer that only asks for the verdict on a debit."""
-    return Answer(debit.entry.run_id, is_query=True, may_have_left=may_have_left)
+    return Answer(
+        debit.entry.run_id, is_query=True, may_have_left=may_have_left, is_settled=debit.is_settled
+    )
 
 
 def build_claim(debit: Debit, may_send: bool, may_have_left: bool) -> Answer:

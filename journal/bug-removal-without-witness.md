@@ -1,0 +1,15 @@
+# A removal that preceded every answer of a run had no witness
+
+An independent model reviewer of the hub found it. After a hub restore, the result was lost and stayed charged, or `failed` became `incomplete`.
+
+## Cause
+
+The witnesses are chosen once, among the hospitals that have answered and those outside the run. A fresh run over all hospitals has neither.
+
+## Fix
+
+With fewer than two such witnesses, all of the run's pending hospitals are asked as well.
+
+## Tests
+
+`test_a_removal_that_precedes_every_answer_survives` in `tests/hub/test_lost_results.py`.
