@@ -8,4 +8,5 @@ Found by an independent model tester of [the reserve](bug-collusion-exceeds-budg
 
 **Fix.** No envelope first leaves ahead of an earlier one of its dataset that waits for the window.
 
-**Test.** `test_small_runs_do_not_starve_a_large_one` in `tests/simulation/test_escrow_reserve.py`.
+**Test.** `test_no_envelope_overtakes_one_that_waits_for_the_window` in `tests/owner/test_report_stream.py`. A first test on the simulator
+passed without the fix too.

@@ -9,7 +9,8 @@ taken at each step of a run and the restores 0 to 8 s apart, no result changed. 
 receipt would have the result too. What the hospital lacked was its sealed partial.
 
 **Fix.** After a recovery, the hospital fetches its own partial of each settled, recovered debit from the hub, in the background.
+Two independent model testers found that decided requests were lost in the same way, so it fetches those too.
 
 **What remains.** A restore of the hub before that has finished. No disk then has the partial.
 
-**Test.** `tests/simulation/test_delivered_partials.py`.
+**Test.** `tests/simulation/test_hub_copies.py`.

@@ -11,6 +11,7 @@ from riverbend.owner.leader import reports
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.protocol.hub_calls import Report
 from riverbend.system.errors import OverloadedError
+from tests.owner.state_harness import UNIT, OwnerHarness
 
 
 class ScriptedHub:
@@ -88,3 +89,18 @@ def test_refused_reports_are_repeated_in_order_once_their_predecessor_is_answere
             assert await hub.take_numbers() == []
 
     asyncio.run(refuse_reports())
+
+
+def test_no_envelope_overtakes_one_that_waits_for_the_window():
+    owner = OwnerHarness()
+    owner.integrate()
+    for run_id, epsilon in {"first": 1000, "large": UNIT * 6 // 10, "later": 1000}.items():
+        assert owner.hold(run_id, epsilon) == "held"
+    link = mock.Mock(get_time=lambda: 0.0)
+    queue = mock.Mock(verdicts={})
+    queue.sender.may_have_left.return_value = False
+    position = owner.state.ledger.position
+    stream = reports.ReportStream(owner.state, link, 1, queue, mock.Mock(position=position))
+    stream._receipted_position = position
+    claims, _ = stream._build_claims()
+    assert [claim.run_id for claim in claims.values()] == ["first"]

@@ -171,21 +171,6 @@ def test_an_overloaded_hospital_keeps_delivering(scenario):
     assert [answers[key][OWNER] for key in run_ids[25:]].count("delivered") >= 4
 
 
-def test_small_runs_do_not_starve_a_large_one(scenario, monkeypatch):
-    set_budget(scenario, 15)
-    delay_reports(scenario, 0.1)
-    # A distant hub gets several reports at a time.
-    monkeypatch.setattr("riverbend.owner.leader.pulls._CALL_INTERVAL_SECONDS", 1e-6)
-    workload, epsilon = scenario.workload, scenario.workload._epsilon
-    for index in range(200):
-        workload._epsilon = epsilon if index == 20 else epsilon // 1000
-        run_ids = start_runs(scenario, 1, deadline_seconds=3)
-        if index == 20:
-            [large_id] = run_ids
-        scenario.simulation.run_for(0.025)
-    assert wait_for_answer(scenario, large_id) == "delivered"
-
-
 @mark_known_issue("a refused envelope that may have left reserves its epsilon for the year")
 def test_the_epsilon_of_a_lost_envelope_can_be_spent_again(scenario):
     set_budget(scenario, 4)

@@ -136,7 +136,8 @@ class GatewayApi:
     async def _commit_session(self, _caller: Identity, call: messages.CommitSession) -> object:
         # Otherwise a claim on a run from an earlier epoch could overtake its expiry.
         await self._exchange.wait_until_timed()
-        return await self._commit_command(commands.StartSession(call.owner, call.nonce))
+        command = commands.StartSession(call.owner, call.nonce, call.has_changes)
+        return await self._commit_command(command)
 
     async def _find_receipts(
         self, _caller: Identity, call: messages.FindReceipts

@@ -168,6 +168,7 @@ class CommitSession(Call[Session], frozen=True):
 
     owner: str
     nonce: bytes
+    has_changes: bool
 
 
 class ReceiptListing(msgspec.Struct, array_like=True):

@@ -63,7 +63,7 @@ class RequestApi:
         register(hub_calls.SubmitRequest, ["researcher"], self._submit_request)
         register(hub_calls.ReturnRequest, ["data_owner"], self._return_request)
         register(hub_calls.WithdrawRequest, ["researcher"], self._withdraw_request)
-        register(hub_calls.GetRequestDocument, _USER_ROLES, self._get_request_document)
+        register(hub_calls.GetRequestDocument, [*_USER_ROLES, "owner"], self._get_request_document)
         register(hub_calls.GetRequestStatus, _USER_ROLES, self._get_request_status)
         register(hub_calls.GetRequestState, _USER_ROLES, self._get_request_state)
         register(hub_calls.ListRequests, _USER_ROLES, self._list_requests)

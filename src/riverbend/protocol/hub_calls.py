@@ -300,6 +300,8 @@ class OpenSession(Call[Session], frozen=True):
     """The first call of an owner's leader. nonce makes a repeated call return the same session."""
 
     nonce: bytes
+    # Whether a change awaits its receipt. A removed owner then gets a session, without runs.
+    has_changes: bool = False
 
 
 class ListReceipts(Call[list[tuple[Count, Signed]]], frozen=True):

@@ -106,7 +106,8 @@ class ReportApi:
         self, caller: Identity, call: hub_calls.OpenSession
     ) -> hub_calls.Session:
         """Answer OpenSession."""
-        session = await self._link.call(messages.CommitSession(caller.group, call.nonce))
+        commit = messages.CommitSession(caller.group, call.nonce, call.has_changes)
+        session = await self._link.call(commit)
         for sequence, receipt in await self._read_receipts(caller.group, 2**62, 1):
             return replace(session, receipt=receipt, receipt_sequence=sequence)
         return session

@@ -180,6 +180,7 @@ class StartSession(Command, frozen=True):
 
     owner: Name
     nonce: bytes
+    has_changes: bool = False
 
 
 class DrawChangeNumber(Command, frozen=True):

@@ -311,7 +311,8 @@ class HubState:
     def _open_session(self, index: int, command: commands.StartSession) -> Session:
         """Return the session without its receipt."""
         owner = command.owner
-        if owner in self.owners.removed_names and not self._needs_session(owner):
+        is_removed = owner in self.owners.removed_names
+        if is_removed and not (command.has_changes or self._needs_session(owner)):
             raise PermissionDeniedError(f"{owner} was removed from the network")
         if not self.rules.is_legacy:
             self.membership.announce_join(owner)

@@ -12,7 +12,7 @@ from riverbend.node.base import commit_command, record_command
 from riverbend.node.store import StoreRevocations
 from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.leader.debit_queue import DebitQueue
-from riverbend.owner.leader.delivered_partials import fetch_delivered_partials
+from riverbend.owner.leader.hub_copies import fetch_decided_requests, fetch_delivered_partials
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.integrations import Integrator
 from riverbend.owner.leader.lost_records import return_records
@@ -79,7 +79,8 @@ class HubSession:
             await record_command(self._replica, commands.UpgradeRules)
         recovery = Recovery(state.restoration, self._replica, link, self._credentials)
         try:
-            session = await link.call_hub(hub_calls.OpenSession(os.urandom(16)))
+            has_changes = state.has_unreported_change()
+            session = await link.call_hub(hub_calls.OpenSession(os.urandom(16), has_changes))
         except PermissionDeniedError:
             if epoch > state.restoration.confirmed_epoch:
                 # The hub's replicas send their list when a connection opens.
@@ -95,6 +96,9 @@ class HubSession:
         self._fence, self._opened_at = state.outcome_fence, link.get_time()
         await self._store_revocations(session.revocation_list)
         position, inputs_ids = await recovery.confirm_ledger(session, epoch)
+        if has_changes:
+            # A removed hospital's session ends with its report, perhaps before the reply arrives.
+            queue.add_verdicts([], position, self._fence, is_urgent=True)
         if state.governance.list_unreported_datasets() or state.earlier_debits.needs_entries():
             await record_command(self._replica, commands.RepublishDatasets)
         receipts = ReceiptBuilder(state, self._credentials.sign, position, inputs_ids)
@@ -120,7 +124,8 @@ class HubSession:
         if positions := state.restoration.list_recomputable_debits():
             runs = await link.call_hub(hub_calls.ListUndeliveredRuns())
             await asyncio.gather(*(self._restore_partial(run, positions) for run in runs))
-        link.tasks.create_task(fetch_delivered_partials(state, self._replica, link))
+        for fetch_copies in (fetch_decided_requests, fetch_delivered_partials):
+            link.tasks.create_task(fetch_copies(state, self._replica, link))
         PullStream(state, link, session.number, self._handle_work).start_pulls()
         self._reports = ReportStream(state, link, session.number, queue, receipts)
         await self._reports.send_reports()

@@ -224,6 +224,12 @@ class KeepPartials(Command, frozen=True):
     partials: tuple[tuple[Count, ReturnedPartial | None], ...]
 
 
+class KeepRequest(RecordedCommand, frozen=True):
+    """Store the hub's copy of a decided request; see decided_requests.py."""
+
+    request: Signed
+
+
 class RepublishDatasets(RecordedCommand, frozen=True):
     """Record the imports, refunds and charges of 0.1 and 0.2 again, for their receipts."""
 
@@ -255,4 +261,5 @@ OwnerCommand = (
     | UndoRevokedChanges
     | RepublishDatasets
     | KeepPartials
+    | KeepRequest
 )

@@ -29,6 +29,16 @@ class DecidedRequests:
             (compute_request_id(request.payload), position, decided_at, encode(request)),
         )
 
+    def list_missing_ids(self, after_position: int) -> list[str]:
+        """Return the requests with a later decision that are neither stored nor integrated."""
+        self._store.flush_tables()
+        rows = self._store.execute(
+            "SELECT DISTINCT id FROM requests WHERE max(approval_position, block_position) > ?"
+            " AND integration_position = 0 AND id NOT IN (SELECT id FROM decided_requests)",
+            (after_position,),
+        )
+        return [request_id for (request_id,) in rows]
+
     def iterate_requests(self, after_position: int) -> Iterator[tuple[Signed, int]]:
         """Yield each request with a later decision, and the time of its first."""
         query = "SELECT id, decided_at FROM decided_requests WHERE position > ? ORDER BY rowid"

@@ -18,6 +18,7 @@ from riverbend.owner.state import (
 from riverbend.owner.state.decided_requests import DecidedRequests
 from riverbend.owner.state.decision_attempts import DecisionAttempts
 from riverbend.owner.state.earlier_debits import EarlierDebits
+from riverbend.owner.state.receipted_records import CHANGE_TYPES
 from riverbend.owner.state.release import ReleaseRule
 from riverbend.owner.state.slots import Slots
 from riverbend.protocol.encoding import decode_union
@@ -62,6 +63,11 @@ class OwnerState:
     def outcome_fence(self) -> int:
         """No outcome or verdict of a hub's lost history follows the next session's start."""
         return self.store.get_setting("outcome_fence")
+
+    def has_unreported_change(self) -> bool:
+        """Tell whether an import, a policy or a listing awaits the hub's receipt."""
+        records = self.ledger.list_records(CHANGE_TYPES, self.reported_position)
+        return any(self.ledger.is_reported(record.position) for record in records)
 
     def check_certificate(self, caller: Identity) -> None:
         """Raise PermissionDeniedError if the stored list revokes the certificate of caller."""
@@ -144,6 +150,9 @@ class OwnerState:
             case commands.KeepPartials():
                 for key, partial in command.partials:
                     self.debits.released_partials.keep_partial(key, partial, self.ledger.position)
+            case commands.KeepRequest():
+                position = self.ledger.position
+                self.decided_requests.add_request(command.request, position, command.recorded_at)
             case commands.ConfirmLedger():
                 self.restoration.confirm_ledger(command)
             case StoreRevocations():

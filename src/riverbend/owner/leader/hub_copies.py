@@ -1,18 +1,29 @@
-"""Fetching the sealed partials of recovered debits, which a later restore of the hub needs."""
+"""Fetching the partials and requests that no receipt carries, for a later restore of the hub."""
 
 import asyncio
+import contextlib
 
 from riverbend.consensus.replica import Replica
-from riverbend.node.base import commit_command
+from riverbend.node.base import commit_command, record_command
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.lost_records import split_into_batches
-from riverbend.owner.state.commands import KeepPartials
+from riverbend.owner.state.commands import KeepPartials, KeepRequest
 from riverbend.owner.state.machine import OwnerState
-from riverbend.protocol.hub_calls import GetDeliveredPartial, ReturnedPartial
-from riverbend.system.errors import ConflictError, NotFoundError
+from riverbend.protocol.documents import compute_request_id
+from riverbend.protocol.hub_calls import GetDeliveredPartial, GetRequestDocument, ReturnedPartial
+from riverbend.system.errors import ConflictError, NotFoundError, PermissionDeniedError
 
 _PAGE_SIZE = 8
 _VERDICT_POLL_SECONDS = 1.0
+
+
+async def fetch_decided_requests(state: OwnerState, replica: Replica, link: HubLink) -> None:
+    """Store each request that the hub has, and of which this ledger has only a decision."""
+    for request_id in state.decided_requests.list_missing_ids(state.ledger.upgrade_position):
+        with contextlib.suppress(NotFoundError, PermissionDeniedError):
+            request = await link.call_hub(GetRequestDocument(request_id))
+            if compute_request_id(request.payload) == request_id:
+                await record_command(replica, KeepRequest, request)
 
 
 async def fetch_delivered_partials(state: OwnerState, replica: Replica, link: HubLink) -> None:

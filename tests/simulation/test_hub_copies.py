@@ -1,4 +1,4 @@
-"""A hospital and then the hub are restored to before a result."""
+"""A hospital and then the hub are restored to before a result or a request."""
 
 import pytest
 
@@ -39,6 +39,17 @@ def test_a_result_survives_a_restore_of_a_hospital_and_then_of_the_hub(scenario,
         scenario.simulation.run_for(15)
     status = call_hub(scenario, *read)
     assert (status.answers, status.partials) == (expected.answers, expected.partials)
+
+
+def test_a_request_survives_a_restore_of_its_hospital_and_then_of_the_hub(scenario):
+    deployment, workload = scenario.deployment, scenario.workload
+    backups = {group: deployment.create_backup(group) for group in (OWNER, "hub")}
+    request_id = scenario.run_task(workload._submit_request((DATASET,), 10))
+    scenario.run_task(workload._decide(request_id, DATASET, "reject"))
+    for group, backup in backups.items():
+        deployment.restore_backup(group, backup)
+        scenario.simulation.run_for(15)
+    assert deployment.get_leader_state("hub").requests.find_state(request_id) == "rejected"
 
 
 def test_a_hospital_gets_no_partial_of_another(scenario):
