@@ -195,7 +195,7 @@ class LedgerModel:
             assert cap is None or cost <= cap, f"a {field} exceeds its cap"
         if hold.is_escrow:
             allowance = policy.escrow_allowance
-            limit = policy.budget if allowance is None else allowance
+            limit = policy.budget // 4 if allowance is None else allowance
             cost = self.sum_costs(
                 hold.year, lambda debit: debit.hold.is_escrow and debit.state == "held"
             )
