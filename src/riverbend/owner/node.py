@@ -149,6 +149,10 @@ class OwnerNode(Node):
             f"snapshot {snapshot_id[:12]} is being verified or fetched"
             for snapshot_id in self._list_missing_snapshots()
         ]
+        problems += [
+            f"a recovery could not bring back the latest import of {name}; import it again"
+            for name in self.state.governance.outdated_datasets
+        ]
         if not self.workers.is_ready():
             problems.append("no worker is running")
         if (silence_seconds := self.get_hub_silence_seconds() or 0) > _MAX_HUB_SILENCE_SECONDS:
