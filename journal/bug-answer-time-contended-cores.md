@@ -13,8 +13,11 @@ wait after it had the wrong sign here.
 **Cost.** Those 2%.
 
 **What remains.** A scan that waits for a core for longer than its padding still shows its cost. So do the other [uncovered
-channels](../docs/privacy.md#answer-time): evidence over many statistics, an estimate that is too low (0.11 s for a deviation over
-pairs that took 0.34 s), and a lack of memory.
+channels](../docs/privacy.md#answer-time): above all evidence over many statistics.
+
+Holding a starved result until the next multiple of its padded time would pass the test, but a researcher who moves the scan's cost to such a multiple
+sees the same difference. Counting the wait as an overrun would let other programs inflate the padding for the year. Evidence over statistics adds up under any
+noise of finite width. One count of overruns per dataset would bound it, but then one researcher's overruns would make every statistic miss its deadline.
 
 **Tests.** `test_waits_outside_the_scan_do_not_change_the_time_of_a_long_job` in `tests/privacy/test_large_patients.py`, which has
-an expected failure for each of those four.
+an expected failure for each of those two.

@@ -41,5 +41,14 @@ estimate must keep the limits of version 3, since they are part of a release.
 
 **What remains.** A request from 0.1 over pairs would be padded for hours, and a limit would change what was approved. The other uncovered
 channels have expected failures in `tests/privacy/test_uncovered_channels.py`, except the processor's caches, which no deterministic test shows.
+None of these options was built:
+
+| Channel | Option | Why not |
+|---|---|---|
+| Her own codes | Pad for 100,000 further entries of each table | Every statistic with a code list would become a long job, and a burst of 500 would miss its deadline |
+| | Limit a patient's distinct codes at import | It rejects supported data, and covers no stored snapshot |
+| Boundaries between parts | Equal patient counts | A segment is sorted by row count, so the last part would hold most rows |
+| An index's or a block's method | Always use the general method | Without indexes, selective statistics read every row. The measured effect is at most 0.6 ms. |
+| Recovery from an engine error | Pad every plan for DuckDB | At least 0.9 s per run, for an error that no known SQL causes |
 
 **Tests.** `tests/privacy/test_large_patients.py` and `tests/privacy/test_stored_row_limits.py`.

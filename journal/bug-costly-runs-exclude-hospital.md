@@ -27,4 +27,4 @@ margin. A deadline that a statistic needs because of one hospital's data is only
 before its first scan ends, and a researcher who is told sooner would be told the same for a dataset on which the scan is short.
 
 **Tests.** `tests/owner/test_worker_shares.py`, with an expected failure for requests from 0.1, and
-`tests/owner/test_padding_recovery.py`. The soak of seed 920007 ran once, unchanged, with no violation.
+`tests/owner/test_padding_recovery.py`. The soak of seed 920007 ran twice, unchanged, with no violation; the second time at c111797.

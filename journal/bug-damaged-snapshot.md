@@ -30,5 +30,15 @@ check before or after a scan can tell that history from one without damage, so t
 verify in place, 180 ms with a private mapping, and 25 ms with a reused buffer, which the engine's fixed addresses do not allow. A burst of 500 runs reads
 up to 3 TB, so with private mappings 32 cores would need about 110 s for a deadline of 30 s. An expected failure shows it.
 
+A disk can cause that history only if one page is read wrongly without an error, evicted, and read correctly, all before its scan is verified.
+These ways to exclude it were considered, and not built:
+
+| Option | Why not |
+|---|---|
+| Scan again if a page fault occurred | A worker cannot tell its mapping's minor faults from its allocator's. Major faults alone miss a page that another worker has read in. A second scan also doubles one patient's time, past what padding covers. |
+| Lock the snapshot in memory | It needs a privilege, and memory that the workers' shares assume to be free. Running out of that reveals a patient. |
+
+If memory itself changes and changes back, as in the test, a private copy can do so too. Only computing everything twice detects that.
+
 **Tests.** `tests/owner/test_snapshot_damage.py`, whose first case changes neither size nor times, and
 `tests/owner/test_scan_verification.py`.

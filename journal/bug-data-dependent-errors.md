@@ -15,10 +15,16 @@ code. For unknown ones, `engine/recovery.py` bisects to the patients whose rows 
   so no type tells it from an engine error. The worker passes a check instead.
 - Recovery is not part of `execute_batch`, or it would hide errors from the differential tests.
 
-**What remains.** A patient for whom both executors raise is left out. The hospital's log says so, and the `join`
-cut-off count includes her, but a release without that count has no noised value that could tell the researcher.
+**Second fix.** A patient for whom both executors raise is left out, and a release without a `join` count did not tell the researcher.
+A further cut-off count was thought to cost a tenth of epsilon, and to change approved releases. But she adds to no aggregate, so the number of such
+patients can be noised with one component's epsilon for free, under both accountants. A partial carries one bit: whether that noised number is
+beyond what noise gives once in 10^8. Every form of the result then names the hospital and says "biased". Failing the run instead would be uncharged,
+and so could be repeated.
+
+**What remains.** Fewer than about 18 noise scales of such patients at one hospital raise no flag: 184 for a count at epsilon 0.1. No release can report a few:
+datasets with and without one of them must give any output with probabilities within exp(epsilon) of each other. No SQL is known on which both executors raise.
 Recovery also takes time that padding does not cover.
 
-**Cost.** None without an error. The depth limit [spares earlier requests](bug-limits-stop-approved-requests.md).
+**Cost.** One more noise sample per partial. The depth limit [spares earlier requests](bug-limits-stop-approved-requests.md).
 
-**Tests.** `tests/engine/test_error_recovery.py`.
+**Tests.** `tests/engine/test_error_recovery.py` and `tests/privacy/test_omissions.py`.

@@ -32,6 +32,11 @@ split over up to two thirds of the workers, with a margin that is [shortened to 
 **What remains.** Any noise that hides a patient overruns with some probability. Sorted pairs pass 30 s at the second overrun, after about
 100,000 scans in a year at one hospital. So do those that had over 19 overruns under 0.2, until the new year. Real time causes a second
 overrun sooner if runs differ by tens of seconds, so after the first, an idle hospital splits the scan if the next margin would pass the run's deadline.
-A margin cannot recover: each overrun is evidence, and with noise of bounded width its sum has no bound.
+
+**Why no series of levels avoids that.** Take a researcher whose runs really differ in cost, and one who sets each run's cost to the edge of the slot to find a
+patient. The hospital sees the same scans and overruns. The first needs noise that stays within the deadline, and the second must not get unbounded
+evidence. Sorted pairs fit 30 s only with w up to 11.5 p, even at the shortest margin, and each such overrun adds at least 1/132 to a sum that is bounded by 0.127.
+So at most 16 overruns fit under any series, and 6 after a first level of 12 s. A third level of 11 p would leave under 2 s for the scan itself, so it was not adopted.
+Failing a run in place of the overrun gives the same evidence. A longer deadline works, and so does a newly approved text, which has a slot of its own.
 
 **Test.** `tests/owner/test_padding_growth.py`. `tests/simulation/test_answer_time.py` checks the bound.

@@ -67,7 +67,7 @@ def record_duckdb_patients(monkeypatch, failing_patient=None):
 
 @pytest.mark.parametrize("part_count", [1, 3])
 def test_duckdb_computes_only_the_patients_who_raise(part_count, statistic, monkeypatch, caplog):
-    expected = statistic.execute_batch(BATCH)
+    expected = [[*values, 0] for values in statistic.execute_batch(BATCH)]
     inject_kernel_error(monkeypatch, statistic.snapshot, RecursionError("a private value"))
     indexes = record_duckdb_patients(monkeypatch)
     parts = [execute_with_recovery(statistic, BATCH, i, part_count) for i in range(part_count)]
@@ -78,7 +78,7 @@ def test_duckdb_computes_only_the_patients_who_raise(part_count, statistic, monk
 
 
 def test_duckdb_computes_all_patients_if_binding_raises(statistic, monkeypatch):
-    expected = statistic.execute_batch(BATCH)
+    expected = [[*values, 0] for values in statistic.execute_batch(BATCH)]
     monkeypatch.setattr(Aggregation, "__init__", Mock(side_effect=ValueError))
     np.testing.assert_array_equal(execute_with_recovery(statistic, BATCH), expected)
 
@@ -89,7 +89,7 @@ def test_a_patient_who_raises_in_both_executors_is_counted_as_left_out(statistic
     expected[-1] += 1
     inject_kernel_error(monkeypatch, statistic.snapshot, ValueError())
     record_duckdb_patients(monkeypatch, failing_patient=17)
-    np.testing.assert_array_equal(execute_with_recovery(statistic, BATCH[:1]), [expected])
+    np.testing.assert_array_equal(execute_with_recovery(statistic, BATCH[:1]), [[*expected, 1]])
 
 
 @pytest.mark.parametrize("error", [SnapshotError("damaged"), OSError(), MemoryError()])
@@ -162,7 +162,6 @@ def test_the_deepest_accepted_chain_executes(operation, snapshot):
         compile_sql(create_chain(step, step_count + 1))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the release has no count for her")
 def test_a_release_without_a_join_count_reports_a_left_out_patient(snapshot, monkeypatch):
     statistic = prepare_statistic(
         compile_sql("SELECT count(DISTINCT patient_id) FROM visits"), snapshot

@@ -102,6 +102,15 @@ def list_version_notices(statistic: Statistic) -> list[str]:
     return [VERSION_2_NOTICE] if statistic.is_before_version_3 else []
 
 
+def list_omission_notices(owners: Sequence[str]) -> list[str]:
+    """Return the notice for the owners whose partials say that they omit many patients."""
+    notice = (
+        "Any value may be biased: an error in Riverbend left out many patients of "
+        f"{', '.join(owners)}. Report this SQL to the operators, whose logs name the error."
+    )
+    return [notice] if owners else []
+
+
 def list_cutoff_notices(counts: Sequence[CutoffCount]) -> list[str]:
     """Return the sentences that go with every form of a result, the detected counts first."""
     # Each grouping set has its own count of one limit. The largest one stands for all.

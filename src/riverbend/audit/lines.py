@@ -19,7 +19,7 @@ from riverbend.model.epsilon import format_epsilon, parse_epsilon
 from riverbend.model.request_file import RequestDraft
 from riverbend.protocol import documents
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.envelope import SALT_BYTES
+from riverbend.protocol.envelope import SALT_BYTES, has_omissions
 from riverbend.protocol.ledger import Policy, ReceiptDocument
 from riverbend.protocol.owner_calls import LedgerHeadDocument
 from riverbend.protocol.values import pack_values, unpack_values
@@ -132,14 +132,15 @@ _decode_json = json.JSONDecoder(object_pairs_hook=_build_object).decode
 
 def write_plaintext(plaintext: bytes) -> Line:
     """Return the values of a partial, and the salt of their commitment."""
-    return {"values": unpack_values(plaintext[SALT_BYTES:]), "salt": plaintext[:SALT_BYTES].hex()}
+    line = {"values": unpack_values(plaintext[SALT_BYTES:]), "salt": plaintext[:SALT_BYTES].hex()}
+    return line | {"omits_patients": True} if has_omissions(plaintext) else line
 
 
 def read_plaintext(line: Line) -> bytes:
     """Invert write_plaintext."""
     values = msgspec.convert(line["values"], list[int])
     require_condition(all(-(2**63) <= value < 2**63 for value in values), "a value exceeds 64 bits")
-    return bytes.fromhex(line["salt"]) + pack_values(values)
+    return bytes.fromhex(line["salt"]) + pack_values(values, "omits_patients" in line)
 
 
 class Codec:

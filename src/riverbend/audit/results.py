@@ -11,6 +11,7 @@ from riverbend.aggregator.cutoffs import (
     CutoffCount,
     combine_cutoff_counts,
     list_cutoff_notices,
+    list_omission_notices,
     list_version_notices,
 )
 from riverbend.aggregator.verification import verify_partial
@@ -42,7 +43,7 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.envelope import read_values
+from riverbend.protocol.envelope import has_omissions, read_values
 from riverbend.system.errors import RiverbendError
 from riverbend.system.text import format_count
 
@@ -122,6 +123,7 @@ class ResultVerification:
         self._codec = codec
         self._lines = lines
         self._line_number = 1
+        self._omitting_owners: list[str] = []
 
     def verify_result(self) -> ResultReport:
         """Return the report, or raise VerificationError for the first line at fault."""
@@ -169,7 +171,7 @@ class ResultVerification:
             check_rendering(self._read_line("a cut-off count", "cutoff"), _write_cutoff(count))
         interval_notes = self._verify_rows(table, request)
         notices = list_version_notices(request.draft.statistic) + list_cutoff_notices(counts)
-        notices = [*notices, *interval_notes]
+        notices = [*list_omission_notices(self._omitting_owners), *notices, *interval_notes]
         note = "Exclusions are not signed: only a hospital's own ledger shows that it sent nothing."
         return ResultReport(
             run_id=run.compute_id(),
@@ -201,6 +203,7 @@ class ResultVerification:
             partial = verify_partial(self._codec.verifier, signed, owner, signed_run)
             plaintext = read_plaintext(line)
             partials[owner] = read_values(plaintext, partial.commitment)
+            self._omitting_owners += [owner] * has_omissions(plaintext)
             check_rendering(line, _write_partial(self._codec, signed, plaintext))
         return partials, excluded
 

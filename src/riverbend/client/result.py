@@ -7,12 +7,16 @@ from typing import TYPE_CHECKING, Any
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from riverbend.aggregator.combiner import Combination, Combiner
-from riverbend.aggregator.cutoffs import combine_cutoff_counts, list_cutoff_notices
+from riverbend.aggregator.cutoffs import (
+    combine_cutoff_counts,
+    list_cutoff_notices,
+    list_omission_notices,
+)
 from riverbend.aggregator.verification import verify_partial
 from riverbend.client.models import Run
 from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.envelope import open_envelope, read_values
+from riverbend.protocol.envelope import has_omissions, open_envelope, read_values
 from riverbend.protocol.hub_calls import RunStatus
 from riverbend.system.errors import PermissionDeniedError
 from riverbend.transport.identity import Verifier
@@ -87,7 +91,10 @@ class Result:
             self.rows, self.intervals = table.rows, table.intervals
         self.cutoff_counts = combine_cutoff_counts(request.release, partials, self._epsilon)
         self._version_notices = list(version_notices) if partials else []
-        self.cutoff_notices = self._version_notices + list_cutoff_notices(self.cutoff_counts)
+        owners = [name for name, (_, text) in self.openings.items() if has_omissions(text)]
+        self._omission_notices = list_omission_notices(owners)
+        notices = self._omission_notices + self._version_notices
+        self.cutoff_notices = notices + list_cutoff_notices(self.cutoff_counts)
 
     def _build_combination(self, partials: list[list[int]]) -> Combination:
         release, domains = self.request.release, self.request.draft.statistic.parameters
@@ -105,6 +112,7 @@ class Result:
     def caveats(self) -> Caveats:
         """What every display and export of this result states beside its rows."""
         is_detected = any(count.is_detected for count in self.cutoff_counts)
+        is_detected |= bool(self._omission_notices)
         return Caveats(len(self.run.datasets), self.excluded, self.cutoff_notices, is_detected)
 
     def to_pandas(self) -> "pandas.DataFrame":
@@ -118,7 +126,7 @@ class Result:
         except ImportError as error:
             message = "to_pandas() needs pandas: pip install 'riverbend[notebook]'"
             raise ImportError(message) from error
-        may_be_biased = bool(self._version_notices) or any(
+        may_be_biased = bool(self._version_notices or self._omission_notices) or any(
             count.low > 0 for count in self.cutoff_counts
         )
         cells = self.caveats._replace(is_cutoff_detected=may_be_biased).get_warning_cells()

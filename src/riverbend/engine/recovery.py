@@ -2,7 +2,7 @@
 
 A failed run is not charged, so a failure that one patient's rows cause would be a free, exact bit
 about her. Each patient is therefore computed by the first executor that raises nothing for her rows
-alone: the kernels, and then DuckDB. If both raise, she is left out, as if past a row limit.
+alone: the kernels, and then DuckDB. If both raise, she is left out and counted.
 """
 
 import logging
@@ -33,11 +33,14 @@ def execute_with_recovery(
 ) -> list[_Totals]:
     """Return what statistic.execute_batch does, even if it raises for some patients.
 
+    Each array has one more element: the number of patients for whom every executor raised.
     check_interrupt is called after each exception, and must raise if a signal handler has raised:
     DuckDB replaces a handler's exception with one of its own.
     """
     try:
-        return statistic.execute_batch(batch, part_index, part_count)
+        return [
+            np.append(item, 0) for item in statistic.execute_batch(batch, part_index, part_count)
+        ]
     except Exception as error:
         _check_error(error, check_interrupt)
         # An exception's text may quote a value, so only its type is logged.
@@ -102,4 +105,4 @@ def _recover_run(
         counts = plan.release.cutoff_components
         for index, count in enumerate(counts, -len(counts)):
             totals[index] += len(patients) * (count.cutoff_cause == "join")
-    return totals
+    return np.append(totals, len(patients))

@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from riverbend.protocol.documents import PartialDocument
-from riverbend.protocol.values import pack_values, unpack_values
+from riverbend.protocol.values import OMISSION_FLAG, pack_values, unpack_values
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
@@ -20,10 +20,15 @@ def _build_info(run_digest: bytes, owner: str) -> bytes:
 
 
 def seal_values(
-    values: Sequence[int], salt: bytes, run_payload: bytes, partial_key: bytes, owner: str
+    values: Sequence[int],
+    salt: bytes,
+    run_payload: bytes,
+    partial_key: bytes,
+    owner: str,
+    omits_patients: bool = False,
 ) -> tuple[PartialDocument, bytes]:
     """Return the unsigned partial of noised values, and its plaintext."""
-    plaintext = salt + pack_values(values)
+    plaintext = salt + pack_values(values, omits_patients)
     run_digest = hashlib.sha256(run_payload).digest()
     try:
         public_key = X25519PublicKey.from_public_bytes(partial_key)
@@ -53,3 +58,8 @@ def read_values(plaintext: bytes, commitment: bytes) -> list[int]:
     if hashlib.sha256(plaintext).digest() != commitment:
         raise PermissionDeniedError("the values of a partial do not match its signed commitment")
     return unpack_values(plaintext[SALT_BYTES:])
+
+
+def has_omissions(plaintext: bytes) -> bool:
+    """Tell whether a valid plaintext says that engine errors have left out many patients."""
+    return bool(plaintext[SALT_BYTES] & OMISSION_FLAG)

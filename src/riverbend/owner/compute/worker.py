@@ -29,6 +29,7 @@ from riverbend.owner.compute.plan_cache import PlanCache, PlannedStatistic, comp
 from riverbend.owner.compute.scan_verifier import ScanVerifier
 from riverbend.owner.state.commands import Candidate
 from riverbend.privacy.noise import add_noise, derive_randomness
+from riverbend.privacy.omissions import detect_omissions
 from riverbend.protocol.documents import RunDocument, extract_signed_part
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import seal_values
@@ -44,6 +45,7 @@ from riverbend.transport.rpc import Connection
 _logger = logging.getLogger(__name__)
 # setitimer takes 0 to mean no timer.
 _MIN_TIMER_SECONDS = 1e-6
+# For each run, its exact values and then the number of patients whom engine errors left out.
 _ExactValues = list[NDArray[np.int64]]
 
 
@@ -185,7 +187,7 @@ class _Worker:
         runs = [self._check_run(signed, statistic.code) for signed in task.runs]
         cpu_seconds = wall_seconds = 0.0
         if task.exact_parts:
-            exact_values = _add_parts(task, release.value_count)
+            exact_values = _add_parts(task, release.value_count + 1)
         else:
             wall_time, cpu_time = time.monotonic(), time.thread_time()
             try:
@@ -214,8 +216,11 @@ class _Worker:
             key, salt = derive_randomness(
                 task.noise_secret, plans.snapshot.row_digest, engine_version, run.payload
             )
-            noised_values = add_noise(release, values, run.document.epsilon, key)
-            candidates.append(self._seal_candidate(run, noised_values, salt, engine_version))
+            noised_values = add_noise(release, values[:-1], run.document.epsilon, key)
+            omits_patients = detect_omissions(release, int(values[-1]), run.document.epsilon, key)
+            candidates.append(
+                self._seal_candidate(run, noised_values, omits_patients, salt, engine_version)
+            )
         return tasks.Computed(candidates, exact_part, *times, ENGINE_VERSION)
 
     def _check_run(self, signed: Signed, code: tasks.Code) -> _CheckedRun:
@@ -229,10 +234,20 @@ class _Worker:
         return _CheckedRun(signed.payload, run, signer, parameters)
 
     def _seal_candidate(
-        self, run: _CheckedRun, noised_values: list[int], salt: bytes, engine_version: bytes
+        self,
+        run: _CheckedRun,
+        noised_values: list[int],
+        omits_patients: bool,
+        salt: bytes,
+        engine_version: bytes,
     ) -> Candidate:
         document, plaintext = seal_values(
-            noised_values, salt, run.payload, run.document.partial_key, self._config.group
+            noised_values,
+            salt,
+            run.payload,
+            run.document.partial_key,
+            self._config.group,
+            omits_patients,
         )
         partial = encode(self._credentials.sign("partial", encode(document)))
         fields = (plaintext, document.commitment, partial, engine_version)
