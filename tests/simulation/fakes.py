@@ -91,6 +91,14 @@ class ReplicaAdapter:
     async def read_barrier(self, timeout_seconds=5.0):
         await self._submit(self._replica.read_barrier, timeout_seconds)
 
+    async def transfer_leadership(self, name):
+        def start_transfer():
+            leadership = self._replica.node.core.leadership
+            if leadership and name in leadership.get_successors():
+                leadership.start_transfer(name)
+
+        self._replica.schedule(0, start_transfer)
+
     def _submit(self, request, timeout_seconds):
         future = self._process.create_future()
         if not self._process.is_closed():
