@@ -30,6 +30,21 @@ def test_copy_beside_a_file_is_refused(tmp_path, is_table_name, suffixes):
         import_values(tmp_path, CONCEPT, files)
 
 
+@pytest.mark.parametrize(
+    "name", ["Copy of 2024.csv", "2024 - Kopie.csv", "2024.csv.1", "b/2024.csv"]
+)
+def test_equal_file_under_any_name_is_refused(tmp_path, name):
+    content = "person,value\n1,5\n2,6\n"
+    with pytest.raises(InvalidRequestError, match="are equal"):
+        import_values(tmp_path, CONCEPT, {"2024.csv": content, name: content})
+
+
+def test_parts_of_equal_size_or_without_rows_are_no_copies(tmp_path):
+    files = {f"{n}.csv": f"person,value\n1,{n}\n2,{n}\n" for n in (5, 6)}
+    files |= dict.fromkeys(["7.csv", "8.csv"], "person,value\n")
+    assert sorted(import_values(tmp_path, CONCEPT, files)) == ["5", "5", "6", "6"]
+
+
 @pytest.mark.parametrize("pattern", ["{}.{}.csv", "{}_{}.csv", "{}.csv.{}", "{}=a ({})/a.csv"])
 def test_numbered_parts_are_no_copies(tmp_path, pattern):
     name = create_value_schema(tmp_path, CONCEPT).table

@@ -1,6 +1,7 @@
 """Finds the files of each table, and the parts within directories."""
 
 import contextlib
+import hashlib
 import os
 import re
 import urllib.parse
@@ -108,6 +109,24 @@ def _check_copies(entries: list[Path]) -> None:
                 f"{original} and {entry} may hold the same rows; remove one, or name each file "
                 "to import instead of the directory"
             )
+
+
+def check_equal_files(files: Sequence[DataFile]) -> None:
+    """Refuse two of files that have the same partition values and bytes."""
+    groups: dict[object, list[Path]] = {}
+    for path, partition_values in files:
+        key = path.stat().st_size, frozenset(partition_values.items())
+        groups.setdefault(key, []).append(path)
+    for paths in (paths for paths in groups.values() if len(paths) > 1):
+        originals: dict[bytes, Path] = {}
+        for path in paths:
+            with path.open("rb") as stream:
+                digest = hashlib.file_digest(stream, "sha256").digest()
+            if (original := originals.setdefault(digest, path)) != path:
+                raise InvalidRequestError(
+                    f"{original} and {path} are equal, which would double their rows; remove one, "
+                    "or merge them into one file if each row did occur twice"
+                )
 
 
 def _list_data_files(paths: Sequence[str | os.PathLike[str]]) -> list[DataFile]:

@@ -18,7 +18,7 @@ import pyarrow.compute as pc
 from riverbend.importing.conversion import ColumnConverter
 from riverbend.importing.csv_source import CsvSource
 from riverbend.importing.evidence import Evidence, TableEvidence
-from riverbend.importing.files import DataFile
+from riverbend.importing.files import DataFile, check_equal_files
 from riverbend.importing.mapping import Mapping
 from riverbend.importing.parquet_source import PARQUET_MAGIC, ParquetSource
 from riverbend.importing.sources import (
@@ -102,7 +102,7 @@ class TableReader:
     ) -> Generator[pa.RecordBatch]:
         """Yield the valid rows. on_bytes receives the size of each part of the input."""
         positions = {file: file.source.first_position for file in self._files}
-        byte_counts = dict.fromkeys(self._files, 0)
+        byte_counts, row_counts = dict.fromkeys(self._files, 0), dict.fromkeys(self._files, 0)
         tasks = (task for file in self._files for task in file.list_tasks())
         chunks = pool.run_tasks(tasks)
         with contextlib.closing(tasks), contextlib.closing(chunks):
@@ -110,6 +110,7 @@ class TableReader:
                 self._add_problems(chunk, positions[chunk.file])
                 positions[chunk.file] += chunk.end_position
                 self.row_count += chunk.rows.num_rows
+                row_counts[chunk.file] += chunk.rows.num_rows
                 for name, texts in self._texts.items():
                     texts.update(chunk.texts[name].to_numpy(zero_copy_only=False))
                 yield chunk.rows
@@ -118,6 +119,8 @@ class TableReader:
         on_bytes(self.byte_count - sum(byte_counts.values()))
         if self.skipped_row_count and not self.row_count:
             raise InvalidRequestError(f"every row is invalid. The first: {self.problems[0]}")
+        # Parts without rows are often equal, and so can be two parts of one row.
+        check_equal_files([file.data_file for file, count in row_counts.items() if count > 1])
         self._check_spellings()
 
     def _add_problems(self, chunk: _ConvertedChunk, first_position: int) -> None:
@@ -175,6 +178,7 @@ class _FileReader:
                     file.path, source_names, optional_names, mapping, schema.privacy_unit
                 )
             )
+        self.data_file = file
         self._schema = schema
         self._mapping = mapping
         self._constant_texts = {name: str(value) for name, value in mapping.constants.items()} | {
