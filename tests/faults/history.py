@@ -299,6 +299,8 @@ class Ledger(Record, kw_only=True):
     heads: dict[str, tuple[int, str]]
     # get_spending's totals of the open year, by researcher and by request id.
     spending: dict[str, int] | None = None
+    # The subject_id of each OutcomeEntry.
+    witnessed_ids: set[str] = set()
 
 
 Event = (

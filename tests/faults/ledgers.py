@@ -69,6 +69,8 @@ async def _read_ledger(client, dataset):
             result.chain.append((record.previous_hash.hex(), hashlib.sha256(encoded).hexdigest()))
             if entry := _convert_entry(record, dataset):
                 result.entries.append(entry)
+            elif isinstance(record.entry, ledger.OutcomeEntry):
+                result.witnessed_ids.add(record.entry.subject_id)
     result.debits = [
         history.DebitView(debit.run_id, debit.state, history.summarize_partial(debit.partial))
         for debit in await client.list_debits(dataset)

@@ -31,3 +31,16 @@ def test_a_restore_excuses_nothing_about_later_requests_and_runs(rule, mutate):
         model.Fault(injected_at=-1, action="restore_group", targets=["hub"]),
     ]
     assert rule in {violation.rule for violation in Report(list_events(history)).violations}
+
+
+@pytest.mark.parametrize("is_witnessed", [False, True])
+def test_a_restore_may_lose_an_incomplete_result_only_if_its_exclusion_has_no_witness(is_witnessed):
+    history = build_history()
+    history.ledger.witnessed_ids = {"run"} if is_witnessed else set()
+    history.final_result.view, history.final_result.error = None, "NotFoundError"
+    history.additions += [
+        model.Fault(injected_at=5, action=BACKUP_ACTION, targets=[]),
+        model.Fault(injected_at=18.5, action="restore_group", targets=["hub"]),
+    ]
+    rules = {violation.rule for violation in Report(list_events(history)).violations}
+    assert ("acknowledged_writes_are_found" in rules) == is_witnessed

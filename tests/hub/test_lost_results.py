@@ -129,11 +129,13 @@ def test_a_rejection_of_a_returned_request_hides_no_acknowledged_approval():
     assert (status.state, status.decisions["b/visits"].state) == ("rejected", "approved")
 
 
-def exclude_absent_hospital(backup_age):
+def exclude_absent_hospital(backup_age, reason="deadline"):
     """Return a restored hub, a run that b was never offered, and the records of its witness."""
     hub = HubHarness().integrate()
     hub.reboot()
     hub.reconnect("a")
+    hub.state.owners.records["b"].is_upgraded = reason != "not_upgraded"
+    hub.state.owners.unsaved_names.add("b")
     backups = {"before the run": hub.create_backup()}
     run = hub.admit_run(is_key_new=True)
     backups["before the answer"] = hub.create_backup()
@@ -141,7 +143,7 @@ def exclude_absent_hospital(backup_age):
     backups["after the answer"] = hub.create_backup()
     hub.apply_batch(expired_run_ids=[run.id])
     outcomes = hub.record_outcomes("a")
-    assert hub.get_run(run).answers == ["delivered", "deadline"] and not hub.list_notices("a")
+    assert hub.get_run(run).answers == ["delivered", reason] and not hub.list_notices("a")
     hub.restore(backups[backup_age])
     return hub, run, outcomes
 
@@ -158,6 +160,14 @@ def test_the_exclusion_of_a_hospital_that_was_absent_since_a_reboot_survives(
     if has_earlier_debit:
         # Only another admission can have caused that debit, and may have released its partial.
         assert hub.report("b", answers=build_query(run)) == [Outcome.UNKNOWN_RUN]
+
+
+@pytest.mark.parametrize("backup_age", ["before the run", "after the answer"])
+def test_the_reason_not_upgraded_survives_the_upgrade_of_the_hospital(backup_age):
+    hub, run, outcomes = exclude_absent_hospital(backup_age, "not_upgraded")
+    hub.reconnect("b")
+    return_partial(hub, "a", run, outcomes=outcomes)
+    assert hub.admit_run().answers == ["delivered", "not_upgraded"]
 
 
 def test_a_removal_that_precedes_every_answer_survives():

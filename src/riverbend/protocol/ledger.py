@@ -233,10 +233,16 @@ class OutcomeEntry(_Entry, frozen=True):
     """
 
     # The id of a request or an expired run. Otherwise "RUN/HOSPITAL" for excluding a hospital that
-    # is removed or was never offered the run, and "HOSPITAL/NUMBER" for a removal or admission.
+    # is removed, runs 0.1 or was never offered the run, and "HOSPITAL/NUMBER" for a removal or
+    # admission.
     subject_id: Name
     outcome: Literal[
-        RequestOutcome, "expired", "owner_excluded", "hospital_removed", "hospital_admitted"
+        RequestOutcome,
+        "expired",
+        "owner_excluded",
+        "owner_not_upgraded",
+        "hospital_removed",
+        "hospital_admitted",
     ]
     # The excluded owners that were offered the run. Only their debits are voided.
     excluded_owners: tuple[Name, ...] = ()

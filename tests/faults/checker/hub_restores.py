@@ -122,14 +122,23 @@ def _count_lost_runs(index, request, view=None):
 
 
 def _is_result_returned(index, run):
-    """Tell whether the run was complete, and every hospital had committed its delivery."""
-    if not run.results or run.results[0].view.state != "complete":
+    """Tell whether the run had a partial, and some hospital had committed each of its answers."""
+    if not run.results or run.results[0].view.state == "failed":
         return False
     return _precedes_restore(index, run, run.results[0].completed_at) and all(
-        owner not in index.restored_at
-        and {item.outcome for item in index.verdicts.get((owner, run.id), [])} == {"accepted"}
-        for owner in run.results[0].view.owners
+        owner not in index.restored_at and _is_answer_recorded(index, run.id, owner, answer)
+        for owner, answer in run.results[0].view.owners.items()
     )
+
+
+def _is_answer_recorded(index, run_id, owner, answer):
+    if answer == "delivered":
+        return {item.outcome for item in index.verdicts.get((owner, run_id), [])} == {"accepted"}
+    if answer in _EXCLUSIONS_BY_HUB:
+        subject_id = run_id if answer == "deadline" else f"{run_id}/{owner}"
+        return any(subject_id in log.ledger.witnessed_ids for log in index.ledgers.values())
+    # These can also follow a contribution, so a restored hub does not rely on them.
+    return answer not in ("already_answered", "restored", "lost")
 
 
 def _concerns_lost_subject(index, violation):

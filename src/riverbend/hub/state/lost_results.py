@@ -29,7 +29,12 @@ _TABLES = (
 _UNKNOWN, _VOIDED = "", "voided debit"
 # These declines can follow a contribution, or name no reason.
 _AMBIGUOUS_REASONS = (ANSWERED_REASON, RESTORED_REASON, PENDING, ACCEPTED, DELIVERED)
-_EXCLUSION_REASONS = {"expired": "deadline", "owner_excluded": "removed"}
+# By the outcome of a witness's OutcomeEntry.
+EXCLUSION_REASONS = {
+    "expired": "deadline",
+    "owner_excluded": "removed",
+    "owner_not_upgraded": "not_upgraded",
+}
 
 
 class _Certainty(enum.IntEnum):
@@ -126,7 +131,7 @@ class LostResults:
             self._add_exclusions(entry)
 
     def _add_exclusions(self, entry: OutcomeEntry) -> None:
-        if reason := _EXCLUSION_REASONS.get(entry.outcome):
+        if reason := EXCLUSION_REASONS.get(entry.outcome):
             run_id, _, owner = entry.subject_id.partition("/")
             for name in (owner,) if owner else entry.excluded_owners:
                 self._add_answer(run_id, name, _Certainty.COMMITTED, reason)

@@ -21,7 +21,7 @@ from collections.abc import Callable
 
 from riverbend.hub.blobs.format import Item, is_in_tail
 from riverbend.hub.state.blobs import BlobTable
-from riverbend.hub.state.lost_results import LostResults
+from riverbend.hub.state.lost_results import EXCLUSION_REASONS, LostResults
 from riverbend.hub.state.notices import NoticeTable
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.rules import Rules
@@ -455,13 +455,23 @@ class VerdictRule:
                 self._runs.record_answer(run, owner, ACCEPTED)
         excluded_owners, witnesses = self._list_pending_members(run), self._choose_witnesses(run)
         if excluded_owners and witnesses:
-            refutable_owners = self._list_refutable_owners(run, excluded_owners)
-            # These precede the entry whose commit closes the run.
-            for owner in sorted(set(excluded_owners) - set(refutable_owners)):
-                self._notices.add_notices(witnesses, OutcomeEntry(f"{run.id}/{owner}", "expired"))
-            self._notices.add_notices(witnesses, OutcomeEntry(run.id, "expired", refutable_owners))
+            for entry in self._list_expiry_entries(run, excluded_owners):
+                self._notices.add_notices(witnesses, entry)
         else:
             self.close_run(run_id)
+
+    def _list_expiry_entries(self, run: Run, excluded_owners: list[str]) -> list[OutcomeEntry]:
+        """The commit of the last entry closes run. The others each name one special case."""
+        entries, late_owners = [], []
+        for owner in excluded_owners:
+            subject_id, refutable = f"{run.id}/{owner}", self._list_refutable_owners(run, [owner])
+            if self._is_outdated(owner) and not self._rules.is_legacy:
+                entries.append(OutcomeEntry(subject_id, "owner_not_upgraded", refutable))
+            elif refutable:
+                late_owners.append(owner)
+            else:
+                entries.append(OutcomeEntry(subject_id, "expired"))
+        return [*entries, OutcomeEntry(run.id, "expired", tuple(late_owners))]
 
     def close_run(self, run_id: str) -> None:
         """Exclude the pending owners of a run whose expiry has been announced."""
@@ -470,10 +480,12 @@ class VerdictRule:
             for owner in self._list_pending_members(run):
                 self._exclude_late_owner(run, owner)
 
+    def _is_outdated(self, owner: str) -> bool:
+        return owner in self._owners.records and not self._owners.records[owner].is_upgraded
+
     def _exclude_late_owner(self, run: Run, owner: str) -> None:
-        record = self._owners.records.get(owner)
-        is_outdated = record and not record.is_upgraded
-        self._runs.record_answer(run, owner, "not_upgraded" if is_outdated else "deadline")
+        reason = "not_upgraded" if self._is_outdated(owner) else "deadline"
+        self._runs.record_answer(run, owner, reason)
 
     def apply_expiry(self, witness: str, entry: OutcomeEntry) -> None:
         """Adopt the exclusions that the ledger of witness holds."""
@@ -496,14 +508,11 @@ class VerdictRule:
                 self._save_lost_verdict(run_id, owner, is_accepted=False)
 
     def _adopt_exclusion(self, run: Run, owner: str, entry: OutcomeEntry) -> None:
-        is_removal = entry.outcome == "owner_excluded"
-        if run.get_answer(owner) == PENDING or (is_removal and run.get_answer(owner) == ACCEPTED):
+        reason, answer = EXCLUSION_REASONS[entry.outcome], run.get_answer(owner)
+        if answer == PENDING or (answer, reason) == (ACCEPTED, "removed"):
             if owner not in entry.excluded_owners:
                 self._save_lost_verdict(run.id, owner, is_accepted=True)
-            if is_removal:
-                self._runs.record_answer(run, owner, "removed")
-            else:
-                self._exclude_late_owner(run, owner)
+            self._runs.record_answer(run, owner, reason)
 
     # Lost histories
 
