@@ -42,10 +42,11 @@ def _convert_entry(record, dataset):
             request_id = hashlib.sha256(entry.request.payload).hexdigest()
             return history.Integration(request_id=request_id, **common)
         case ledger.PolicyEntry() if entry.dataset == dataset:
+            allowance = entry.policy.escrow_allowance
             return history.PolicyChange(
                 year=entry.year,
                 limit=entry.policy.budget,
-                escrow_allowance=entry.policy.get_escrow_allowance(),
+                escrow_allowance=entry.policy.budget // 4 if allowance is None else allowance,
                 request_cap=entry.policy.request_cap,
                 researcher_cap=entry.policy.researcher_cap,
                 **common,

@@ -206,6 +206,13 @@ def lose_strict_value(history):
     )
 
 
+def hold_beside_reserve(history):
+    """A second debit fits in the budget only without the reserve of the voided one."""
+    entries = history.late_ledger.entries
+    fields = {"position": 7, "run_id": "later", "is_escrow": False}
+    entries.append(replace(entries[3], epsilon=EPSILON + 1, cost=EPSILON + 1, **fields))
+
+
 def repeat_long_partial(history):
     history.result.view.result.partials = {"first": model.summarize_partial(list(range(10)))}
     history.result.view.result.is_single_count = False
@@ -408,6 +415,7 @@ BAD_HISTORIES = [
     ("spending_matches_the_ledger", set_field("ledger.spending", {})),
     ("spending_matches_the_ledger", set_field("late_ledger.spending", {"request": EPSILON})),
     ("audit_exports_verify", set_field("export.error", "the entry was changed")),
+    ("debits_stay_within_budget", hold_beside_reserve),
     ("escrow_stays_within_allowance", set_field("late_ledger.entries.0.escrow_allowance", 0)),
     ("budget_reads_are_linearizable", add_copy("early_budget", **build_interval(7.2))),
     ("budget_reads_are_linearizable", add_copy("held_budget", **build_interval(9.2))),

@@ -395,6 +395,21 @@ def test_a_recovery_without_the_noise_secret_keeps_the_receipted_schema(has_back
     assert harness.read_schema() == DatasetSchema(NARROW_SCHEMA, may_be_stale=False)
 
 
+def test_lost_zcdp_envelopes_fix_the_accountant(harness):
+    harness.owner.set_policy(accountant="zcdp")
+    harness.run_session()
+    backup = harness.owner.copy()
+    backup.request_id = harness.owner.request_id
+    backup.apply(commands.OpenYear, 2028)
+    assert backup.hold("run", partial=b"uncommitted") == harness.owner.hold("run") == "held"
+    harness.answer_claim("run", Outcome.ACCEPTED)
+    harness.run_session()
+    harness.restore_hospital(backup)
+    harness.run_session()
+    assert harness.owner.get_budget().debit_count == 0
+    assert "may have lost a debit" in str(harness.owner.set_policy(accountant="basic"))
+
+
 NO_RECEIPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2 sent no receipt")
 
 
@@ -402,7 +417,7 @@ NO_RECEIPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2 s
     ("subject", "has_reached_hub"),
     [
         *((subject, True) for subject in ("refund", "sent envelope", "unsent escrow", "charge")),
-        pytest.param("refund", False, marks=NO_RECEIPT),
+        *(pytest.param(subject, False, marks=NO_RECEIPT) for subject in ("refund", "charge")),
     ],
 )
 def test_a_backup_from_before_the_upgrade_restores_the_amount_spent(subject, has_reached_hub):

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from riverbend import PermissionDeniedError
 from riverbend.node.store import StoreRevocations
+from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.state import commands
 from riverbend.protocol.documents import DecisionDocument
 from riverbend.protocol.encoding import encode
@@ -171,6 +172,18 @@ def test_a_repeated_listing_by_a_revoked_operator_lists_no_intruder(harness):
     store_revocation(harness.owner)
     harness.run_session()
     assert not harness.owner.state.governance.data_owners[INTRUDER[0]].public_key
+
+
+def test_the_hub_is_not_told_the_schema_of_a_revoked_import(harness):
+    owner = harness.owner
+    owner.apply(commands.PublishDataset, owner.start_change(), REVOKED_IMPORT, UNIT, "stolen")
+    store_revocation(owner)
+    harness.run_session()
+    builder = ReceiptBuilder(owner.state, None, owner.state.ledger.position, [])
+    assert not builder.build_report(session=1, number=1).schemas
+    harness.import_snapshot("valid", schema=NARROW_SCHEMA)
+    builder.position = owner.state.ledger.position
+    assert builder.build_report(session=1, number=2).schemas == {DATASET: NARROW_SCHEMA}
 
 
 def test_the_undo_repeats_no_change_that_a_revoked_one_replaced(harness):

@@ -171,6 +171,17 @@ def test_an_overloaded_hospital_keeps_delivering(scenario):
     assert [answers[key][OWNER] for key in run_ids[25:]].count("delivered") >= 4
 
 
+@mark_known_issue("a run as large as the allowance goes alone, and one late report reserves it")
+def test_one_delayed_report_uses_at_most_half_of_the_allowance(scenario):
+    set_policy(scenario, escrow_allowance=scenario.workload._epsilon)
+    scenario.is_lost = has_envelope
+    scenario.start_run()
+    scenario.outlast_deadline()
+    budget = get_budget(scenario)
+    assert budget.spent == 0
+    require_outcome(2 * budget.escrow_voided <= budget.policy.escrow_allowance, True)
+
+
 @mark_known_issue("a refused envelope that may have left reserves its epsilon for the year")
 def test_the_epsilon_of_a_lost_envelope_can_be_spent_again(scenario):
     set_budget(scenario, 4)

@@ -129,6 +129,9 @@ class ReceiptBuilder:
             # A report is one command in the hub's log. The next reports have the other datasets.
             if byte_count > _MAX_DATASET_BYTES:
                 return
+            # An outdated entry may be the import of a revoked certificate.
+            if name in self._state.governance.outdated_datasets:
+                continue
             if self._schemas.get(name) is not entry.schema:
                 report.schemas[name] = self._schemas[name] = entry.schema
                 byte_count += len(encode(entry.schema))
