@@ -166,6 +166,17 @@ def check_restore(import_time, expected_answer, scenario):
     assert not any(has_envelope(body) for *_, body in scenario.lost_calls)
 
 
+def check_repeated_envelope(scenario):
+    """Restore the hospital to a backup with the debit, while its envelope is in flight."""
+    scenario.is_lost = has_envelope
+    scenario.start_run()
+    connection, _, body = scenario.lost_calls[0]
+    connection._client.observe_call(body)
+    scenario.deployment.restore_backup(OWNER, scenario.deployment.create_backup(OWNER))
+    assert scenario.finish() == ("delivered", False)
+    assert scenario.simulation.path_counts["envelope repeated after a restore"]
+
+
 def check_undelivered_claim(imports_rows, expected_answer, scenario):
     """Restore the hospital while the envelope of an accepted strict claim is in flight."""
     scenario.run_task(scenario.workload.set_policy(OWNER, {"escrow_allowance": 0}))
@@ -216,6 +227,7 @@ def check_exhausted_budget(scenario):
 SCENARIOS = {
     "refused envelope and exhausted budget": check_exhausted_budget,
     "delayed report": check_delayed_report,
+    "repeated envelope": check_repeated_envelope,
     "undelivered claim": functools.partial(check_undelivered_claim, False, "delivered"),
     "undelivered claim and import": functools.partial(check_undelivered_claim, True, "lost"),
     "paused hospital": check_paused_hospital,
