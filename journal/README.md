@@ -158,6 +158,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [After a reboot of the whole hub, an absent hospital blocked work even once it was removed](bug-absent-hospital-after-hub-reboot.md)
 - [After a hub restore, an absent hospital let a result change, a removed member take part and `max_runs` be passed](bug-absent-hospital-after-hub-restore.md)
 - [The slow clock of an absent hub replica closed a run early](bug-absent-slow-clock-closes-run.md)
+- [A hub that had just grown to 4 voters lost results with 2 disks](bug-added-voter-lacks-blobs.md)
 - [Changing all addresses stranded a learner](bug-address-change-strands-learner.md)
 - [The hub refused runs for a silent hospital, and counted open runs twice](bug-admission-refuses-runs-that-fit.md)
 - [On contended cores, answer time reveals a covered patient](bug-answer-time-contended-cores.md)
@@ -170,6 +171,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Rows cut off from a few patients move a total beyond its interval (open)](bug-bias-outside-intervals.md)
 - [The blocking client was not thread-safe, and a callback could deadlock it](bug-blocking-client-threads.md)
 - [A bounded mean across patients was refused as an overflow](bug-bounded-mean-refused.md)
+- [The simulator reported an integration "after an acknowledged rejection"](bug-checker-repeats-outcome-check.md)
 - [A clock that jumped a year for seconds gave a second budget](bug-clock-jump-renews-budget.md)
 - [A colluding hub and researcher got epsilon 11 on a budget of 10](bug-collusion-exceeds-budget.md)
 - [Concurrent backups to one path overwrote each other](bug-concurrent-backups-overwrite.md)
@@ -177,6 +179,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The console charged again after Back, and stated untrue things](bug-console-repeated-charge-and-messages.md)
 - [After Back, ticks moved to other requests](bug-console-selection-after-back.md)
 - [A stale tab, Back or "Send it again" undid a newer policy](bug-console-stale-policy.md)
+- [The bound on memory omitted the lookup tables of each constant row](bug-constant-join-table-memory.md)
 - [Padding excluded an idle hospital from costly runs](bug-costly-runs-exclude-hospital.md)
 - [A count of the cells in a subquery was refused as too large](bug-count-of-cells-refused.md)
 - [Damaged copies of a blob counted as good, and were never repaired or dropped](bug-damaged-blob-copies.md)
@@ -197,6 +200,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [An envelope left before any receipt recorded its debit](bug-envelope-without-receipt.md)
 - [`escrow_voided` overflowed, and no replica of the hospital started again](bug-escrow-voided-overflow.md)
 - [What restores and strict release can still lose](bug-exceptions-of-strict-release-and-restores.md)
+- [A hub restore ignored the witnessed exclusion of a hospital that was absent since a reboot](bug-exclusion-of-unsynced-hospital-is-lost.md)
 - [Accepted SQL hung the compiler or a worker](bug-exponential-sql.md)
 - [An honest ledger export failed verification if a strict debit was refunded meanwhile](bug-export-races-strict-refund.md)
 - [`EXTRACT(DOW FROM ...)` was refused](bug-extract-day-of-week.md)
@@ -250,6 +254,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [`revoke --keep-newest-key` revoked the new key](bug-keep-newest-key.md)
 - [Keys of 17 or 18 digits came back as other numbers](bug-large-keys-rounded.md)
 - [One researcher's valid runs or requests made the hub unavailable](bug-large-submissions-stall-hub.md)
+- [One late run reserved a default dataset's whole budget](bug-late-run-reserves-whole-budget.md)
 - ["The latest matching visit" returned the wrong row, and one patient switched that on for all](bug-latest-match.md)
 - [A hospital whose leader alone could not reach the hub was excluded without limit](bug-leader-cut-off-from-hub.md)
 - [Results were lost when only learners lost their disks](bug-learners-hold-only-copies.md)
@@ -273,6 +278,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [One replica's clock jump refused callers as expired, without failover](bug-one-clock-refuses-callers.md)
 - [One row of one patient could make a run miss its deadline](bug-one-row-misses-deadline.md)
 - [Six kinds of ordering were dropped or misbound](bug-orderings.md)
+- [A hospital that declined every run after a restore was healthy](bug-outdated-dataset-is-healthy.md)
 - [SQL that mixed patients through an outer or ASOF join was answered as other SQL](bug-outer-join-links.md)
 - [After a hub power loss, an absent hospital that was not in a run kept it open](bug-outside-witness-stalls-run.md)
 - [An overflow in BETWEEN and other implicit casts silently gave NULL](bug-overflow-in-implicit-casts.md)
@@ -280,6 +286,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A key in parentheses became NULL in a grouping set that has it](bug-parenthesized-grouping-key.md)
 - [A scan of under a second was padded to 29 s, and padding never recovered](bug-parts-multiply-setup-time.md)
 - [A patient's mean of 6.4, 6.4 and 6.4 was less than 6.4](bug-patient-mean-of-decimals.md)
+- [Answer time revealed any patient whose row caused a pattern to be compiled](bug-pattern-compilation-time.md)
 - [With the hub down, the revocation of a pending request recorded nothing](bug-pending-revocation-needs-hub.md)
 - [A query on a full disk rolled back the applied state](bug-query-rolls-back-state.md)
 - [A quoted fraction in arithmetic was rounded to an integer](bug-quoted-fraction.md)
@@ -298,7 +305,9 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Runs that got a definite refusal were executed and charged](bug-refused-runs-are-charged.md)
 - [After a hub restore, a removal or a power loss refunded a partial that had been read](bug-removal-refunds-released-partial.md)
 - [`group remove` could take away the only copies of a dataset](bug-removal-takes-snapshot-copies.md)
+- [A removal that preceded every answer of a run had no witness](bug-removal-without-witness.md)
 - [After a restore, a removed data owner could export the ledger](bug-removed-data-owner-exports-after-restore.md)
+- [A removed hospital's import failed after 30 s](bug-removed-hospital-cannot-import.md)
 - [A restored hub refused a removed hospital's sync, and that hospital's next restore lost its debits](bug-removed-hospital-cannot-sync.md)
 - [The recovery of a removed hospital stopped the hub for 7 to 18 s](bug-removed-hospital-recovery-stalls-hub.md)
 - [A removed hospital that rebooted showed no budget until it was admitted](bug-removed-hospital-shows-no-budget.md)
@@ -307,9 +316,13 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [ORDER BY took an earlier column in place of an alias with its name](bug-repeated-output-name.md)
 - [Revoking again left a renewed certificate valid](bug-repeated-revocation-omits-key.md)
 - [A hospital's restore refunded a partial that was read before a restore of the hub](bug-repeated-run-drops-verdict.md)
+- [A replayed change of 0.2 made replicas diverge, or stopped the hospital](bug-replay-of-earlier-change-diverges.md)
 - [A restored hub replayed a removal that had been undone, and excluded the hospital from runs](bug-replayed-removal-excludes-hospital.md)
 - [A restore charged a refunded strict debit again, and refunded a settled one](bug-restore-changes-strict-debits.md)
+- [After a hub restore, a hospital was excluded from a run whose strict debit it had settled](bug-restore-forgets-strict-acceptance.md)
 - [A restore kept amounts in the other accountant's units](bug-restore-mixes-accountant-units.md)
+- [A restore without a reboot freed the reserve of an envelope that had left](bug-restore-refunds-sent-envelope.md)
+- [A restore on two of three hub machines reopened an expired run](bug-restore-reopens-expired-run.md)
 - [A restore reused the terms of the history that it lost](bug-restore-reuses-term.md)
 - [A restore revived the undone change of a revoked data owner](bug-restore-revives-undone-change.md)
 - [A restore undid an import, and runs used the replaced rows and schema](bug-restore-undoes-import.md)
@@ -337,11 +350,13 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The interval of the largest cell missed its count](bug-selected-row-intervals.md)
 - [Totals shared their simulated noise](bug-shared-replicates.md)
 - [A shared scan revealed whether it had finished by its deadline](bug-shared-scan-interrupt.md)
+- [A patient's slope of eGFR was refused as too complex](bug-slope-too-complex.md)
 - [With slow hub disks, one finished run blocked its hospital until that run's deadline](bug-slow-hub-repeats-envelope.md)
 - [A slow link reserved the budget, run after run](bug-slow-link-reserves-budget.md)
 - [On a slow link, pulls, reports and results were repeated without end](bug-slow-links-repeat-transfers.md)
 - [The difference of two small groups' means had the interval (0, 0)](bug-small-group-intervals.md)
 - [At epsilon 7, the interval of a total over many cells covered 25% of the time](bug-small-noise-interval.md)
+- [A stream of small runs kept a larger one from being sent](bug-small-runs-starve-large-run.md)
 - [An import that was repeated after a failed fsync was acknowledged without its rows on disk](bug-snapshot-sync-failure.md)
 - [A snapshot's `verify` missed faults that give wrong results](bug-snapshot-verify-gaps.md)
 - [The interval of a quantile of sparse values covered in half of the runs](bug-sparse-quantile-interval.md)
@@ -350,6 +365,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A sum of no values counted as 0 in aggregates over cells](bug-sum-of-no-values.md)
 - [A call outlasted `timeout_seconds` while its connection was transferring](bug-transfer-outlasts-timeout.md)
 - [IN over a series used only its first 2,001 terms](bug-truncated-series.md)
+- [A hospital's restore, and later the hub's, lost a paid result](bug-two-restores-lose-result.md)
 - [Types and functions differed from DuckDB](bug-types-and-functions.md)
 - [Uncommitted entries hid a disk from before a growth](bug-uncommitted-entries-hide-old-disk.md)
 - [The undo of a revoked certificate's changes left grants, and raised a budget](bug-undo-of-revoked-changes-grants.md)
@@ -372,6 +388,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A request that was withdrawn after its hospitals' removal was integrated after a hub restore](bug-withdrawal-without-witness.md)
 - [A reboot left the sender's witness corrupt](bug-witness-not-truncated.md)
 - [Costly runs, large results or one approval took every worker](bug-workers-all-taken.md)
+- [A budget year opened up to 5 s late](bug-year-opens-late.md)
 - [Under zCDP, a budget change rescaled past spending and reopened an exhausted cap](bug-zcdp-budget-change-rescales-spending.md)
 - [After a move to zCDP, a refund and a lower budget admitted a loss of 3.6 under a budget of 2](bug-zcdp-refund-exceeds-lowered-budget.md)
 - [Version 3 of statistics](statistic-version-3.md)

@@ -14,7 +14,8 @@ From version 3 the estimates skip empty cells too. Testing each cell would drop 
 bias a mean upward. So the cells within their noise of 0 count as empty only if their total is within its noise as well.
 Estimates still read every cell, and only the interval covers plain SQL, in three cases:
 
-- The aggregation has no unfiltered count. Adding one would take a share of epsilon from every other value.
+- The aggregation has no unfiltered count. Adding one would take a share of epsilon from every other value, also for a top 5 that no empty cell can enter.
+  Testing a sum instead would drop the years with visits but no deaths. An expected failure shows the case.
 - Cells are joined with `FULL JOIN`, which would list a key twice.
 - The right side of a `LEFT JOIN` may be empty, where a small count says more than NULL.
 

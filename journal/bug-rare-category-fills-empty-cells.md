@@ -4,7 +4,8 @@
 
 **Cause.** One test decided for all cells within their noise of 0, and a few small cells made their total significant.
 
-**Fix.** The cells of a key value whose own total is significant are present, and the test is repeated for the others.
+**Fix.** The cells of a key value whose own total is significant are present, and the test is repeated for the others. With three keys, a rare
+combination still marked all women's cells, so the values of one key that seem to have no patient are tested together too.
 
 **What remains.** A row that `LIMIT` or a rank picks has its own cell's interval. One patient in 2025 changes DuckDB's latest count from 1,000 to 1, so an
 interval for "the latest count" would always reach down to 1, also where the year is shown beside it. That was not built.

@@ -33,6 +33,7 @@ QUERIES = [
         )
     ),
     "SELECT avg(n) AS x FROM (SELECT sum(n) AS n FROM cells GROUP BY k // 2)",
+    "SELECT count(t) AS x FROM (SELECT max(n) AS t FROM cells WHERE k % 30 > 40 - k // 30)",
     "SELECT avg(c) AS x FROM (SELECT count(*) AS c FROM cells GROUP BY k // 4)",
     "SELECT count(*) AS x FROM (SELECT DISTINCT k // 2 FROM cells)",
     "SELECT avg(n) x FROM (SELECT n FROM cells UNION ALL SELECT 5 UNION ALL SELECT s FROM cells)",
@@ -145,6 +146,8 @@ def test_a_sum_is_as_narrow_over_sums_that_may_be_null(aggregate):
     [
         f"SELECT sum(n) AS t {SERIES} GROUP BY k // 3",
         f"SELECT sum(n) OVER (ORDER BY k RANGE 2 PRECEDING) AS t {SERIES}",
+        "SELECT (SELECT sum(b.n) FROM cells b WHERE b.k = a.k - 1) AS t FROM cells a",
+        "SELECT sum(n) AS t FROM cells WHERE k > 20 UNION ALL SELECT sum(n) FROM cells",
         "SELECT sum(n) FILTER (WHERE k % 4 = 0) AS t FROM cells GROUP BY k // 4",
         """SELECT sum(n) OVER (ORDER BY k RANGE BETWEEN 2 PRECEDING AND 1 PRECEDING) AS t
             FROM cells""",
@@ -173,10 +176,28 @@ def test_a_rare_category_does_not_fill_the_empty_cells_of_another(query):
     assert table.rows == [{"x": 1000}]
 
 
+def test_a_rare_combination_does_not_fill_the_cells_of_unused_key_values():
+    sql = """SELECT avg(n) AS x FROM (SELECT sex, visit_type, age, count(*) AS n FROM visits
+        GROUP BY ALL) WHERE sex = 'F' AND visit_type = 'inpatient'"""
+    keys = {"sex": ["F", "M"], "visit_type": ["inpatient", "telehealth"], "age": list(range(16))}
+    release = compile_sql(sql, 1, keys=keys).release
+    totals = [item for count in (500, 6, 500, 500) for item in [count] * 10 + [0] * 6]
+    totals += [0] * len(release.cutoff_components)
+    assert combine_partials(release, [totals], 10 * EPSILON, {}).rows == [{"x": 500}]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an interval is that of its cell")
 def test_the_interval_of_the_last_row_covers_a_cell_that_noise_hides():
     table = combine_counts_by_sex(LATEST_COUNT, [1000] * 10 + [2] + [0] * 5, [0] * 16)
     assert is_covered(table.intervals[0]["x"], 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sum of 0 may have rows")
+def test_a_mean_of_sums_skips_empty_cells_without_a_count():
+    sql = "SELECT avg(s) AS x FROM (SELECT sum(length_of_stay) AS s FROM visits GROUP BY sex)"
+    release = compile_sql(sql, 1).release
+    totals = [5000, 5000, 0] + [0] * len(release.cutoff_components)
+    assert combine_partials(release, [totals], NOISELESS_EPSILON, {}).rows == [{"x": 5000}]
 
 
 def test_a_limit_takes_empty_cells_last():

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from riverbend.client.reviews import _review_encoded
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.schema import load_default_schema
+from riverbend.protocol.schema import load_default_schema, load_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
@@ -150,6 +150,18 @@ def test_a_median_of_decimals_without_a_public_range(snapshot):
         SELECT patient_id, sum(total_cost) AS total FROM visits GROUP BY patient_id, hba1c)
         GROUP BY patient_id)"""
     assert_equals_duckdb(sql, compile_sql(sql, bounds={"least(cost, 50)": [0, 50]}), snapshot)
+
+
+def test_a_slope_of_a_long_formula_is_accepted():
+    sql = """SELECT avg(slope) FROM (SELECT regr_slope(egfr, years) AS slope FROM (
+        SELECT person_id, (measurement_date - DATE '2015-01-01') / 365.25 AS years,
+            175 * pow(value_as_number, -1.154) * pow(year(measurement_date) - year_of_birth, -0.203)
+            * CASE WHEN gender_concept_id = 8532 THEN 0.742 ELSE 1 END AS egfr
+        FROM measurement JOIN person USING (person_id) WHERE measurement_concept_id = 3016723)
+        GROUP BY person_id)"""
+    statistic = make_statistic(sql, 1, bounds={"slope": [-20, 20]})
+    (table,) = compile_statistic(statistic, load_schema("omop")).release.aggregate_tables
+    assert [measure.function for measure in table.measures] == ["mean"]
 
 
 @pytest.mark.parametrize("part", ["DOW", "DAYOFWEEK", "weekday"])

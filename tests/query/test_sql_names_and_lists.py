@@ -86,3 +86,13 @@ def test_a_text_that_a_column_never_has_is_reported(source, keys):
     plan = compile_sql(f"SELECT count(*) FROM {source}", keys=keys)
     (warning,) = list_warnings(plan, load_default_schema())
     assert warning.startswith("visit_type is never 'Inpatient'")
+
+
+@pytest.mark.parametrize(
+    ("label", "condition", "warning_count"),
+    [("'all'", "true", 0), ("'all'", "stratum <> 'f'", 1), ("lower(sex)", "stratum = 'f'", 0)],
+)
+def test_another_branch_of_a_union_can_supply_a_text(label, condition, warning_count):
+    sql = f"""SELECT stratum, count(*) FROM (SELECT patient_id, sex AS stratum FROM visits
+        UNION ALL SELECT patient_id, {label} FROM visits) WHERE {condition} GROUP BY 1"""
+    assert len(list_warnings(compile_sql(sql), load_default_schema())) == warning_count

@@ -68,7 +68,9 @@ def aggregate_matches(evaluator: Evaluator, group: Group, left: Table, join: Joi
     right_presences = join.table.presences[len(left.presences) :]
     rows = Table(join.table.row_count, join.table.columns, input_bounds, presences=right_presences)
     aggregates = tuple(item for item in group.aggregates if item.output.name not in copied_columns)
-    result = execute_group(evaluator, Group(group.input, group.keys, aggregates), rows, mask)
+    result = execute_group(
+        evaluator, Group(group.input, group.keys, aggregates), rows, mask, is_subquery=True
+    )
     count_names = {item.output.name for item in group.aggregates if item.function == "count"}
     bounds = _copy_columns(left.bounds, copied_columns)
     for name, item in result.bounds.items():

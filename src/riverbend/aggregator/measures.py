@@ -80,12 +80,7 @@ def bound_totals(totals: Totals, span: slice, scale: float, width: int) -> Bound
 
 
 def mask_present_cells(totals: Totals, table_index: int) -> Flags:
-    """Return whether each cell has patients: by the estimates, certainly, and possibly.
-
-    The estimates take the uncertain cells as empty only if noise explains their total count too.
-    A test of each cell would drop the small cells with negative noise, and keep the others. The
-    cells of a rare key value, whose total noise does not explain, are left out of that total.
-    """
+    """Return whether each cell has patients: by the estimates, certainly, and possibly."""
     release, scales = totals.release, totals.scales[table_index]
     table, sums, margins = release.tables[table_index], [], []
     for item, span, scale in zip(table.components, totals.spans[table_index], scales, strict=True):
@@ -98,28 +93,43 @@ def mask_present_cells(totals: Totals, table_index: int) -> Flags:
     if index is None:
         return mask
     mask[:, 0] = mask[:, 2] = is_certain | (sums[index] + margins[index] > 0)
-    if not is_certain.any():
-        return mask
-    counts = np.where(is_certain, 0, sums[index])
-    cell_draw_count = totals.owner_count * table.components[index].bin_count
-
-    def has_patients(count: float, cell_count: int) -> bool:
-        draw_count = cell_draw_count * cell_count
-        return count > 0 and count > compute_margin(scales[index], draw_count, _FALSE_PRESENCE_RATE)
-
-    is_present = is_certain.reshape([len(key.values) for key in table.keys]).copy()
-    if is_present.ndim > 1 and has_patients(counts.sum(), int((~is_certain).sum())):
-        for axis in range(is_present.ndim):
-            slices = (
-                np.moveaxis(np.reshape(item, is_present.shape), axis, 0)
-                for item in (counts, ~is_certain, is_present)
-            )
-            for slice_counts, is_uncertain, flags in zip(*slices, strict=True):
-                flags |= has_patients(slice_counts.sum(), int(is_uncertain.sum()))
-    is_other = ~is_present.ravel()
-    if not has_patients(counts[is_other].sum(), int(is_other.sum())):
-        mask[:, 0] &= ~is_other
+    if is_certain.any():
+        shape = [len(key.values) for key in table.keys]
+        draw_count = totals.owner_count * table.components[index].bin_count
+        counts, is_uncertain = sums[index].reshape(shape), ~mask[:, 1].reshape(shape)
+        mask[:, 0] &= ~_estimate_empty_cells(
+            counts, is_uncertain, scales[index], draw_count
+        ).ravel()
     return mask
+
+
+def _estimate_empty_cells(
+    counts: Floats, is_uncertain: Flags, scale: float, draw_count: int
+) -> Flags:
+    """Return the uncertain cells that the estimates take as empty. Each axis is a key.
+
+    Those are the sets of cells whose total count noise explains. A test of each cell would drop the
+    small cells with negative noise, and keep the others. The sets are all uncertain cells, those
+    outside rare key values, and those of a key's values that seem to have no patient.
+    """
+
+    def has_patients(cell_counts: Floats) -> bool:
+        total, total_draw_count = float(cell_counts.sum()), draw_count * cell_counts.size
+        return total > 0 and total > compute_margin(scale, total_draw_count, _FALSE_PRESENCE_RATE)
+
+    is_rare, candidates = np.zeros_like(is_uncertain), [is_uncertain]
+    for axis in range(counts.ndim if counts.ndim > 1 else 0):
+        is_unused = np.zeros_like(is_uncertain)
+        for index in range(counts.shape[axis]):
+            cells = (slice(None),) * axis + (index,)
+            if has_patients(counts[cells][is_uncertain[cells]]):
+                is_rare[cells] = True
+            else:
+                is_unused[cells] = is_uncertain[cells].all()
+        candidates.append(is_unused)
+    candidates.append(is_uncertain & ~is_rare)
+    empty_sets = [cells & (not has_patients(counts[cells])) for cells in candidates]
+    return np.asarray(np.logical_or.reduce(empty_sets))
 
 
 def estimate_measure(

@@ -130,8 +130,13 @@ def _find_ranges_without_values(
     order: Indexes,
     ranges: tuple[Indexes, Indexes],
     mask: Flags,
+    *,
+    has_own_row: bool,
 ) -> Flags:
-    """Return whether plain SQL may have each range's output row, but no value of item in it."""
+    """Return whether plain SQL may have each range's output row, but no value of item in it.
+
+    has_own_row says that an output row exists only if a row of its range does.
+    """
     assert item.argument is not None
     has_value = ~evaluator.evaluate_bounds(item.argument, table).may_be_null
     if item.condition is not None:
@@ -139,9 +144,7 @@ def _find_ranges_without_values(
     is_certain, is_possible = split_mask(mask)
     is_present = compute_presence_mask(table)[:, 1:2]
     has_certain_value = count_ranges((has_value & is_certain & is_present)[order], *ranges) > 0
-    # A group exists only if one of its rows does, and so does a frame that has the current row.
     has_only_values = count_ranges((is_possible & ~has_value)[order], *ranges) == 0
-    has_own_row = isinstance(item, Aggregate) or _has_current_row(item.frame)
     return np.asarray(~(has_certain_value | (has_only_values & has_own_row)))
 
 
@@ -208,7 +211,9 @@ def _compute_partition_columns(
     return evaluator.compute_sort_columns([SortKey(item) for item in expressions], table)
 
 
-def execute_group(evaluator: Evaluator, group: Group, table: Table, mask: Flags) -> Table:
+def execute_group(
+    evaluator: Evaluator, group: Group, table: Table, mask: Flags, is_subquery: bool = False
+) -> Table:
     """Return one row per group of the rows in mask, in the order of each group's first row."""
     expressions = [key.expression for key in group.keys]
     keys = _compute_partition_columns(evaluator, expressions, table)
@@ -242,7 +247,15 @@ def execute_group(evaluator: Evaluator, group: Group, table: Table, mask: Flags)
             for name, function, rows in functions:
                 bounds[name] = _bound_ranges(evaluator, item, table, order, ranges, rows, function)
                 if function == "sum":
-                    flags = _find_ranges_without_values(evaluator, item, table, order, ranges, rows)
+                    flags = _find_ranges_without_values(
+                        evaluator,
+                        item,
+                        table,
+                        order,
+                        ranges,
+                        rows,
+                        has_own_row=bool(keys) and not is_subquery,
+                    )
                     bounds |= allow_null_sum(name, bounds[name], flags)
     result = Table(len(starts), columns, bounds, selected_share=table.selected_share)
     if not keys:
@@ -369,7 +382,13 @@ class _MaskedWindow:
         """Return whether plain SQL may have each row, but no value of item in its frame."""
         order, frames = self._all_rows.order, self._all_rows.find_frames(item)
         flags = _find_ranges_without_values(
-            self._evaluator, item, self._table, order, frames, self._mask
+            self._evaluator,
+            item,
+            self._table,
+            order,
+            frames,
+            self._mask,
+            has_own_row=_has_current_row(item.frame),
         )
         return flags[np.argsort(order)]
 

@@ -18,7 +18,8 @@ MAX_EXPRESSION_NODES = 50_000
 # 0.2 inlined projections above a join without a limit, and approved releases depend on that. It
 # took about a minute to compile an expression of this size.
 MAX_INLINED_NODES_BEFORE_VERSION_3 = 2_000_000
-MAX_INFERENCE_STEPS = 300_000
+# A covariance of doubles takes up to 5.2 times the steps of version 2, whose limit was 300,000.
+MAX_INFERENCE_STEPS = 1_600_000
 MAX_OPERATORS = 600
 MAX_CONSTANT_ROWS = 2_000
 # A join's condition is bound once for each row of a constant table that has at most this many.

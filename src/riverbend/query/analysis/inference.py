@@ -143,8 +143,9 @@ class DomainInference:
                 rows = self._get_facts(relation.input)
                 for key in relation.keys:
                     added[key.output.name] = defer(self._infer, key.expression, rows)
+                may_be_empty = not (relation.keys or self._is_before_version_3)
                 for item in relation.aggregates:
-                    added[item.output.name] = defer(self._infer_aggregate, item, rows, False)
+                    added[item.output.name] = defer(self._infer_aggregate, item, rows, may_be_empty)
         return _RowFacts({**facts.sources, **added}, facts.conditions)
 
     def _derive_join_facts(self, join: Join) -> _RowFacts:

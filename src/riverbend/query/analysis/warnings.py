@@ -101,14 +101,20 @@ def _list_compared_texts(
     for expression, key in zip(aggregation.keys, aggregation.table.keys, strict=True):
         comparisons.append((expression, *(Constant(value, key.type) for value in key.values)))
     for operands in comparisons:
-        items = [
-            item for node in operands if node.type == TEXT for item in origins.get(node, [node])
-        ]
+        sides = [origins.get(node, [node]) for node in operands if node.type == TEXT]
+        items = [item for side in sides for item in side]
         values: list[object] = [item.value for item in items if isinstance(item, Constant)]
         for item in items:
             if isinstance(item, Parameter) and item.name in parameters:
                 values += parameters[item.name].values or ()
         columns = [item for item in items if isinstance(item, SchemaColumn)]
-        # A text that one column of a union lacks may be meant for another.
-        if columns and all(column == columns[0] for column in columns):
-            yield from ((columns[0], value) for value in values if isinstance(value, str))
+        # A text that one column of a union lacks may be meant for another branch.
+        branches = [item for side in sides if columns and columns[0] in side for item in side]
+        if columns and all(item == columns[0] for item in (*columns, *_omit_constants(branches))):
+            labels = [item.value for item in branches if isinstance(item, Constant)]
+            texts = (value for value in values if isinstance(value, str) and value not in labels)
+            yield from ((columns[0], text) for text in texts)
+
+
+def _omit_constants(origins: Sequence[_Origin]) -> list[_Origin]:
+    return [item for item in origins if not isinstance(item, Constant)]
