@@ -10,7 +10,7 @@ Answers were sampled only at admissions, so an old answer looked recent. A reser
 
 The time of each measured hospital's last answer is noted when it applies. Reservations are keyed by run, and end when the run opens.
 
-The 3 refusals among 25,000 runs in an earlier benchmark were not reproduced.
+The 3 refusals among 25,000 runs in an earlier benchmark have [another cause](bug-saturated-hub-refuses-runs.md).
 
 ## Tests
 

@@ -10,6 +10,8 @@ The witnesses are chosen once, among the hospitals that have answered and those 
 
 With fewer than two such witnesses, all of the run's pending hospitals are asked as well.
 
+The reviewer also read that an exclusion had no witness if a late answer caused it while the run awaited an unsynced hospital. It now gets the same kind of entry.
+
 ## Tests
 
-`test_a_removal_that_precedes_every_answer_survives` in `tests/hub/test_lost_results.py`.
+`test_a_removal_that_precedes_every_answer_survives` and `test_the_reason_of_a_late_decline_after_a_reboot_survives` in `tests/hub/test_lost_results.py`.

@@ -100,6 +100,17 @@ def test_a_backlog_of_the_hub_is_not_taken_for_a_slow_owner(hub):
     assert isinstance(hub.assess_run(), OverloadedError)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its owners seem slow")
+def test_a_saturated_hub_with_commits_below_a_second_refuses_no_run_that_fits(hub):
+    hub.answer_runs(40, 2)
+    hub.delay_runs()
+    hub.control.record_commit(0.9)
+    verdict = hub.assess_run()
+    # The burst has arrived, so the hub has time for the answers.
+    hub.answer_runs(len(hub.inbox), 1)
+    assert not isinstance(verdict, OverloadedError)
+
+
 def test_a_fast_owner_takes_runs_at_once_up_to_the_fixed_limit(hub):
     hub.answer_runs(30, 0.01)
     assert isinstance(hub.assess_run(), Undecided)

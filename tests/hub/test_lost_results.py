@@ -181,3 +181,29 @@ def test_a_removal_that_precedes_every_answer_survives():
     return_partial(hub, "a", run, outcomes=outcomes)
     assert hub.admit_run().answers == ["delivered", "removed"]
     assert hub.report("b", session=0, answers=build_query(run)) == [Outcome.REFUSED]
+
+
+def test_the_reason_of_a_late_decline_after_a_reboot_survives():
+    hub = HubHarness().integrate()
+    backup, run = hub.create_backup(), hub.admit_run()
+    hub.answer("a", run, partial=b"a")
+    hub.reboot()
+    hub.reconnect("a")
+    hub.apply_batch(expired_run_ids=[run.id])
+    hub.reconnect("b")
+    hub.answer("b", run, decline_reason="request_cap")
+    assert hub.get_run(run).answers == ["delivered", "deadline"]
+    outcomes = hub.record_outcomes("a")
+    hub.restore(backup)
+    hub.reconnect("b", answers=[Answer(run.id, "request_cap")])
+    return_partial(hub, "a", run, outcomes=outcomes)
+    assert hub.get_run(run).answers == ["delivered", "deadline"]
+
+
+@pytest.mark.parametrize("may_have_left", [False, True])
+def test_the_decline_restored_is_rebuilt_unless_an_envelope_may_have_left(may_have_left):
+    hub, run = lose_run("before the run")
+    hub.reconnect("b", answers=[Answer(run.id, "restored", may_have_left=may_have_left)])
+    return_partial(hub, "a", run)
+    assert hub.state.verdicts.is_lost(run.id) == may_have_left
+    assert may_have_left or hub.get_run(run).answers == ["delivered", "restored"]

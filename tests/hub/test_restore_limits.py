@@ -8,7 +8,7 @@ from riverbend import ConflictError, UnavailableError
 from riverbend.hub.catalog import Catalog
 from riverbend.hub.state import commands
 from riverbend.node.store import StoreRevocations
-from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.hub_calls import ListRequests, Outcome
 from riverbend.transport.identity import Identity, RevocationList
 from tests.hub.harness import STORE, HubHarness
 from tests.hub.test_lost_history import build_query
@@ -91,12 +91,26 @@ def test_after_a_reboot_an_earlier_run_excludes_an_absent_hospital_at_its_deadli
     assert hub.get_run(run).state == "incomplete"
 
 
-@mark_known_issue("a recovery shows requests, whose decisions stay readable as unknown")
-def test_a_revoked_member_reads_no_request_while_the_witnesses_are_absent():
+@pytest.mark.parametrize(
+    "synced_owners",
+    ["", pytest.param("b", marks=mark_known_issue("decisions stay readable during a recovery"))],
+)
+def test_a_revoked_member_reads_no_request_while_the_witnesses_are_absent(synced_owners):
     hub, caller = HubHarness().integrate(), Identity("rika", "researcher", "", b"key", "1", 0)
     backup = hub.create_backup()
     hub.apply(StoreRevocations(RevocationList(number=1, serial_numbers=frozenset(["1"]))))
     hub.restore(backup)
+    for owner in synced_owners:
+        hub.reconnect(owner)
     with contextlib.suppress(UnavailableError):
         Catalog(hub.state).find_request(caller, hub.request_id)
         assert hub.state.store.revocations.is_revoked(caller)
+
+
+@mark_known_issue("decisions stay readable during a recovery")
+def test_a_list_omits_no_request_that_an_absent_hospital_will_return():
+    hub, caller = HubHarness().integrate(), Identity("admin", "admin", "", b"key", "1", 0)
+    hub.restore(hub.empty_backup)
+    hub.reconnect("c")
+    with contextlib.suppress(UnavailableError):
+        assert Catalog(hub.state).list_requests(caller, ListRequests(None, None, None, None, 10))

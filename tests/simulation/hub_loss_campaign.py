@@ -58,6 +58,8 @@ class HubLossChecker(PromiseChecker):
         super().__init__(deployment)
         self.is_hub_healthy = False
         self.was_network_empty = False
+        # The owners that any history has removed.
+        self._removed_names = set()
         # What clients were shown: by request id, and by run id.
         self.shown_outcomes, self._shown_results = {}, {}
         # The owners whose ledger has had the outcome of a subject since their last restore.
@@ -79,6 +81,7 @@ class HubLossChecker(PromiseChecker):
             return
         self._applied_indexes["hub"] = index
         self._path_counts["blob lost on every disk"] += result is True
+        self._removed_names |= state.owners.removed_names
         self.was_network_empty |= bool(state.owners.records) and not state.owners.has_members()
         for _, outcomes in list_report_results(decode_union(encoded_command, HubCommand), result):
             for outcome in outcomes if isinstance(outcomes, list) else ():
@@ -145,6 +148,8 @@ class HubLossChecker(PromiseChecker):
                 run_id in self._unconfirmed_ids
                 or self._path_counts["blob lost on every disk"]
                 or any(self.restore_counts[owner] for owner in answers)
+                # A restored witness can lose the admission for which the hub would await an owner.
+                or (self.restore_counts.total() and self._removed_names.intersection(answers))
                 or any(self._lacks_witness(run_id, *pair) for pair in answers.items())
             ), f"a result that its hospitals hold was lost: {run_id} {answers}"
 

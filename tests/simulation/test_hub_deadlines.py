@@ -69,6 +69,30 @@ def test_the_slow_clock_of_an_absent_replica_closes_no_run_early():
         assert run_id not in deployment.get_leader_state("hub").runs.running
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one clock stamps a run")
+def test_the_correction_of_one_slow_clock_during_an_outage_closes_no_run_early():
+    with open_scenario(0) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        replicas = list(deployment.groups["hub"].replicas.values())
+        for replica in deployment.groups[OWNER].replicas.values():
+            replica.pause()
+        # Any replica may admit a run, so each clock is slow in turn.
+        for replica in replicas:
+            deployment.clock_offsets[replica.name] = -600
+            for _ in range(4):
+                scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+            simulation.run_for(2)
+            deployment.clock_offsets[replica.name] = 0
+        open_ids = set(deployment.get_leader_state("hub").runs.running)
+        deployment.checker.is_hub_healthy = deployment.checker.are_clocks_accurate = False
+        for replica in replicas:
+            replica.crash()
+        for replica in replicas:
+            replica.start()
+        simulation.run_for(10)
+        assert open_ids == set(deployment.get_leader_state("hub").runs.running), "a run closed"
+
+
 def test_a_slow_clock_reopens_no_expired_run_after_a_restore():
     with open_scenario(0, HubLossChecker, HubLossWorkload) as scenario:
         deployment, simulation = scenario.deployment, scenario.simulation

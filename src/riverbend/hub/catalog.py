@@ -40,8 +40,16 @@ class Catalog:
     def __init__(self, state: HubState) -> None:
         self._state = state
 
+    def _check_revocations_returned(self, caller: Identity) -> None:
+        """Refuse users until the first hospital has returned the lost certificate revocations."""
+        owners = self._state.owners
+        error = owners.find_recovery_error()
+        if error and caller.role != "owner" and not any(map(owners.has_reported, owners.records)):
+            raise error
+
     def find_request(self, caller: Identity, request_id: str) -> int:
         """Return the sequence of a request that the caller may see."""
+        self._check_revocations_returned(caller)
         row = self._state.store.execute(
             f"SELECT sequence, {_build_visibility_filter(caller)} FROM requests WHERE id = :id",
             {"id": request_id, "name": caller.name, "group": caller.group},
@@ -97,6 +105,7 @@ class Catalog:
         self, caller: Identity, call: hub_calls.ListRequests
     ) -> list[hub_calls.RequestRow]:
         """Answer ListRequests."""
+        self._check_revocations_returned(caller)
         before = self.find_request(caller, call.before) if call.before else 2**62
         rows = self._query_known_decisions(
             "SELECT id, title, author, requests.state, epsilon, max_runs, run_count, dataset_count,"
@@ -147,6 +156,7 @@ class Catalog:
 
     def resolve_id(self, caller: Identity, call: hub_calls.ResolveId) -> str:
         """Answer ResolveId."""
+        self._check_revocations_returned(caller)
         condition = "researcher = :name" if call.kind == "run" else _build_visibility_filter(caller)
         rows = self._state.store.execute(
             f"SELECT id FROM {call.kind}s WHERE id >= :prefix AND id < :prefix || 'g'"

@@ -232,9 +232,8 @@ class OutcomeEntry(_Entry, frozen=True):
     A restored hub learns it back from here.
     """
 
-    # The id of a request or an expired run. Otherwise "RUN/HOSPITAL" for excluding a hospital that
-    # is removed, runs 0.1 or was never offered the run, and "HOSPITAL/NUMBER" for a removal or
-    # admission.
+    # The id of a request or an expired run. Otherwise "RUN/HOSPITAL" for the exclusion of one
+    # hospital, and "HOSPITAL/NUMBER" for a removal or admission.
     subject_id: Name
     outcome: Literal[
         RequestOutcome,

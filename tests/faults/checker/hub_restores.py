@@ -138,7 +138,7 @@ def _is_answer_recorded(index, run_id, owner, answer):
         subject_id = run_id if answer == "deadline" else f"{run_id}/{owner}"
         return any(subject_id in log.ledger.witnessed_ids for log in index.ledgers.values())
     # These can also follow a contribution, so a restored hub does not rely on them.
-    return answer not in ("already_answered", "restored", "lost")
+    return answer not in ("already_answered", "lost")
 
 
 def _concerns_lost_subject(index, violation):

@@ -16,7 +16,7 @@ from riverbend.hub.state.runs import RunTable
 from riverbend.node.store import Store
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import decode, decode_union, encode
-from riverbend.protocol.hub_calls import ANSWERED_REASON, RESTORED_REASON, Report, ReturnedPartial
+from riverbend.protocol.hub_calls import ANSWERED_REASON, Report, ReturnedPartial
 from riverbend.protocol.ledger import OutcomeEntry
 
 # admission is NULL for a run that was lost before this recovery, which lacks some of its records.
@@ -27,8 +27,8 @@ _TABLES = (
     " answer TEXT, item BLOB, UNIQUE (run_id, owner, certainty, answer))",
 )
 _UNKNOWN, _VOIDED = "", "voided debit"
-# These declines can follow a contribution, or name no reason.
-_AMBIGUOUS_REASONS = (ANSWERED_REASON, RESTORED_REASON, PENDING, ACCEPTED, DELIVERED)
+# These answers can follow a contribution, or name no reason.
+_AMBIGUOUS_REASONS = ("", ANSWERED_REASON, PENDING, ACCEPTED, DELIVERED)
 # By the outcome of a witness's OutcomeEntry.
 EXCLUSION_REASONS = {
     "expired": "deadline",
@@ -123,7 +123,7 @@ class LostResults:
             elif run_id in report.verdicts:
                 self._add_answer(run_id, owner, _Certainty.DEBIT, _VOIDED)
         for answer in report.answers:
-            if answer.decline_reason and answer.decline_reason not in _AMBIGUOUS_REASONS:
+            if not answer.may_have_left and answer.decline_reason not in _AMBIGUOUS_REASONS:
                 self._add_answer(answer.run_id, owner, _Certainty.DECLINE, answer.decline_reason)
             else:
                 self._add_answer(answer.run_id, owner, _Certainty.DEBIT, _UNKNOWN)

@@ -18,6 +18,7 @@ Most epochs follow a mere power loss. Once a loss is known, these rules apply to
 """
 
 from collections.abc import Callable
+from typing import Literal
 
 from riverbend.hub.blobs.format import Item, is_in_tail
 from riverbend.hub.state.blobs import BlobTable
@@ -208,6 +209,8 @@ class VerdictRule:
             # A decline from a lost history keeps its reason.
             if is_synced or not answer.decline_reason:
                 self._runs.record_answer(run, owner, "deadline")
+                if run.stage != Stage.ANNOUNCED:
+                    self._announce_exclusion(run, owner, "expired")
         return self.record_answer(run, owner, answer, partial)
 
     def _screen_answer(self, run: Run, owner: str, answer: Answer) -> Outcome | None:
@@ -369,9 +372,14 @@ class VerdictRule:
 
     def announce_removal(self, run: Run, owner: str) -> None:
         """Ask the witnesses of run to commit that it excludes a removed owner."""
+        self._announce_exclusion(run, owner, "owner_excluded")
+
+    def _announce_exclusion(
+        self, run: Run, owner: str, outcome: Literal["expired", "owner_excluded"]
+    ) -> None:
         if not self._rules.is_legacy:
             entry = OutcomeEntry(
-                f"{run.id}/{owner}", "owner_excluded", self._list_refutable_owners(run, [owner])
+                f"{run.id}/{owner}", outcome, self._list_refutable_owners(run, [owner])
             )
             witnesses = self._choose_witnesses(run)
             if len(witnesses) < _WITNESS_COUNT:
