@@ -1,4 +1,4 @@
-"""The removal of a hospital's replica keeps each snapshot on a majority."""
+"""A change of a hospital's members keeps each snapshot on a majority."""
 
 import shutil
 
@@ -10,7 +10,7 @@ from tests.deploy.waiting import wait_until
 HOSPITAL = "hospital-01"
 
 
-def test_a_removal_waits_until_a_majority_of_the_other_replicas_has_the_rows(create_cluster):
+def test_a_change_of_members_waits_until_a_majority_has_the_rows(create_cluster):
     cluster = create_cluster(hospital_count=1, replica_count=4)
     removed_name, _, *names = cluster.get_node_names(HOSPITAL)
     staging_paths = []
@@ -22,12 +22,15 @@ def test_a_removal_waits_until_a_majority_of_the_other_replicas_has_the_rows(cre
         shutil.rmtree(path)
     wait_until(lambda: all(node.problems for node in cluster.get_status(names)))
     profile_path = cluster.get_profile_path(f"{HOSPITAL}-operator")
-    with (
-        riverbend.connect(profile_path, timeout_seconds=5) as operator,
-        pytest.raises(riverbend.UnavailableError, match="only 1 of the 3 replicas"),
-    ):
-        operator.remove_member(removed_name)
+    member = cluster.load_node_config(names[0]).get_own_member()
+    with riverbend.connect(profile_path, timeout_seconds=5) as operator:
+        # The repetition of an addition is checked as the addition is.
+        with pytest.raises(riverbend.UnavailableError, match="only 2 of the 4 replicas"):
+            operator.add_member(member)
+        with pytest.raises(riverbend.UnavailableError, match="only 1 of the 3 replicas"):
+            operator.remove_member(removed_name)
     staging_paths[0].unlink()
     with riverbend.connect(profile_path) as operator:
+        operator.add_member(member)
         operator.remove_member(removed_name)
     assert not cluster.get_status(names[:1])[0].problems

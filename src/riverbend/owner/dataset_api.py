@@ -52,6 +52,18 @@ class DatasetApi:
 
     async def check_removal(self, name: str) -> None:
         """Raise UnavailableError while a majority of the other members lack a dataset's rows."""
+        ids_by_name = await self._list_copies()
+        removed_ids = ids_by_name.pop(name, frozenset())
+        self._check_copies(ids_by_name, removed_ids, f"{name} cannot be removed yet: without it,")
+
+    async def check_addition(self, name: str) -> None:
+        """Raise UnavailableError while a majority of the members lack rows that they can fetch."""
+        ids_by_name = await self._list_copies()
+        held_ids = frozenset(key for ids in ids_by_name.values() for key in ids or ())
+        self._check_copies(ids_by_name, held_ids, f"{name} is added, but")
+
+    async def _list_copies(self) -> dict[str, frozenset[str] | None]:
+        """Return each member's verified snapshots, or None if it does not answer."""
         await self._replica.read_barrier()
         await self._peers.refresh_statuses()
         ids_by_address = {
@@ -59,19 +71,26 @@ class DatasetApi:
             for peer in self._peers.list_peers()
             if peer.status
         }
-        # None stands for a member that does not answer.
         ids_by_name = {m.name: ids_by_address.get(m.address) for m in self._replica.members}
-        ids_by_name[self._name] = self._snapshots.list_snapshot_ids()
-        removed_ids, governance = ids_by_name.pop(name, frozenset()), self._state.governance
+        return ids_by_name | {self._name: self._snapshots.list_snapshot_ids()}
+
+    def _check_copies(
+        self,
+        ids_by_name: dict[str, frozenset[str] | None],
+        checked_ids: frozenset[str] | None,
+        message_prefix: str,
+    ) -> None:
+        """Require a majority for the current snapshots in checked_ids, or for all if it is None."""
+        governance = self._state.governance
         for dataset, entry in governance.datasets.items():
             is_needed = dataset not in governance.outdated_datasets
-            if is_needed and (removed_ids is None or entry.snapshot_id in removed_ids):
+            if is_needed and (checked_ids is None or entry.snapshot_id in checked_ids):
                 copy_count = sum(entry.snapshot_id in (ids or ()) for ids in ids_by_name.values())
                 if copy_count <= len(ids_by_name) // 2:
                     raise UnavailableError(
-                        f"only {copy_count} of the {len(ids_by_name)} replicas other than {name} "
-                        f"have the rows of {dataset}; repeat the removal when `group status` shows "
-                        "most of them as healthy, or import the dataset again"
+                        f"{message_prefix} only {copy_count} of the {len(ids_by_name)} replicas "
+                        f"have the rows of {dataset}; repeat the command when `group status` shows "
+                        "that most have fetched them, or import the dataset again"
                     )
 
     async def _get_schema(

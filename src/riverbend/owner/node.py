@@ -24,7 +24,7 @@ from riverbend.owner.leader.session import HubSession
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state.machine import OwnerState
-from riverbend.protocol.calls import RemoveMember
+from riverbend.protocol.calls import AddMember, RemoveMember
 from riverbend.protocol.hub_calls import BudgetStatus
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.cores import count_cores
@@ -195,6 +195,10 @@ class OwnerNode(Node):
                 "worker_backlog", "1 while the leader has work", self.compute.has_backlog()
             ),
         ]
+
+    async def _add_member(self, caller: Identity, call: AddMember) -> None:
+        await super()._add_member(caller, call)
+        await self._dataset_api.check_addition(call.member.name)
 
     async def _remove_member(self, caller: Identity, call: RemoveMember) -> None:
         self._check_operator(caller)
