@@ -10,6 +10,7 @@ they fetch could leave none.
 **Fix.** A removal fails with `UnavailableError`, which the client retries, while fewer than a majority of the other members have a
 verified copy. It passes if the removed replica answers and lacks the snapshot too.
 An independent model tester then lost 2 disks of a group that had just grown to 4, and with them the rows. So an addition is acknowledged under the same condition.
+Its first version ignored a snapshot that no answering member had, and so passed when the holders were slow.
 
 **Cost.** Replacing a dead machine must be repeated if the copy outlasts the client's timeout.
 

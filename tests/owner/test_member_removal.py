@@ -1,11 +1,16 @@
 """A change of a hospital's members keeps each snapshot on a majority."""
 
+import asyncio
+import contextlib
 import shutil
+from unittest import mock
 
 import pytest
 
 import riverbend
+from riverbend.owner.dataset_api import DatasetApi
 from tests.deploy.waiting import wait_until
+from tests.owner.state_harness import OwnerHarness
 
 HOSPITAL = "hospital-01"
 
@@ -34,3 +39,19 @@ def test_a_change_of_members_waits_until_a_majority_has_the_rows(create_cluster)
         operator.add_member(member)
         operator.remove_member(removed_name)
     assert not cluster.get_status(names[:1])[0].problems
+
+
+@pytest.mark.parametrize(
+    ("other_ids", "expectation"),
+    [
+        (frozenset(), contextlib.nullcontext()),
+        (None, pytest.raises(riverbend.UnavailableError, match="only 0 of the 2")),
+    ],
+)
+def test_an_addition_ignores_a_snapshot_only_if_every_member_reports_its_absence(
+    other_ids, expectation
+):
+    api = DatasetApi("own", OwnerHarness().state, *[None] * 5)
+    api._list_copies = mock.AsyncMock(return_value={"own": frozenset(), "other": other_ids})
+    with expectation:
+        asyncio.run(api.check_addition("own"))

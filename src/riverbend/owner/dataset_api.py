@@ -60,7 +60,9 @@ class DatasetApi:
         """Raise UnavailableError while a majority of the members lack rows that they can fetch."""
         ids_by_name = await self._list_copies()
         held_ids = frozenset(key for ids in ids_by_name.values() for key in ids or ())
-        self._check_copies(ids_by_name, held_ids, f"{name} is added, but")
+        # A member that does not answer may hold any snapshot.
+        checked_ids = None if None in ids_by_name.values() else held_ids
+        self._check_copies(ids_by_name, checked_ids, f"{name} is added, but")
 
     async def _list_copies(self) -> dict[str, frozenset[str] | None]:
         """Return each member's verified snapshots, or None if it does not answer."""
