@@ -12,8 +12,9 @@ hub-1 and hub-2 then lost their disks and rebooted, and the three elected hub-3 
 - A file beside the certificate records the last membership change, so an older data disk is stale after a reboot too.
 - A recovering voter votes only 1.3 s after its start, and not while a running voter that it does not know has a longer
   log. At first only the candidate checked this, but the later voters do not contact a candidate that they have removed.
-- A fourth voter's addition is provisional until all three earlier voters have stored it, or one voter is removed. A
-  second log entry records that. No fifth voter is added meanwhile.
+- A fourth voter's addition is provisional until all three earlier voters have stored it, or the missing one is removed. A
+  second log entry records that. No fifth voter is added meanwhile. At first any removal ended that state, and an independent model
+  tester re-formed the group from the missing voter, the removed one and one empty disk.
 
 The first rule alone was not enough: a model reviewer broke it with one old and one empty disk, and with three empty
 founders that started together. The first four failed with a restored home directory. With the fifth, three disks of each
@@ -35,6 +36,10 @@ adds first, removes first or swaps atomically. Two other designs were considered
   disks, which are survived now, would lose data too.
 - An empty disk votes only after a vouch. Two old disks still elect, and replacing one disk during a power failure would
   need the command that gives up data.
+
+That tester found the argument sound for a replaced voter, given that the group may later grow to five. It does not cover a provisional group of four
+whose missing voter merely returns: two lost disks then break the promised "2 of 4". The learner design would avoid that only by not being a group of four, and
+loses data with the same two disks. So the promise is one disk while the addition is provisional, and `group add` says so.
 
 `NAME.membership` stays, since it covers this case whenever only the data disks are old.
 

@@ -6,7 +6,8 @@
 
 **Fix.** Files that give EIO twice at a start move to `damaged/`, and the replica recovers from its peers. We had first
 declined this, since a transient error of shared storage could then empty a majority. So a marker stays until the replica
-stores its first new entry, and until then each start tries the old files again. They move by hard links, so that a crash
+is active again, and until then each start tries the old files again. At first it ended with the first new entry, and an independent
+model tester showed that a leader without a majority still sends those, so the group needed a vouch. They move by hard links, so that a crash
 leaves one whole set.
 
 Cost: after a transient error on a majority, the operator restarts those replicas, as `group status` advises.

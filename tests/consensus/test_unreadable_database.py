@@ -9,7 +9,7 @@ from unittest import mock
 import pytest
 
 from riverbend.consensus import state_storage
-from riverbend.consensus.records import DiskStatus, HardState, WriteBatch
+from riverbend.consensus.records import DiskStatus, Entry, HardState, WriteBatch
 from tests.consensus import test_consensus_storage
 from tests.consensus.test_consensus_storage import (
     get_disk_status,
@@ -54,9 +54,10 @@ def test_other_errors_set_nothing_aside(root):
     assert load_state(root).matches_witness
 
 
-def test_files_return_when_the_error_has_passed(root):
+@pytest.mark.parametrize("entries", [[], [Entry(1, 1, b"from the leader")]])
+def test_files_return_when_the_error_has_passed(root, entries):
     with fail_reads(root), open_storage(root) as (storage, _):
-        storage.write_batch(WriteBatch(HardState(disk_status=DiskStatus.STALE), None, []))
+        storage.write_batch(WriteBatch(HardState(disk_status=DiskStatus.STALE), None, entries))
     stored = load_state(root)
     assert (stored.log.last_index, get_disk_status(stored)) == (4, DiskStatus.RECOVERING)
 

@@ -167,6 +167,32 @@ def test_a_restored_authority_revokes_a_key_that_it_signed_after_its_backup(
         assert not revocations.is_revoked(read_identity(replacement))
 
 
+@pytest.mark.parametrize(
+    ("is_rotation", "skew_seconds"),
+    [
+        (True, 0),
+        (False, 600),
+        *(
+            pytest.param(*case, marks=pytest.mark.xfail(strict=True, raises=AssertionError))
+            for case in ((True, 600), (False, 2 * 86_400))
+        ),
+    ],
+)
+def test_a_restored_authority_covers_an_unrecorded_key_unless_its_clock_is_behind(
+    authority, tmp_path, monkeypatch, is_rotation, skew_seconds
+):
+    authority.sign_request(create_request(tmp_path / "old"))
+    lost, signed_at = copy_authority(authority, tmp_path / "lost"), time.time_ns()
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time_ns", lambda: signed_at + skew_seconds * 10**9)
+        unrecorded = lost.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
+    newest = authority.sign_request(create_request(tmp_path / "third"), allow_new_key=True)
+    authority.revoke_certificates("rika", keep_newest_key=is_rotation)
+    revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
+    assert revocations.is_revoked(read_identity(newest)) != is_rotation
+    assert revocations.is_revoked(read_identity(unrecorded))
+
+
 def test_revoking_a_group_covers_members_without_a_record(authority, tmp_path):
     authority.issue_identity("node-1", "owner", "hospital-01", tmp_path)
     lost = copy_authority(authority, tmp_path / "lost")

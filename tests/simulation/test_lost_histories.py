@@ -96,11 +96,11 @@ def test_old_disks_do_not_refound_a_grown_group_while_a_new_member_runs(empty_co
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="no running replica has a record of the replacement, so it looks like a power failure",
+    reason="no running replica has a record of the addition, so it looks like a power failure",
 )
 @pytest.mark.parametrize("empty_count", [0, 1])
 @pytest.mark.parametrize("is_removed", [False, True])
-def test_old_disks_and_a_replaced_voter_do_not_refound_a_group(empty_count, is_removed):
+def test_old_disks_and_an_uninformed_voter_do_not_refound_a_group(empty_count, is_removed):
     grow_and_restore_founders(empty_count, is_removed=is_removed)
 
 

@@ -84,6 +84,18 @@ def test_voter_that_answers_but_stores_nothing_can_be_replaced():
     add_voter(scenario)
 
 
+def test_no_other_founder_is_removed_while_one_has_missed_the_fourth():
+    scenario = Scenario(3)
+    _, second, third = scenario.replicas
+    third.lose_power()
+    fourth = add_voter(scenario)
+    assert f"start or remove {third.name}" in str(change_membership(scenario, second.name, None))
+    third.start()
+    scenario.group.wait_until_converged()
+    assert change_membership(scenario, second.name, None) is None
+    assert fourth.is_active
+
+
 def test_dead_voter_of_a_group_that_has_just_grown_to_four_can_be_replaced():
     scenario = Scenario(3, is_subscribed=False)
     first = scenario.replicas[0]

@@ -536,6 +536,10 @@ class Leadership:
                     f"a group needs {MIN_VOTER_COUNT} voting members to survive the loss of one; "
                     f"add the replacement of {request.name} first"
                 )
+            # The earlier group could re-form from the uninformed voter and the removed one.
+            informed_names = set(core.voter_names[:-1]).difference(self.list_uninformed_voters())
+            if request.name in informed_names and (reason := self.describe_incomplete_growth()):
+                return reason
             is_known = not core.clock.is_recent(self._start_time, CONTACT_TIMEOUT_SECONDS)
             if is_known and not self._keeps_majority_without(request.name):
                 return f"without {request.name}, no majority of the members would be active"

@@ -15,7 +15,7 @@ from riverbend.consensus.files import DamagedStorageError
 from riverbend.consensus.log import RaftLog
 from riverbend.consensus.log_storage import LogStorage, RecordLocation
 from riverbend.consensus.raft_state import StoredState
-from riverbend.consensus.records import HardState, Position, WriteBatch
+from riverbend.consensus.records import DiskStatus, HardState, Position, WriteBatch
 from riverbend.consensus.state_storage import StateStorage
 from riverbend.consensus.witness import Witness
 from riverbend.system.errors import InvalidRequestError
@@ -48,7 +48,7 @@ class Storage:
         self._directory = directory
         self._lock_descriptor: int | None = None
         self._damaged_directory = directory / "damaged"
-        # Exists while the files in "damaged" were only unreadable, and nothing has replaced them.
+        # Exists while the files in "damaged" were only unreadable, until the replica is active.
         self._unreadable_marker_path = directory / "unreadable"
         self._is_restored = self._is_unreadable = False
 
@@ -138,7 +138,7 @@ class Storage:
         if self._is_restored:
             self._is_restored = False
             self._delete_marker(self._directory / RESTORE_MARKER_NAME)
-        if self._is_unreadable and (batch.entries or batch.reset):
+        if self._is_unreadable and batch.hard_state.disk_status is DiskStatus.ACTIVE:
             self._is_unreadable = False
             self._delete_marker(self._unreadable_marker_path)
         return location

@@ -53,6 +53,8 @@ _CERTIFICATE_PATTERN = re.compile(
 )
 _ROOT_VALIDITY = datetime.timedelta(days=20 * 365)
 # Certificates are backdated, so that a machine with a slow clock accepts a new one at once.
+# A revocation also covers what an authority whose clock was this far ahead has signed.
+_CLOCK_MARGIN_NANOSECONDS = 86_400 * 10**9
 _BACKDATING = datetime.timedelta(days=1)
 _PEM = serialization.Encoding.PEM
 _Parameters = ParamSpec("_Parameters")
@@ -284,25 +286,31 @@ class CertificateAuthority:
             if not (member_names := [item.name for item in members if item.group == group]):
                 raise NotFoundError(f"no certificate was issued to a member of {group!r}")
             names, subjects = (*names, *member_names), [*subjects, f"O={group}"]
-        additions, issue_limit = [], time.time_ns()
-        revoked_keys = self._read_revocations().public_keys
+        additions, issue_limit = [], time.time_ns() + _CLOCK_MARGIN_NANOSECONDS
+        revocations, limit_by_subject = self._read_revocations(), {}
         for name in dict.fromkeys(names):
             issued = self.list_certificates(name)
             if not issued:
                 raise NotFoundError(f"no certificate was issued to {name!r}")
             issue_limit = max(issue_limit, *(read_issue_time(c.serial_number) + 1 for c in issued))
             kept_key = _get_newest_key(name, issued) if keep_newest_key else None
+            kept = [item for item in issued if read_identity(item).public_key == kept_key]
+            first_time = min((read_issue_time(item.serial_number) for item in kept), default=0)
+            if first_time > revocations.issue_limits.get(f"CN={name}", 0):
+                limit_by_subject[f"CN={name}"] = first_time
             for certificate in issued:
                 if (key := read_identity(certificate).public_key) == kept_key:
                     continue
                 if not _is_revoked(certificate, revocation_list):
                     additions.append(_start_entry(certificate.serial_number, key))
-                elif key not in revoked_keys:
+                elif key not in revocations.public_keys:
                     # Release 0.2 listed no keys, and a list is newer only by its serial numbers.
                     additions.append(_start_entry(x509.random_serial_number(), key))
         certificate_count = len(additions)
-        if subjects and not keep_newest_key:
-            limits = msgspec.json.encode(dict.fromkeys(subjects, issue_limit)).decode()
+        if not keep_newest_key:
+            limit_by_subject = dict.fromkeys(subjects, issue_limit)
+        if limit_by_subject:
+            limits = msgspec.json.encode(limit_by_subject).decode()
             extension = x509.UnrecognizedExtension(ISSUE_LIMITS_OID, asn1.encode_der(limits))
             # Lists are compared by their serial numbers, so this entry needs one of its own.
             now = datetime.datetime.now(datetime.UTC)
