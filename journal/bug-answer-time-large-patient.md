@@ -36,7 +36,9 @@ already, so 25 of 500 runs of an example failed. Sorts are now counted per aggre
 (`tests/privacy/test_sort_estimates.py`).
 
 **Its cost.** A plan with a sort is padded to at least 84 ms, where it was 25 ms, so three workers may not finish 500 runs of it
-in 30 s. A costly request from 0.1 or 0.2 is padded up to 24 times as long, which can pass the default deadline; a new revision gets the row limit instead. A later change of the
+in 30 s. A costly request from 0.1 or 0.2 takes much longer: an independent model tester's ordinary code lists went from 2 or 4 s to 44 or 82 s, past the default deadline. A longer deadline works, `run submit`
+states it, and a new revision gets the row limit instead. Less padding would reveal a large patient, and a limit would change the approved release. That has an expected failure in
+`tests/privacy/test_code_lists.py`. A later change of the
 estimate must keep the limits of version 3, since they are part of a release.
 
 **What remains.** A request from 0.1 over pairs would be padded for hours, and a limit would change what was approved. The other uncovered

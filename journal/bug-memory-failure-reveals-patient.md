@@ -16,7 +16,7 @@ reads its resource limits before its first scan, since the memory that a scan re
 | Reserve memory for each running job | An allocator keeps memory after a job, so the sum of the running jobs is no bound |
 | Allocate the bound before each scan | Writing 2 GiB takes longer than most scans, and untouched pages reserve nothing |
 
-**Cost.** A node with under 8 to 12 GiB, by its worker count, refuses the plans that DuckDB executes, and one with under about 4 GiB those over pairs. By default it starts at most one worker per GiB.
+**Cost.** A node with under 7 GiB refuses the widest plans, and one with under about 4 GiB those over pairs or in DuckDB. By default it starts at most one worker per GiB.
 
 An independent model tester found that runs over pairs could take all of the few large workers, and that an example needed 7 MiB more than the others had. Every worker now
 gets 384 MiB, and long jobs leave a third of the large ones free.

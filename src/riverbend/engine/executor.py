@@ -75,7 +75,7 @@ class PreparedStatistic:
         """Like execute for each of batch, in one pass. Equal runs get the same array."""
         runs, patients = _list_distinct_runs(batch), self.find_patients(part_index, part_count)
         if self.plan.duckdb_reason:
-            statistic = reference.prepare_statistic(self.plan, self.snapshot)
+            statistic = reference.prepare_statistic(self.plan, self.snapshot, self._memory_share)
             values = [statistic.execute_patients(item, patients) for item in runs]
         else:
             values = self.execute_kernels(runs, patients)

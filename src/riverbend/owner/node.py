@@ -13,7 +13,7 @@ from riverbend.owner.api import OwnerApi
 from riverbend.owner.budget_monitoring import build_budget_metrics, list_escrow_warnings
 from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.driver import ComputeDriver
-from riverbend.owner.compute.memory_shares import DEFAULT_BYTES_PER_WORKER
+from riverbend.owner.compute.memory_shares import choose_worker_count
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.leader.debit_queue import DebitQueue
@@ -59,7 +59,7 @@ class OwnerNode(Node):
         self.snapshots = SnapshotStore(config)
         self.peers = Peers(config, self.credentials, self.replica)
         code = ApprovedCode(lambda *key: self.state.governance.read_integrated_request(*key))
-        default_count = min(count_cores(), max(read_memory_bytes() // DEFAULT_BYTES_PER_WORKER, 1))
+        default_count = choose_worker_count(read_memory_bytes(), count_cores())
         self.workers = WorkerSupervisor(self._template, code, config.worker_count or default_count)
         witness = Witness(Path(config.witness_directory), f"{config.group}:sent", config.name)
         self.debit_queue = DebitQueue(self.state, self.replica, Sender(witness))

@@ -30,13 +30,13 @@ from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, validate_statistic
 from riverbend.query import limits
 from riverbend.query.analysis.costs import CostAnalysis
-from riverbend.query.analysis.kernel_memory import KernelMemory
+from riverbend.query.analysis.kernel_memory import KernelMemory, bound_duckdb_bytes
 from riverbend.query.analysis.noise_flow import NoiseFlow
 from riverbend.query.analysis.noised_selection import SelectionAnalysis
 from riverbend.query.analysis.patient_time import estimate_patient_seconds
 from riverbend.query.analysis.plan_depth import check_plan_depth
 from riverbend.query.analysis.row_limits import add_row_limits
-from riverbend.query.analysis.time_limits import add_time_limits
+from riverbend.query.analysis.time_limits import add_time_limits, find_max_stored_rows
 from riverbend.query.binder.declarations import Declarations
 from riverbend.query.binder.expressions import bind_expression
 from riverbend.query.binder.normalization import normalize_query
@@ -112,7 +112,10 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
             aggregations[index] = _finish_aggregation(aggregations[index], compilation)
     columns_read = _list_columns_read(aggregations, schema)
     cardinalities, texts = compilation.cardinalities, compilation.checks.text_lengths
-    memory = KernelMemory(aggregations, cardinalities, texts, compilation.inference)
+    measure_memory = functools.partial(
+        KernelMemory, tuple(aggregations), cardinalities, texts, compilation.inference
+    )
+    memory = measure_memory()
     # The executor can change the release, which an earlier request has to keep.
     duckdb_reason = memory.find_duckdb_reason(counts_tables=not statistic.is_before_version_3)
     costs = CostAnalysis(cardinalities, compilation.inference)
@@ -125,6 +128,10 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     )
     if limits_time and not statistic.is_before_version_3:
         aggregations = list(add_time_limits(aggregations, estimate_seconds))
+    patient_bytes, row_count = memory.patient_bytes, find_max_stored_rows(aggregations)
+    if row_count < limits.MAX_PATIENT_ROW_COUNT:
+        patient_bytes = min(patient_bytes, measure_memory(row_count).patient_bytes)
+    patient_bytes += memory.table_bytes
     release = _build_release(query, aggregations, compilation)
     return Plan(
         tuple(aggregations),
@@ -134,7 +141,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         estimate_seconds(aggregations),
         duckdb_reason,
         max(limits.MAX_PATIENT_BYTES // 2 // memory.row_bytes, 1),
-        limits.MAX_PATIENT_BYTES if duckdb_reason else memory.patient_bytes + memory.table_bytes,
+        bound_duckdb_bytes(aggregations, row_count) if duckdb_reason else patient_bytes,
     )
 
 

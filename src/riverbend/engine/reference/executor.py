@@ -39,14 +39,17 @@ if TYPE_CHECKING:
 CACHE_SUFFIX = ".v2.duckdb"
 # Every worker has its own DuckDB, so both its buffer pool and a statement's input are bounded.
 _CACHE_MEMORY_LIMIT = "450MB"
-_MEMORY_LIMIT = f"{MAX_PATIENT_BYTES}B"
 _ROWS_PER_STATEMENT = 2_000_000
 
 
 class ReferenceStatistic:
-    """A plan, ready to be executed on one snapshot."""
+    """A plan, ready to be executed on one snapshot with memory_share of the full memory."""
 
-    def __init__(self, plan: Plan, snapshot: Snapshot) -> None:
+    def __init__(self, plan: Plan, snapshot: Snapshot, memory_share: float = 1) -> None:
+        # What the patients of one statement may need. The largest has to fit.
+        self._max_bytes = max(
+            int(MAX_PATIENT_BYTES * memory_share), min(plan.patient_bytes, MAX_PATIENT_BYTES)
+        )
         self._plan = plan
         self._snapshot = snapshot
         self._has_cache = False
@@ -101,7 +104,7 @@ class ReferenceStatistic:
             return first + second
         # One patient cannot be split, and must not fail. The plan's bound on her memory holds
         # for the plan's own join order, so that bound takes the place of DuckDB's limit.
-        memory_limit = _CACHE_MEMORY_LIMIT if self._has_cache else _MEMORY_LIMIT
+        memory_limit = _CACHE_MEMORY_LIMIT if self._has_cache else f"{self._max_bytes}B"
         _configure_database(cursor, "1TB", "join_order")
         try:
             return self._execute_statements(cursor, parameters, patients)
@@ -160,6 +163,8 @@ class ReferenceStatistic:
             if not has_cache
         }
         with database.cursor() as cursor:
+            if not has_cache:
+                _configure_database(cursor, f"{self._max_bytes}B")
             for segment_index, first_patient, indexes in self._list_segment_ranges(patients):
                 batches = {index: next(reader) for index, reader in readers.items()}
                 offsets = snapshot.segments[segment_index].read_array("offsets").astype(np.int64)
@@ -185,7 +190,7 @@ class ReferenceStatistic:
     def _split_patients(
         self, offsets: NDArray[np.int64], indexes: range
     ) -> Iterator[tuple[int, int]]:
-        """Yield ranges of `indexes` within MAX_PATIENT_BYTES and _ROWS_PER_STATEMENT.
+        """Yield ranges of `indexes` within _max_bytes and _ROWS_PER_STATEMENT.
 
         DuckDB's memory limit omits some allocations, such as the values of a quantile.
         """
@@ -195,7 +200,7 @@ class ReferenceStatistic:
             byte_counts = np.polyval(
                 np.array(aggregation.byte_coefficients[::-1], float), row_counts
             )
-            shares = np.maximum(shares, np.minimum(byte_counts / MAX_PATIENT_BYTES, 1))
+            shares = np.maximum(shares, np.minimum(byte_counts / self._max_bytes, 1))
         totals = np.concatenate([[0], np.cumsum(shares)])
         first = indexes.start
         while first < indexes.stop:
@@ -205,11 +210,13 @@ class ReferenceStatistic:
             first = end
 
 
-def prepare_statistic(plan: Plan, snapshot: Snapshot) -> ReferenceStatistic:
+def prepare_statistic(
+    plan: Plan, snapshot: Snapshot, memory_share: float = 1
+) -> ReferenceStatistic:
     """Return `plan` bound to `snapshot`."""
     if snapshot.patient_count > MAX_PATIENT_COUNT:
         raise SnapshotError(f"a snapshot may have at most {MAX_PATIENT_COUNT} patients")
-    return ReferenceStatistic(plan, snapshot)
+    return ReferenceStatistic(plan, snapshot, memory_share)
 
 
 def get_cache_path(snapshot: Snapshot) -> Path:
@@ -229,7 +236,7 @@ def _configure_database(
 
 @functools.cache
 def _open_database(process_id: int) -> "duckdb.DuckDBPyConnection":
-    return _configure_database(connect_duckdb(), _MEMORY_LIMIT)
+    return _configure_database(connect_duckdb(), f"{MAX_PATIENT_BYTES}B")
 
 
 @functools.lru_cache(maxsize=4)

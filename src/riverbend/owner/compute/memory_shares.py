@@ -8,7 +8,9 @@ from riverbend.system.memory_limits import read_spare_bytes
 # Enough for any plan.
 MAX_WORKER_BYTES = 8 << 30
 # A node starts at most one worker per this much memory, unless worker_count is set.
-DEFAULT_BYTES_PER_WORKER = 1 << 30
+_DEFAULT_BYTES_PER_WORKER = 1 << 30
+# What a plan needs whose patient takes MAX_PATIENT_BYTES.
+_LARGE_PLAN_BYTES = 6 << 30
 # Every worker gets this much if possible, which is enough for an ordinary plan.
 _ORDINARY_PLAN_BYTES = 384 << 20
 # The rest is for the node itself and for the page cache.
@@ -18,13 +20,22 @@ _LIBRARY_BYTES = 512 << 20
 
 
 def divide_memory(memory_bytes: int, worker_count: int) -> tuple[int, ...]:
-    """Return each worker's bytes. A quarter is divided equally, and the rest fills the first."""
+    """Return each worker's bytes. Up to a quarter is divided equally; the rest fills the first."""
     spare_bytes = int(memory_bytes * _WORKERS_SHARE)
-    min_bytes = max(spare_bytes // 4 // worker_count, _ORDINARY_PLAN_BYTES)
+    max_equal_bytes = (spare_bytes - _LARGE_PLAN_BYTES) // max(worker_count - 1, 1)
+    min_bytes = max(min(spare_bytes // 4 // worker_count, max_equal_bytes), _ORDINARY_PLAN_BYTES)
     shares = [min(min_bytes, spare_bytes // worker_count, MAX_WORKER_BYTES)] * worker_count
     for index in range(worker_count):
         shares[index] = min(shares[index] + spare_bytes - sum(shares), MAX_WORKER_BYTES)
     return tuple(shares)
+
+
+def choose_worker_count(memory_bytes: int, core_count: int) -> int:
+    """Return the default worker_count. If possible, it leaves one worker enough for large plans."""
+    max_count = min(core_count, max(memory_bytes // _DEFAULT_BYTES_PER_WORKER, 1))
+    counts = range(max_count, 0, -1)
+    fitting = (n for n in counts if divide_memory(memory_bytes, n)[0] >= _LARGE_PLAN_BYTES)
+    return next(fitting, max_count)
 
 
 def describe_shortage(min_bytes: int, memory_bytes: int) -> str:

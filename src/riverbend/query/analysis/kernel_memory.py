@@ -52,13 +52,19 @@ class KernelMemory:
         cardinalities: CardinalityAnalysis,
         texts: TextLengthCheck,
         inference: DomainInference,
+        max_row_count: int = limits.MAX_PATIENT_ROW_COUNT,
     ) -> None:
+        self._max_row_count = max_row_count
         self._cardinalities = cardinalities
         self._texts = texts
         self._inference = inference
         self._row_counts: dict[int, int] = {}
         steps = list(map(self._list_steps, aggregations))
-        self.patient_bytes = max(sum(count * size for count, size in item) for item in steps)
+        # A patient past max_row_count is still read, and her texts are in the lookup tables.
+        min_count = limits.MAX_PATIENT_ROW_COUNT * (max_row_count < limits.MAX_PATIENT_ROW_COUNT)
+        self.patient_bytes = max(
+            sum(max(count, min_count) * size for count, size in item) for item in steps
+        )
         self.row_bytes = max(sum(size for _, size in item) for item in steps)
         # The lookup tables with several entries for each text that only she has.
         self.table_bytes = sum(map(self._measure_tables, aggregations))
@@ -140,7 +146,7 @@ class KernelMemory:
                 counts = [counts[0] * max(counts[1], 1)]
             bound = self._cardinalities.count_rows(relation)
             self._row_counts[id(relation)] = min(
-                evaluate_bound(bound, limits.MAX_PATIENT_ROW_COUNT),
+                evaluate_bound(bound, self._max_row_count),
                 sum(counts) if counts else bound,
                 limits.MAX_PATIENT_RELATION_ROWS,
             )
@@ -162,3 +168,13 @@ class KernelMemory:
 def _reads_one_text(call: Call) -> bool:
     columns = {node for node in list_distinct_nodes(call) if isinstance(node, Column)}
     return [column.type for column in columns] == [TEXT]
+
+
+def bound_duckdb_bytes(aggregations: Sequence[Aggregation], max_row_count: int) -> int:
+    """Return what DuckDB needs for a patient with max_row_count rows, or with any other limit."""
+    byte_counts = (
+        sum(item * max_row_count**degree for degree, item in enumerate(coefficients))
+        for coefficients in (aggregation.byte_coefficients for aggregation in aggregations)
+    )
+    # With less, a worker would have no room for intermediate results and a decoded segment.
+    return min(max(limits.MAX_PATIENT_BYTES // 2, *byte_counts), limits.MAX_PATIENT_BYTES)
