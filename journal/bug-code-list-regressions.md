@@ -8,7 +8,7 @@ every run of a join with 20 codes that DuckDB executes.
 **Cause.** An aggregation with any row limit got no limit on stored rows. But over 167 constant rows get a limit of millions of rows, which bounds only
 memory. And every plan in DuckDB was taken to need its full 4 GiB, whatever its patient needed. Neither bound on memory used the limit on stored rows.
 
-**Fix.** A limit on stored rows replaces the other limits if it implies them and p is over 60 ms, so the 400 codes are padded to 5.7 s. Both bounds use that limit. DuckDB's
+**Fix.** A limit on stored rows replaces the other limits if it implies them and the padding is over 4 s, so the 400 codes are padded to 5.7 s. Both bounds use that limit. DuckDB's
 statements and its memory limit shrink with the worker's share, down to 2 GiB. A node's default worker count leaves one worker 6 GiB if it can.
 
 **Cost.** A node with 8 GB starts two workers by default, where it started up to seven.

@@ -46,7 +46,7 @@ from riverbend.model.expressions import (
     get_column_names,
     walk_expression,
 )
-from riverbend.query.analysis.lookup_tables import discards_text_tables
+from riverbend.query.analysis.text_tables import discards_text_tables
 from riverbend.query.limits import MAX_BOUND_CONSTANT_ROWS
 from riverbend.query.rewriting import list_expressions
 

@@ -29,8 +29,9 @@ from riverbend.query import limits
 from riverbend.query.analysis.cardinality import CardinalityAnalysis, evaluate_bound
 from riverbend.query.analysis.constant_matches import count_constant_matches
 from riverbend.query.analysis.inference import DomainInference
-from riverbend.query.analysis.lookup_tables import LookupTables, discards_text_tables
+from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.analysis.text_lengths import TextLengthCheck
+from riverbend.query.analysis.text_tables import discards_text_tables
 from riverbend.query.plan import Aggregation
 from riverbend.query.rewriting import list_expressions
 

@@ -11,17 +11,12 @@ from riverbend.model.expressions import (
     Constant,
     Expression,
     Operation,
-    Parameter,
-    get_column_names,
-    list_distinct_nodes,
 )
 from riverbend.model.relations import (
-    Join,
     Project,
     Relation,
     Values,
     get_columns,
-    get_output_names,
     walk_relation,
 )
 from riverbend.query.analysis.inference import DomainInference
@@ -117,18 +112,6 @@ class LookupTables:
         if column.type == TEXT:
             return NOMINAL_DICTIONARY_SIZE
         return math.inf if column.type == DOUBLE else domain.high - domain.low + 1
-
-
-def discards_text_tables(join: Join) -> bool:
-    """Tell whether the kernels keep only the result of the condition for each constant row.
-
-    Its tables of texts are large. With a parameter, each run would have to compute them again.
-    """
-    nodes = list_distinct_nodes(join.condition) if join.condition else []
-    names = get_output_names(join.right)
-    columns = (get_column_names(n) for n in nodes if isinstance(n, Call) and n.type == TEXT)
-    has_parameter = any(isinstance(node, Parameter) for node in nodes)
-    return not has_parameter and any(item & names and item - names for item in columns)
 
 
 def _may_have_joint_table(expression: Expression) -> bool:

@@ -22,6 +22,7 @@ from riverbend.model.schema import Schema
 from riverbend.query.analysis.cardinality import CardinalityAnalysis
 from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.functions import MAX_TABLE_SIZE
+from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 from riverbend.query.plan import Aggregation
 from riverbend.query.rewriting import list_expressions
 
@@ -70,27 +71,28 @@ class SortCosts:
             time = self._estimate_key_time(keys, relation.input)
         else:
             time = 0
+        source = get_inputs(relation)[-1]
         for item in relation.functions if isinstance(relation, Window) else relation.aggregates:
             if item.argument and item.function.startswith(("quantile", "count_distinct")):
-                sort_time = self._estimate_sort_time([item.argument])
+                sort_time = self._estimate_sort_time([item.argument], source)
                 # The kernels count the distinct values of a small domain with a table.
-                is_small = sort_time == _NARROW_SORT_TIME or self._is_rank(item.argument, relation)
+                is_small = sort_time == _NARROW_SORT_TIME
                 time += 0 if item.function == "count_distinct" and is_small else sort_time
         return time
 
-    def _is_rank(self, value: Expression, relation: Group | Join | Window) -> bool:
+    def _is_rank(self, value: Expression, source: Relation) -> bool:
         """Tell whether value is the only ranked identifier, whose codes are few."""
         columns = (column for table in self._schema.list_tables() for column in table.columns)
         unit = self._schema.privacy_unit
         count = sum(column.type == "identifier" and column.name != unit for column in columns)
-        return count == 1 and self._find_role(value, get_inputs(relation)[-1]) == "identifier"
+        return count == 1 and self._find_role(value, source) == "identifier"
 
     def _estimate_key_time(self, keys: list[SortKey], source: Relation) -> int:
         keys = [key for key in keys if self._find_role(key.expression, source) != "constant"]
         roles = [self._find_role(key.expression, source) for key in keys[-2:]]
         stored_count = 2 if roles == ["order", "identifier"] else int(roles[-1:] == ["order"])
         time = self._estimate_sort_time(
-            [key.expression for key in keys[: len(keys) - stored_count]]
+            [key.expression for key in keys[: len(keys) - stored_count]], source
         )
         # The kernels then sort, but rows in the stored order or its reverse merge quickly.
         merges_runs = stored_count == 2 or (
@@ -98,8 +100,13 @@ class SortCosts:
         )
         return time + MERGE_TIME * bool(merges_runs)
 
-    def _estimate_sort_time(self, values: Sequence[Expression]) -> int:
-        counts = [min(max(self._tables.count_results(item), 1), 2**_WORD_BITS) for item in values]
+    def _estimate_sort_time(self, values: Sequence[Expression], source: Relation) -> int:
+        counts = [
+            MAX_PATIENT_ROW_COUNT
+            if self._is_rank(item, source)
+            else min(max(self._tables.count_results(item), 1), 2**_WORD_BITS)
+            for item in values
+        ]
         bit_count = sum(map(math.log2, counts))
         if bit_count <= math.log2(MAX_TABLE_SIZE):
             return _NARROW_SORT_TIME * bool(values)

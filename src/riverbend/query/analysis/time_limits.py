@@ -10,8 +10,8 @@ from riverbend.query.plan import Aggregation
 
 # A plan gets a limit if a patient would make it a long job, and the limit aims at 0.25 s.
 _MAX_UNLIMITED_SECONDS, _MAX_LIMITED_SECONDS = 0.009, 0.006
-# A limit on a join counts only rows that pass filters, so it stays up to the time of pairs.
-_MAX_JOIN_LIMITED_SECONDS = 0.06
+# A limit on a join counts only rows that pass filters, so it stays up to a padding of 4 s.
+_MAX_JOIN_LIMITED_SECONDS = 0.095
 # A limit has to save at least this share of the time.
 _MIN_SAVED_SHARE = 0.25
 # The possible limits on a patient's stored rows in each table.
