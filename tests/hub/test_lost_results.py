@@ -207,3 +207,14 @@ def test_the_decline_restored_is_rebuilt_unless_an_envelope_may_have_left(may_ha
     return_partial(hub, "a", run)
     assert hub.state.verdicts.is_lost(run.id) == may_have_left
     assert may_have_left or hub.get_run(run).answers == ["delivered", "restored"]
+
+
+def test_a_run_that_every_hospital_has_missed_is_not_computed_again():
+    hub = HubHarness().integrate()
+    backup = hub.create_backup()
+    hub.close_run(hub.admit_run())
+    outcomes = hub.record_outcomes("b")
+    hub.restore(backup)
+    hub.reconnect("a")
+    hub.reconnect("b", outcomes=outcomes)
+    assert isinstance(hub.admit_run(), ConflictError)

@@ -363,3 +363,16 @@ def test_another_hospital_witnesses_the_integration_of_removed_ones():
         hub.set_membership(owner, is_removed=True)
     hub.record_outcomes("c")
     assert hub.get_request_state() == "integrated"
+
+
+def test_a_backup_of_release_0_1_awaits_every_hospital():
+    hub = HubHarness().integrate()
+    hub.state.store.set_setting("rules_version", 0)
+    for name, record in hub.state.owners.records.items():
+        record.is_upgraded = record.is_synced = False
+        hub.state.owners.unsaved_names.add(name)
+    hub.restore(hub.create_backup())
+    hub.reconnect("a")
+    assert isinstance(hub.admit_run(is_key_new=True), UnavailableError)
+    hub.reconnect("b")
+    assert hub.admit_run().state == "running"

@@ -5,6 +5,7 @@ from unittest import mock
 import pytest
 
 from riverbend.owner.leader.debit_queue import DebitQueue
+from riverbend.owner.leader.session import HubSession
 from riverbend.protocol.hub_calls import Outcome
 from tests.simulation.hub_loss_campaign import HubLossChecker, HubLossWorkload
 from tests.simulation.network_campaign import wait_until
@@ -39,7 +40,9 @@ def test_a_refusal_of_the_lost_history_voids_no_released_partial(seed):
         backup = deployment.create_backup("hub")
         for replica in witnesses:
             replica.crash()
-        call_at_verdict(simulation, Outcome.REFUSED, leader.pause)
+        # In a small network, the hospital would witness its own exclusion.
+        with mock.patch.object(HubSession, "_record_outcomes", mock.AsyncMock()):
+            call_at_verdict(simulation, Outcome.REFUSED, leader.pause)
         deployment.restore_backup("hub", backup)
         scenario.is_lost = lambda body: False
         for replica in witnesses:

@@ -124,6 +124,7 @@ class HubState:
             self.lost_results.start_collection()
             self.owners.set_recovering(True)
         self.store.set_setting("is_loss_known", True)
+        self.owners.doubt_upgrades()
         self.verdicts.record_loss()
         self.on_loss()
 

@@ -381,10 +381,7 @@ class VerdictRule:
             entry = OutcomeEntry(
                 f"{run.id}/{owner}", outcome, self._list_refutable_owners(run, [owner])
             )
-            witnesses = self._choose_witnesses(run)
-            if len(witnesses) < _WITNESS_COUNT:
-                witnesses += self._list_pending_members(run)
-            self._notices.add_notices(witnesses, entry)
+            self._notices.add_notices(self._choose_witnesses(run), entry)
 
     def resume_inherited_runs(self) -> None:
         """Record the declines and removals that have waited for a hospital to sync or leave."""
@@ -424,6 +421,8 @@ class VerdictRule:
         witnesses.sort(key=run.is_charged, reverse=True)
         if len(witnesses) < (1 if self._rules.is_legacy else _WITNESS_COUNT):
             witnesses += self.list_outside_witnesses(run.owners)
+        if len(witnesses) < _WITNESS_COUNT and not self._rules.is_legacy:
+            return witnesses + self._list_pending_members(run)
         return witnesses[:_WITNESS_COUNT]
 
     def _are_witnesses_synced(self, run: Run) -> bool:
