@@ -272,10 +272,11 @@ def test_each_run_of_a_batch_gets_its_own_partial_and_its_own_noise(scenario):
     for run, candidate in zip(runs, candidates, strict=True):
         partial = decode(decode(candidate.partial, Signed).payload, PartialDocument)
         assert partial.run_digest == hashlib.sha256(run.payload).digest()
-    (exact_value,) = sum(
+    exact_value, omitted_count = sum(
         np.frombuffer(compute_partials(scenario, runs[:1], **part).exact_values, np.int64)
         for part in ({"part_index": index, "part_count": 2} for index in range(2))
     )
+    assert omitted_count == 0
     errors = [abs(read_value(candidate) - exact_value) for candidate in candidates]
     # The scales are 1e9 and 10.
     assert len(set(errors[::2])) == 8
@@ -285,16 +286,17 @@ def test_each_run_of_a_batch_gets_its_own_partial_and_its_own_noise(scenario):
 
 def test_the_parts_of_a_batch_are_added_run_by_run(scenario):
     runs = [scenario.create_run("12") for _ in range(3)]
-    parts = [(np.array(values) * 10**6).tobytes() for values in ([1, 2, 3], [10, 20, 30])]
+    # Each run's value is followed by its count of omitted patients.
+    parts = [np.outer(values, [10**6, 0]).tobytes() for values in ([1, 2, 3], [10, 20, 30])]
     candidates = compute_partials(scenario, runs, exact_parts=parts).candidates
     assert [round(read_value(candidate) / 10**6) for candidate in candidates] == [11, 22, 33]
 
 
-@pytest.mark.parametrize("byte_count", [0, 7, 16])
+@pytest.mark.parametrize("byte_count", [0, 8, 15, 32])
 def test_part_of_another_length_is_refused(scenario, byte_count):
-    with pytest.raises(riverbend.RiverbendError, match="exact_parts must have 8 bytes"):
+    with pytest.raises(riverbend.RiverbendError, match="exact_parts must have 16 bytes"):
         compute_partials(
-            scenario, [scenario.create_run("12")], exact_parts=[bytes(8), bytes(byte_count)]
+            scenario, [scenario.create_run("12")], exact_parts=[bytes(16), bytes(byte_count)]
         )
 
 
