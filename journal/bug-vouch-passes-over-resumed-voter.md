@@ -12,4 +12,7 @@ requested or granted a vote. A later vouch also overrides an earlier one that ha
 Cost: a voter that answers the operator but cannot reach its peers blocks the election. Reconnect it, or stop it and vouch
 again.
 
-**Tests.** `test_vouch_awaits_a_voter_that_only_the_operator_has_heard`.
+A second tester restarted the vouched replicas, which forgot whom they awaited. A replica that restarts between its vouch and the election now
+awaits every voter, so giving one up takes another vouch.
+
+**Tests.** `test_vouch_awaits_a_voter_that_only_the_operator_has_heard` and `test_a_restart_after_a_vouch_gives_up_no_voter`.

@@ -83,3 +83,29 @@ def test_vouch_awaits_a_voter_that_only_the_operator_has_heard(is_first_vouch_in
     assert scenario.group.find_leader() is None
     scenario.network.heal()
     scenario.wait_until(lambda: has_key(third, key))
+
+
+@pytest.mark.parametrize("is_given_up", [False, True])
+def test_a_restart_after_a_vouch_gives_up_no_voter(is_given_up):
+    scenario = create_unchecked_scenario()
+    leader, second, third = scenario.replicas
+    key = scenario.commit_write(leader)
+    scenario.split_network([second, third])
+    restore_disks(dict.fromkeys([second, third]), is_rebooted=False)
+    scenario.run_for(5)
+    for replica in (second, third):
+        names = [item.name for item in scenario.replicas if item is not replica]
+        replica.run_event(replica.node.core.vouch, names)
+        scenario.run_for(1)
+    for replica in (second, third):
+        replica.crash()
+        replica.start()
+        scenario.run_for(5)
+    assert scenario.group.find_leader() is None
+    if is_given_up:
+        second.node.check_vouch()
+        second.run_event(second.node.core.vouch, [third.name])
+        scenario.wait_until(scenario.group.find_leader)
+    else:
+        scenario.network.heal()
+        scenario.wait_until(lambda: has_key(third, key))

@@ -72,6 +72,11 @@ class RaftCore(RaftState):
         self._is_campaign_extended = False
         self._campaign_retry_seconds = timing.CAMPAIGN_RETRY_SECONDS
         self.restore_snapshot(stored.snapshot)
+        is_active = self.disk_status is DiskStatus.ACTIVE
+        if is_active and self._precedes_vouch(self.log.get_last_position()):
+            # The vouch is durable, but not which voters ran at it.
+            self._awaited_names = set(self.voter_names) - {name}
+            self.candidacies = dict.fromkeys(sorted(self._awaited_names), _UNKNOWN_CANDIDACY)
         self._schedule_campaign(self._draw_random() * timing.CAMPAIGN_RETRY_SECONDS)
 
     def restore_snapshot(self, snapshot: SnapshotInfo) -> None:
