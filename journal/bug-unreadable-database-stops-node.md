@@ -9,6 +9,7 @@ declined this, since a transient error of shared storage could then empty a majo
 is active again, and until then each start tries the old files again. At first it ended with the first new entry, and an independent
 model tester showed that a leader without a majority still sends those, so the group needed a vouch. They move by hard links, so that a crash
 leaves one whole set.
+The marker of a restore stays as long, or the returning files would look like a reboot.
 
 Cost: after a transient error on a majority, the operator restarts those replicas, as `group status` advises.
 

@@ -10,6 +10,7 @@ import pytest
 
 from riverbend.consensus import state_storage
 from riverbend.consensus.records import DiskStatus, Entry, HardState, WriteBatch
+from riverbend.consensus.storage import RESTORE_MARKER_NAME
 from tests.consensus import test_consensus_storage
 from tests.consensus.test_consensus_storage import (
     get_disk_status,
@@ -60,6 +61,13 @@ def test_files_return_when_the_error_has_passed(root, entries):
         storage.write_batch(WriteBatch(HardState(disk_status=DiskStatus.STALE), None, entries))
     stored = load_state(root)
     assert (stored.log.last_index, get_disk_status(stored)) == (4, DiskStatus.RECOVERING)
+
+
+def test_restored_files_return_as_restored(root):
+    (root / "consensus" / RESTORE_MARKER_NAME).touch()
+    with fail_reads(root), open_storage(root) as (storage, _):
+        storage.write_batch(WriteBatch(HardState(disk_status=DiskStatus.STALE), None, []))
+    assert load_state(root).is_restored
 
 
 def test_files_do_not_replace_entries_that_were_stored_since(root):

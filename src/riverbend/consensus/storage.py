@@ -135,12 +135,13 @@ class Storage:
         """Sync a batch, and then record it in the witness."""
         location = self.log.write_batch(batch)
         self.witness.write_digest(location.digest)
-        if self._is_restored:
-            self._is_restored = False
-            self._delete_marker(self._directory / RESTORE_MARKER_NAME)
         if self._is_unreadable and batch.hard_state.disk_status is DiskStatus.ACTIVE:
             self._is_unreadable = False
             self._delete_marker(self._unreadable_marker_path)
+        # Unreadable files may return, and no record in them says that they were restored.
+        if self._is_restored and not self._is_unreadable:
+            self._is_restored = False
+            self._delete_marker(self._directory / RESTORE_MARKER_NAME)
         return location
 
     def record_vouch(self, operator_name: str, last_position: Position) -> None:

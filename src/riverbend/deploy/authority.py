@@ -52,9 +52,9 @@ _CERTIFICATE_PATTERN = re.compile(
     rb"(?m)-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----\r?$"
 )
 _ROOT_VALIDITY = datetime.timedelta(days=20 * 365)
-# Certificates are backdated, so that a machine with a slow clock accepts a new one at once.
 # A revocation also covers what an authority whose clock was this far ahead has signed.
 _CLOCK_MARGIN_NANOSECONDS = 86_400 * 10**9
+# Certificates are backdated, so that a machine with a slow clock accepts a new one at once.
 _BACKDATING = datetime.timedelta(days=1)
 _PEM = serialization.Encoding.PEM
 _Parameters = ParamSpec("_Parameters")
