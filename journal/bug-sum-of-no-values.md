@@ -10,6 +10,7 @@ values. Taking every sum for nullable would widen the mean of `SUM(CASE ... ELSE
 
 The first version took every group to exist only through its rows. The same tester showed that a correlated subquery's does not. Its new test
 then showed that the compiler took an aggregate without `GROUP BY` for never NULL, and so counted it. From version 3 it may have no rows.
+`COALESCE(SUM(x), 99)` and `IS NULL` had the same mistake without an aggregate above them.
 
 **Cost.** The estimate still reads 0, since a count of the values would take a share of epsilon. Only the interval covers DuckDB's answer.
 

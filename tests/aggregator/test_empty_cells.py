@@ -130,6 +130,14 @@ def test_a_filtered_sum_without_values_may_be_null(aggregate):
     )
 
 
+@pytest.mark.parametrize("value", ["coalesce({}, 99)", "CASE WHEN {} IS NULL THEN 99 ELSE 0 END"])
+def test_a_null_test_of_a_sum_without_values_covers_both_outcomes(value):
+    sql = f"SELECT {value.format('sum(length_of_stay)')} AS x FROM visits WHERE age > 108"
+    release = compile_sql(sql, 1).release
+    table = combine_partials(release, [[0] * release.value_count], NOISELESS_EPSILON, {})
+    assert table.intervals == [{"x": (0, 99)}]
+
+
 @pytest.mark.parametrize("aggregate", ["sum(s)", "avg(coalesce(s, 0))"])
 def test_a_sum_is_as_narrow_over_sums_that_may_be_null(aggregate):
     sql = f"SELECT {aggregate} AS x, sum(c) {FILTERED_SUMS}"

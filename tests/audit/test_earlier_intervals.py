@@ -32,12 +32,13 @@ def test_an_earlier_result_verifies_with_a_note_on_its_intervals():
 
 
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
-def test_edited_interval_of_an_earlier_request_fails_verification(tmp_path, release):
+@pytest.mark.parametrize(("field", "value"), [("intervals", [-1.5, 1.5]), ("values", -7)])
+def test_edited_row_of_an_earlier_request_fails_verification(tmp_path, release, field, value):
     with tarfile.open(ARCHIVE_DIRECTORY / f"{release}.tar.xz") as archive:
         for name in ("./result.jsonl", "./authority/ca.pem"):
             archive.extract(name, tmp_path, filter="data")
     with pytest.raises(VerificationError, match="row 3"):
-        verify_edited_export(tmp_path, "intervals", "visit_count", [-1.5, 1.5])
+        verify_edited_export(tmp_path, field, "visit_count", value)
 
 
 @pytest.mark.parametrize(

@@ -196,8 +196,8 @@ class ReleaseSpec(msgspec.Struct, frozen=True):
     # For each aggregate table, the index of a component that is 0 only in a cell without patients,
     # if it has one. The estimates of `output` skip such cells. Versions 1 and 2 never have it.
     row_count_indexes: tuple[int | None, ...] | msgspec.UnsetType = msgspec.UNSET
-    # The scanned sums below a group or window of `output` that are NULL in plain SQL if no row of
-    # their cell has a value. Versions 1 and 2 never have it.
+    # The scanned sums below a group, window or NULL test of `output` that are NULL in plain SQL
+    # if no row of their cell has a value. Versions 1 and 2 never have it.
     nullable_sums: tuple[Column, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property

@@ -8,7 +8,13 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from sqlglot import exp
 
-from riverbend.model.expressions import Column, get_column_names
+from riverbend.model.expressions import (
+    Column,
+    Constant,
+    Operation,
+    get_column_names,
+    list_distinct_nodes,
+)
 from riverbend.model.relations import (
     Group,
     Join,
@@ -257,9 +263,19 @@ def _build_release(
 
 
 def _list_nullable_sums(output: Relation, compilation: Compilation) -> tuple[Column, ...]:
-    consumers = (node for node in walk_relation(output) if isinstance(node, Group | Window))
+    consumers = (node for node in walk_relation(output) if _distinguishes_null_from_zero(node))
     columns = dict.fromkeys(column for scan in list_scans(*consumers) for column in scan.columns)
     return tuple(column for column in columns if column in compilation.nullable_sums)
+
+
+def _distinguishes_null_from_zero(relation: Relation) -> bool:
+    for node in list_distinct_nodes(*list_expressions(relation)):
+        match node:
+            case Operation("coalesce", (_, Constant(0))):
+                pass
+            case Operation("coalesce" | "is_null"):
+                return True
+    return isinstance(relation, Group | Window)
 
 
 def _list_row_count_indexes(output: Relation, compilation: Compilation) -> tuple[int | None, ...]:
