@@ -16,6 +16,9 @@ A researcher's first compilation still always started, so those of several resea
 One that needs longer is repeated on a quarter of the workers. No signal interrupts DuckDB while it binds a statement, which took
 9 s for 500 patterns, so patterns are checked eight at a time.
 
-**Cost.** A slow compilation wastes 0.4 s on each replica, and waits for the other slow ones.
+An independent model tester found that a list of 2,000 codes, which compiles in 0.8 s, then missed its deadline behind one approval that took a minute. So a
+compilation first gets 4 s as an ordinary long job.
+
+**Cost.** A slow compilation wastes 0.4 s on each replica. One of over 4 s also wastes those, and waits for the other such ones, which can pass a first run's deadline.
 
 **Tests.** `tests/owner/test_worker_shares.py` and `tests/owner/test_worker_limits.py`.

@@ -35,6 +35,33 @@ def test_padding_recovers_from_one_run_that_took_minutes(patient_seconds):
     assert slot.seconds <= 64 * slot.get_margin_seconds(1)
 
 
+@pytest.mark.parametrize("worker_count", [1, 8])
+@pytest.mark.parametrize(("setup_seconds", "scan_seconds"), [(1.5, 0.01), (0, 1.5), (5, 0.01)])
+def test_burst_of_short_runs_completes_after_one_long_run(
+    setup_seconds, scan_seconds, worker_count
+):
+    hospital, slot = HospitalModel(worker_count=worker_count), Slot(0.0004, 64)
+    hospital.extra_seconds = dict.fromkeys(hospital.workers, setup_seconds)
+    assert measure_wait(hospital, slot, scan_seconds) < 30
+    hospital.extra_seconds = {}
+    assert measure_wait(hospital, slot, 0.002) < 30
+    works = [hospital.submit_run(slot, 0.002) for _ in range(500)]
+    hospital.run_for(30)
+    assert max(map(hospital.get_wait, works)) < 30
+
+
+@pytest.mark.parametrize("worker_count", [1, 8])
+def test_bursts_that_cannot_be_in_time_cost_few_overruns(worker_count):
+    hospital, slot = HospitalModel(worker_count=worker_count), Slot(0.0004, 64)
+    for _ in range(10):
+        measure_wait(hospital, slot, 2)
+    for _ in range(10):
+        for _ in range(500):
+            hospital.submit_run(slot, 2)
+        hospital.run_for(60)
+    assert slot.get_margin_seconds(1) < 0.25 and measure_wait(hospital, slot, 2) < 3
+
+
 @pytest.mark.parametrize(("seconds", "is_in_time"), [(20, True), (200, False)])
 def test_attempts_to_lower_a_correct_slot_keep_its_margin_short(seconds, is_in_time):
     hospital, slot = HospitalModel(), Slot(0.0005, 64)

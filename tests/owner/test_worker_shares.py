@@ -141,3 +141,12 @@ def test_slow_compilations_of_several_researchers_leave_a_worker_for_runs():
     for index in range(len(hospital.workers)):
         submit_compilation(hospital, f"author-{index}", 25)
     assert max(list_count_waits(hospital)) < 1
+
+
+def test_compilation_of_a_second_does_not_wait_for_one_of_a_minute():
+    hospital = HospitalModel()
+    slow_work = submit_compilation(hospital, "author", 60)
+    hospital.run_for(20)
+    work = submit_compilation(hospital, "other", 1)
+    hospital.run_for(100)
+    assert hospital.releases[work][0] < 24 and slow_work in hospital.releases

@@ -94,3 +94,10 @@ def test_three_workers_finish_a_burst_of_an_example_after_an_upgrade(name):
     works = [hospital.submit_run(slot, 0.002) for _ in range(500)]
     hospital.run_for(30)
     assert max(map(hospital.get_wait, works)) < 30
+
+
+def test_sort_by_a_column_that_is_always_null_has_an_estimate():
+    plan = compile_without_row_limit("""(SELECT DISTINCT patient_id, coalesce(z, n) FROM (
+        SELECT patient_id, sex, count(*) AS n, min(TRY_CAST(sex AS INTEGER)) AS z
+        FROM visits GROUP BY ALL))""")
+    assert 0 < plan.patient_seconds < 0.1

@@ -60,6 +60,8 @@ class Batch:
     distinct_run_count: int = 1
     # Whether it scans only a few rows, to measure the setup time. Its runs are then queued again.
     is_calibration: bool = False
+    # Whether its slot was lowered for it. Other batches wait, so that at most one overruns.
+    is_trial: bool = False
     # Whether no scan of its slot had finished at its start.
     is_unmeasured: bool = False
     # Whether its parts have to run at the same time to meet the deadline.
@@ -103,6 +105,8 @@ class Job:
     failed_replicas: set[str] = field(default_factory=set)
     # The replicas that lack the plan, and could not compile it within a short job.
     slow_replicas: set[str] = field(default_factory=set)
+    # The highest limit that a compilation has exceeded.
+    exceeded_seconds: float = 0.0
     # When another attempt is due.
     hedge_time: float = math.inf
     first_finished: "Attempt | None" = None

@@ -34,7 +34,7 @@ _BATCH_FACTOR = 12
 # Jobs that are longer than a duration, even when split, may occupy this share of the workers.
 _LONG_JOB_SECONDS, _VERY_LONG_JOB_SECONDS = 0.4, 4.0
 _LONG_JOB_SHARES = {_VERY_LONG_JOB_SECONDS: 1 / 4, _LONG_JOB_SECONDS: 2 / 3}
-# A compilation that does not fit a short job is repeated with this much CPU time.
+# A compilation that does not fit a long job is repeated with this much CPU time.
 _MAX_COMPILATION_SECONDS = 90.0
 # A calibration scans the first of this many parts.
 _CALIBRATION_PART_COUNT = 1024
@@ -83,8 +83,8 @@ class Scheduler:
         self._jobs: list[Job] = []
         # When each busy worker becomes idle: math.inf until it replies.
         self._idle_times: dict[WorkerId, float] = {}
-        # The workers whose task may compile slowly, until they reply.
-        self._compiling_workers: set[WorkerId] = set()
+        # The workers whose task may compile slowly, until they reply, with its limit in seconds.
+        self._compiling_workers: dict[WorkerId, float] = {}
         self._virtual_clocks: dict[str, float] = {}
         self._hedge_seconds = _HEDGE_SECONDS
         self._contention = ContentionDetector()
@@ -109,10 +109,11 @@ class Scheduler:
         Another error may be the fault of one replica, so it counts only if a majority has one.
         """
         job, batch = attempt.job, attempt.job.batch
-        self._compiling_workers.discard(attempt.worker)
+        self._compiling_workers.pop(attempt.worker, None)
         if isinstance(outcome, tasks.SlowCompilationError):
             self._charge_researchers(job, now - attempt.start_time)
-            if attempt.task.max_compilation_seconds < _MAX_COMPILATION_SECONDS:
+            if (seconds := attempt.task.max_compilation_seconds) < _MAX_COMPILATION_SECONDS:
+                job.exceeded_seconds = max(job.exceeded_seconds, seconds)
                 job.slow_replicas.add(attempt.worker.replica)
                 self._drop_attempt(attempt, now)
                 return
@@ -399,7 +400,7 @@ class Scheduler:
             return
         if untried_replicas := self._list_untried_replicas(job):
             workers = [worker for worker in workers if worker.replica in untried_replicas]
-        if job.slow_replicas and not self._may_compile_slowly():
+        if job.slow_replicas and not self._may_compile_slowly(_get_compilation_seconds(job)):
             workers = [worker for worker in workers if worker.replica not in job.slow_replicas]
         if workers:
             replicas = {attempt.worker.replica for attempt in job.attempts}
@@ -484,11 +485,12 @@ class Scheduler:
         max_count = self._count_workers(_LONG_JOB_SHARES[_LONG_JOB_SECONDS])
         return not (own_count or work.required_worker) or own_count + long_count < max_count
 
-    def _may_compile_slowly(self) -> bool:
-        """Slow compilations have a quarter of the workers, within the share of the long jobs."""
+    def _may_compile_slowly(self, seconds: float) -> bool:
+        """Slow compilations are long jobs, and the slowest have a quarter of the workers."""
         max_count = self._count_workers(_LONG_JOB_SHARES[_VERY_LONG_JOB_SECONDS])
         has_capacity = self._count_spare_workers(_LONG_JOB_SECONDS) > 0
-        return has_capacity and len(self._compiling_workers) < max_count
+        count = list(self._compiling_workers.values()).count(_MAX_COMPILATION_SECONDS)
+        return has_capacity and (seconds < _MAX_COMPILATION_SECONDS or count < max_count)
 
     def _must_wait(self, batch: Batch) -> bool:
         """Tell whether the batch would take workers or cores that shorter jobs need."""
@@ -496,10 +498,12 @@ class Scheduler:
             return not batch.parts and not self._may_compile(batch.works[0])
         batches = [job.batch for job in self._jobs for _ in job.attempts]
         seconds = _get_single_job_seconds(batch)
-        own_batches = (item for item in batches if item.slot is slot and item.is_needed())
+        own_batches = [item for item in batches if item.slot is slot and item.is_needed()]
         is_urgent = seconds > _VERY_LONG_JOB_SECONDS and self._is_urgent(batch)
         awaits_measurement = not slot.is_measured and not is_urgent
         if any(awaits_measurement or item.is_calibration for item in own_batches):
+            return True
+        if not batch.started_part_count and any(item.is_trial for item in own_batches):
             return True
         if seconds <= _LONG_JOB_SECONDS:
             return False
@@ -607,9 +611,23 @@ class Scheduler:
             and remaining_seconds > max(timeout_seconds / 2, 4 * repeated_seconds)
             and self._now >= slot.lowering_time
         ):
-            slot.lower_seconds(slot.seconds / 2)
+            slot.lower_seconds(slot.seconds / 2, slot.setup_seconds)
             while self._estimate_run_seconds(slot) > remaining_seconds * 3 / 4:
                 slot.seconds /= 2
+
+    def _lower_slot_for_backlog(self, work: Work, slot: Slot) -> bool:
+        """Halve a slot if its queued runs would otherwise be late, and tell whether it did."""
+        if not slot.may_be_halved() or self._now < slot.lowering_time:
+            return False
+        works = {
+            item.works[0].parameters: item.works[0] for item in self._queue if item.slot is slot
+        }
+        remaining_seconds = max(item.deadline for item in works.values()) - self._now
+        round_count = len(works) / len(self._list_workers(work))
+        if round_count <= 1 or round_count * slot.get_job_seconds(1, 1) < remaining_seconds * 3 / 4:
+            return False
+        slot.lower_seconds(slot.seconds / 2, slot.setup_seconds / 2)
+        return True
 
     def _form_batch(self, batch: Batch, slot: Slot, idle_count: int) -> None:
         """Decide the runs, parts and durations of a batch whose first job is about to start."""
@@ -620,6 +638,7 @@ class Scheduler:
             split = self._split_very_long_scan(work, slot, idle_count)
         if not split and not batch.is_calibration:
             self._lower_slot(work, slot)
+            batch.is_trial = self._lower_slot_for_backlog(work, slot)
         batch.single_job_seconds = _get_single_job_seconds(batch)
         if split:
             batch.is_parallel, batch.part_count = True, split[0]
@@ -677,8 +696,7 @@ class Scheduler:
             task = replace(task, timeout_seconds=max(deadline - self._now, 0.0))
         max_seconds = _LONG_JOB_SECONDS
         if worker.replica in job.slow_replicas:
-            self._compiling_workers.add(worker)
-            max_seconds = _MAX_COMPILATION_SECONDS
+            max_seconds = self._compiling_workers[worker] = _get_compilation_seconds(job)
         task = replace(task, max_compilation_seconds=max_seconds)
         job.attempts.append(attempt := Attempt(job, worker, task, self._now))
         self._effects.append(attempt)
@@ -691,6 +709,12 @@ class Scheduler:
             seconds += _LATE_HEDGE_SECONDS + _HEDGE_FACTOR * min(seconds, _LONG_JOB_SECONDS)
         if len(job.attempts) < _MAX_ATTEMPT_COUNT:
             job.hedge_time = self._now + seconds + len(job.attempts) * self._hedge_seconds
+
+
+def _get_compilation_seconds(job: Job) -> float:
+    """Return the limit of the next compilation on one of job.slow_replicas."""
+    is_very_slow = job.exceeded_seconds >= _VERY_LONG_JOB_SECONDS
+    return _MAX_COMPILATION_SECONDS if is_very_slow else _VERY_LONG_JOB_SECONDS
 
 
 def _get_single_job_seconds(batch: Batch) -> float:

@@ -35,6 +35,9 @@ _MAX_OPTIONAL_SCALES, _MIN_REDUCED_SCALES = 3, 9
 _MIN_CALIBRATED_SECONDS, _MIN_CALIBRATED_MARGINS, _CALIBRATION_FACTOR = 0.4, 8, 3
 # A slot of over this many margins is halved after this many batches without an overrun.
 _MIN_LOWERED_MARGINS, _LOWERING_BATCH_COUNT = 64, 4
+# For a backlog that would be late, one of over this many margins is halved after one such batch.
+# The second is for a costly plan, whose margin an overrun can double.
+_MIN_HALVED_MARGINS, _MIN_COSTLY_HALVED_MARGINS = 1, 4
 # An overrun of a lowered slot multiplies that count by this. No deadline then lowers the slot for
 # this long, which doubles each time.
 _LOWERING_BACKOFF_FACTOR, _LOWERING_BACKOFF_SECONDS = 4, 30.0
@@ -78,8 +81,9 @@ class Slot:
     raised_part_count: int = 1
     # The batches without an overrun since seconds last changed.
     punctual_batch_count: int = 0
-    # The value of seconds before it was lowered, to which the next overrun restores it.
+    # The values of seconds and setup_seconds before a lowering, which the next overrun restores.
     previous_seconds: float = 0.0
+    previous_setup_seconds: float = 0.0
     failed_lowering_count: int = 0
     # No deadline lowers seconds before this time.
     lowering_time: float = -math.inf
@@ -156,8 +160,10 @@ class Slot:
         """Count a batch's first overrun, and undo the last lowering of seconds."""
         self.overrun_count += 1
         self.punctual_batch_count = 0
-        if self.previous_seconds:
-            self.seconds, self.previous_seconds = max(self.seconds, self.previous_seconds), 0.0
+        if self.previous_seconds or self.previous_setup_seconds:
+            self.seconds = max(self.seconds, self.previous_seconds)
+            self.setup_seconds = max(self.setup_seconds, self.previous_setup_seconds)
+            self.previous_seconds = self.previous_setup_seconds = 0.0
             self.lowering_time = now + _LOWERING_BACKOFF_SECONDS * 2**self.failed_lowering_count
             self.failed_lowering_count += 1
 
@@ -165,12 +171,21 @@ class Slot:
         """Count a batch without an overrun. Only a lower slot shows that this one is too long."""
         self.punctual_batch_count += 1
         min_count = _LOWERING_BATCH_COUNT * _LOWERING_BACKOFF_FACTOR**self.failed_lowering_count
-        is_long = self.seconds > _MIN_LOWERED_MARGINS * self.get_margin_seconds(1)
-        if is_long and self.punctual_batch_count >= min_count:
-            self.lower_seconds(self.seconds / 2)
+        if self._count_margins() > _MIN_LOWERED_MARGINS and self.punctual_batch_count >= min_count:
+            self.lower_seconds(self.seconds / 2, self.setup_seconds / 2)
 
-    def lower_seconds(self, seconds: float) -> None:
-        """Use a shorter duration until the next overrun."""
+    def may_be_halved(self) -> bool:
+        """Tell whether the slot may be too long, by enough to be worth the risk of an overrun."""
+        is_costly = self.patient_seconds > _COSTLY_PATIENT_SECONDS
+        min_count = _MIN_COSTLY_HALVED_MARGINS if is_costly else _MIN_HALVED_MARGINS
+        return self.punctual_batch_count > 0 and self._count_margins() > min_count
+
+    def _count_margins(self) -> float:
+        return (self.seconds + self.setup_seconds) / self.get_margin_seconds(1)
+
+    def lower_seconds(self, seconds: float, setup_seconds: float) -> None:
+        """Use shorter durations until the next overrun."""
         self.previous_seconds, self.seconds = self.seconds, seconds
+        self.previous_setup_seconds, self.setup_seconds = self.setup_seconds, setup_seconds
         self.calibrated_seconds = min(self.calibrated_seconds, seconds)
         self.punctual_batch_count = 0

@@ -105,13 +105,14 @@ class LookupTables:
 
     def _count_values(self, column: Column) -> float:
         if isinstance(origin := self._origins[column], Values):
-            return len(origin.rows)
+            return max(len(origin.rows), 1)
         domain = self._inference.infer_domain(column, origin)
         if domain.values is not None:
-            return len(domain.values)
+            # A column that is always NULL has one code.
+            return max(len(domain.values), 1)
         if column.type == TEXT:
             return NOMINAL_DICTIONARY_SIZE
-        return math.inf if column.type == DOUBLE else domain.high - domain.low + 1
+        return math.inf if column.type == DOUBLE else max(domain.high - domain.low + 1, 1)
 
 
 def _may_have_joint_table(expression: Expression) -> bool:
