@@ -10,7 +10,9 @@ receipt would have the result too. What the hospital lacked was its sealed parti
 
 **Fix.** After a recovery, the hospital fetches its own partial of each settled, recovered debit from the hub, in the background.
 Two independent model testers found that decided requests were lost in the same way, so it fetches those too.
+Another found it of the debits that were open at the upgrade from 0.1 or 0.2, so those are fetched as well. Earlier settled ones are not:
+the backup that the upgrade requires has them, and fetching would copy every result of the year.
 
 **What remains.** A restore of the hub before that has finished. No disk then has the partial.
 
-**Test.** `tests/simulation/test_hub_copies.py`.
+**Test.** `tests/simulation/test_hub_copies.py`, and `test_the_partial_of_a_debit_that_is_open_at_the_upgrade_is_kept`.

@@ -10,8 +10,8 @@ import pytest
 from riverbend import ConflictError, UnavailableError
 from riverbend.client.models import build_budget
 from riverbend.owner.state import commands
-from riverbend.protocol.encoding import encode
-from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.encoding import Signed, encode
+from riverbend.protocol.hub_calls import Outcome, ReturnedPartial
 from riverbend.protocol.ledger import PolicyEntry
 from riverbend.protocol.owner_calls import DatasetSchema
 from tests.owner.restore_harness import NARROW_SCHEMA, RestoreHarness
@@ -408,6 +408,18 @@ def test_lost_zcdp_envelopes_fix_the_accountant(harness):
     harness.run_session()
     assert harness.owner.get_budget().debit_count == 0
     assert "may have lost a debit" in str(harness.owner.set_policy(accountant="basic"))
+
+
+def test_the_partial_of_a_debit_that_is_open_at_the_upgrade_is_kept():
+    owner = RestoreHarness(is_upgraded=False).owner
+    owner.hold("run")
+    position, released = owner.state.ledger.position, owner.state.debits.released_partials
+    owner.apply(commands.UpgradeRules)
+    owner.answer_claims()
+    assert released.list_missing(0, 10) == [(position, "run")]
+    partial = ReturnedPartial(Signed(b"run", b"", b""), 1, b"partial")
+    owner.state.apply(0, encode(commands.KeepPartials(((position, partial),))))
+    assert released.list_positions(position) == [position]
 
 
 NO_RECEIPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2 sent no receipt")

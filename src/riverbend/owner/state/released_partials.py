@@ -5,7 +5,7 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import ReturnedPartial
 
 # position is that of the debit. verdict_position is the ledger's when the delivery was confirmed.
-# missing_partials has the recovered debits whose partial has not been fetched from the hub.
+# missing_partials has the debits of mark_missing whose partial has not been fetched from the hub.
 _TABLES = (
     "CREATE TABLE IF NOT EXISTS sealed_partials (position INTEGER PRIMARY KEY,"
     " verdict_position INTEGER, record BLOB)",
@@ -25,7 +25,7 @@ class ReleasedPartials:
     def add_partial(self, position: int, partial: ReturnedPartial) -> None:
         """Store the partial of a new debit."""
         row = (position, encode(partial))
-        self._store.execute("INSERT INTO sealed_partials VALUES (?, NULL, ?)", row)
+        self._store.execute("REPLACE INTO sealed_partials VALUES (?, NULL, ?)", row)
 
     def record_verdict(self, position: int, is_delivered: bool, ledger_position: int) -> None:
         """Keep the partial of a debit that has left the outbox, or erase it."""
@@ -40,7 +40,7 @@ class ReleasedPartials:
         self._store.execute("DELETE FROM sealed_partials WHERE position = ?", (position,))
 
     def mark_missing(self, position: int, run_id: str) -> None:
-        """Note a recovered debit, whose partial only the hub may have."""
+        """Note a debit that is recovered or from 0.1 or 0.2, whose partial is not kept here."""
         self._store.execute("INSERT INTO missing_partials VALUES (?, ?)", (position, run_id))
 
     def list_missing(self, after_position: int, limit: int) -> list[tuple[int, str]]:
