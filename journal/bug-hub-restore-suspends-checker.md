@@ -19,3 +19,5 @@ deliveries were all confirmed. It drops a failed run's reads, or excuses a charg
 ## Tests
 
 `tests/faults/test_hub_restore_excuses.py` and `tests/simulation/test_hub_simulation.py`.
+
+The narrower excuses listed the lost periods again for each run of each violation, so checking a soak of two minutes took over six. They are now cached, and it takes 2.5 s.

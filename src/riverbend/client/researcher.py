@@ -440,6 +440,7 @@ class ResearcherClient(BaseClient):
                     call = hub_calls.GetRunStatus(run_id, waits, wait_seconds)
                     hedge_seconds = wait_seconds + WAIT_MARGIN_SECONDS
                     ping_delay_seconds = max(waited_seconds / 2, _MIN_RESULT_PING_DELAY_SECONDS)
+                    called_at = time.monotonic()
                     status = await self.call_hub(call, hedge_seconds, ping_delay_seconds)
                     run = self._read_run(run_id, status)
                     if run.state in states:
@@ -457,12 +458,15 @@ class ResearcherClient(BaseClient):
         is_own_run = signed_part == self._own_runs.pop(run_id, None)
         if not is_own_run and verifier.verify("run", signed_part).name != self.name:
             raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
-        call = hub_calls.GetRunStatus(run_id)
+        call, addresses = hub_calls.GetRunStatus(run_id), self.profile.hub_addresses
+        # Every address sends the result again, over the same link.
+        transfer_seconds = 2 * len(addresses) * (time.monotonic() - called_at)
+        call_seconds = self._timeout_seconds + transfer_seconds
         await check_partial_signers(
             self.credentials,
             status,
-            self.profile.hub_addresses,
-            lambda address: self._call_node(call, address, HUB_GROUP, self._timeout_seconds),
+            addresses,
+            lambda address: self._call_node(call, address, HUB_GROUP, call_seconds),
         )
         signed_request, limits = await self._load_request(run.request_id)
         document = decode(status.run.payload, RunDocument)

@@ -73,11 +73,13 @@ def _list_faults(index):
     return index.list_events(history.Fault)
 
 
+@functools.lru_cache(maxsize=1)
+def _get_lost_periods(index):
+    return _list_lost_periods(_list_faults(index))
+
+
 def _overlaps_loss(index, start_time, end_time):
-    return any(
-        start_time < end and start < end_time
-        for start, end in _list_lost_periods(_list_faults(index))
-    )
+    return any(start_time < end and start < end_time for start, end in _get_lost_periods(index))
 
 
 def _is_run_lost(index, run):
@@ -98,9 +100,7 @@ def _is_decision_lost(index, request):
 
 
 def _precedes_restore(index, run, time):
-    return not any(
-        run.submitted_at < item < time for item in _list_restore_times(_list_faults(index))
-    )
+    return not any(run.submitted_at < end < time for _, end in _get_lost_periods(index))
 
 
 def _is_debited(index, run):
@@ -116,7 +116,12 @@ def _is_debited(index, run):
 
 def _count_lost_runs(index, request, view=None):
     """Count those without a debit, or all while view shows a hospital that has yet to sync."""
-    is_recovering = view and "unknown" in view.decisions.values()
+    is_recovering = bool(view) and "unknown" in view.decisions.values()
+    return _count_excused_runs(index, request, is_recovering)
+
+
+@functools.lru_cache(maxsize=1024)
+def _count_excused_runs(index, request, is_recovering):
     runs = [run for run in request.runs if _is_run_lost(index, run)]
     return sum(is_recovering or not _is_debited(index, run) for run in runs)
 
