@@ -9,6 +9,7 @@ Found by an independent model tester of [the reserve](bug-collusion-exceeds-budg
 **Fix.** The leader also measures seconds per byte, and counts the bytes ahead of an envelope. A pause inflates that measurement, and no envelope
 would then correct it. So a query for a withheld envelope carries padding of its length, for at most a tenth of the link's time.
 Runs that may be late are held last, since serving the oldest first made every run late under overload.
+At first padding needed an empty link. A further model tester showed that a stream of small runs then kept a stale estimate, and with it every large run, from passing.
 
 **Limit.** A session's first large envelopes leave without a measurement.
 

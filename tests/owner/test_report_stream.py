@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 
 from riverbend.owner.leader import reports
+from riverbend.owner.leader.delivery_time import DeliveryTimer
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.protocol.hub_calls import Report
 from riverbend.system.errors import OverloadedError
@@ -104,3 +105,11 @@ def test_no_envelope_overtakes_one_that_waits_for_the_window():
     stream._receipted_position = position
     claims, _ = stream._build_claims()
     assert [claim.run_id for claim in claims.values()] == ["first"]
+
+
+@pytest.mark.parametrize(("byte_count", "expected"), [(2000, True), (50_000, False)])
+def test_only_a_large_outstanding_envelope_prevents_a_new_measurement(byte_count, expected):
+    timer = DeliveryTimer()
+    timer.record_duration(3, 47_000)
+    timer.outstanding_byte_count = byte_count
+    assert timer.may_send_padding(now=0) == expected

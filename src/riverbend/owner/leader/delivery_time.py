@@ -37,7 +37,8 @@ class DeliveryTimer:
 
     def may_send_padding(self, now: float) -> bool:
         """A pause may have inflated the estimate. Padding measures it again, and risks nothing."""
-        is_idle = not self.outstanding_byte_count and now >= self._padding_time
+        # A stream of small envelopes never leaves the link empty, and measures only its latency.
+        is_idle = self.outstanding_byte_count < _MIN_MEASURED_BYTES and now >= self._padding_time
         return is_idle and self._seconds_per_byte > 0
 
     def record_padding(self, seconds: float, now: float) -> None:

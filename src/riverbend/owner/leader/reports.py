@@ -145,7 +145,8 @@ class ReportStream:
         """Give one query the length of its envelope, if only the estimated time withholds that."""
         for position in claims if self._timer.may_send_padding(self._link.get_time()) else ():
             debit = self._state.debits.outbox[position]
-            if self._link.is_run_open(debit.entry.run_id) and not self._is_deliverable(debit):
+            is_open_query = claims[position].is_query and self._link.is_run_open(debit.entry.run_id)
+            if is_open_query and not self._is_deliverable(debit):
                 claims[position] = replace(claims[position], padding=bytes(len(debit.partial)))
                 self._timer.outstanding_byte_count += len(debit.partial)
                 return
