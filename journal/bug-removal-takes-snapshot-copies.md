@@ -11,6 +11,7 @@ they fetch could leave none.
 verified copy. It passes if the removed replica answers and lacks the snapshot too.
 An independent model tester then lost 2 disks of a group that had just grown to 4, and with them the rows. So an addition is acknowledged under the same condition.
 Its first version ignored a snapshot that no answering member had, and so passed when the holders were slow.
+It also made the replacement of a hung machine fail, since a fetch could ask that one first and wait. A fetch now asks the peers that answer first.
 
 **Cost.** Replacing a dead machine must be repeated if the copy outlasts the client's timeout.
 

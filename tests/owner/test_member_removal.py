@@ -9,6 +9,7 @@ import pytest
 
 import riverbend
 from riverbend.owner.dataset_api import DatasetApi
+from riverbend.owner.node import OwnerNode
 from tests.deploy.waiting import wait_until
 from tests.owner.state_harness import OwnerHarness
 
@@ -55,3 +56,12 @@ def test_an_addition_ignores_a_snapshot_only_if_every_member_reports_its_absence
     api._list_copies = mock.AsyncMock(return_value={"own": frozenset(), "other": other_ids})
     with expectation:
         asyncio.run(api.check_addition("own"))
+
+
+def test_a_fetch_asks_a_silent_peer_last():
+    silent, answering = mock.Mock(status=None, status_time=0), mock.Mock(status_time=0)
+    node = mock.AsyncMock()
+    node.peers.list_peers = lambda: [silent, answering]
+    node.snapshots.install_snapshot.return_value = False
+    assert asyncio.run(OwnerNode._obtain_snapshot(node, "id"))
+    node.snapshots.fetch_snapshot.assert_awaited_once_with("id", answering.endpoint)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from pathlib import Path
 
 from riverbend.consensus.witness import Witness
@@ -42,6 +43,8 @@ _MAX_HUB_SILENCE_SECONDS = 3.0
 _MAX_QUEUE_AGE_SECONDS = 60.0
 _MAX_STALL_SECONDS = 5.0
 _SESSION_RETRY_SECONDS, _SNAPSHOT_RETRY_SECONDS = 0.2, 0.5
+# A fetch orders the peers by statuses of at most this age.
+_PEER_STATUS_AGE_SECONDS = 5.0
 # A leader that is stopped waits this long for its long jobs, and then this long for their holds.
 _DRAIN_TIMEOUT_SECONDS, _DRAIN_COMMIT_SECONDS = 60.0, 1.0
 # How often a replica looks for damage that no scan has reported.
@@ -306,7 +309,11 @@ class OwnerNode(Node):
         with contextlib.suppress(RiverbendError):
             if await self.snapshots.install_snapshot(snapshot_id):
                 return True
-        for peer in self.peers.list_peers():
+        # Each call to a silent peer takes its whole timeout.
+        status_times = [peer.status_time for peer in self.peers.list_peers()]
+        if min(status_times, default=0) + _PEER_STATUS_AGE_SECONDS < time.monotonic():
+            await self.peers.refresh_statuses()
+        for peer in sorted(self.peers.list_peers(), key=lambda peer: peer.status is None):
             with contextlib.suppress(RiverbendError):
                 if await self.snapshots.fetch_snapshot(snapshot_id, peer.endpoint):
                     _logger.info("fetched a snapshot", extra={"snapshot_id": snapshot_id})
