@@ -21,8 +21,10 @@ patients can be noised with one component's epsilon for free, under both account
 beyond what noise gives once in 10^8. Every form of the result then names the hospital and says "biased". Failing the run instead would be uncharged,
 and so could be repeated.
 
-**What remains.** Fewer than about 18 noise scales of such patients at one hospital raise no flag: 184 for a count at epsilon 0.1. No release can report a few:
-datasets with and without one of them must give any output with probabilities within exp(epsilon) of each other. No SQL is known on which both executors raise.
+**What remains.** Fewer than about 18 noise scales of such patients at one hospital raise no flag: 184 for a count at epsilon 0.1. Up to a few noise scales that is unavoidable, since
+datasets with and without one of them must give any output with probabilities within exp(epsilon) of each other. The rest is not, as an independent model tester pointed out:
+the noised number costs the same epsilon as the bit, and summed over 40 hospitals it would show about 10 patients each. It would lengthen every partial, also
+of approved requests, and was not built. An expected failure shows the gap. No SQL is known on which both executors raise.
 Recovery also takes time that padding does not cover.
 
 **Cost.** One more noise sample per partial. The depth limit [spares earlier requests](bug-limits-stop-approved-requests.md).

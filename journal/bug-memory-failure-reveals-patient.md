@@ -21,6 +21,6 @@ reads its resource limits before its first scan, since the memory that a scan re
 An independent model tester found that runs over pairs could take all of the few large workers, and that an example needed 7 MiB more than the others had. Every worker now
 gets 384 MiB, and long jobs leave a third of the large ones free.
 
-**What remains.** Other programs can take memory that no control group reserves.
+**What remains.** Other programs can take memory that no control group reserves. `tests/privacy/test_large_patients.py` has an expected failure for it.
 
 **Tests.** `tests/owner/test_worker_limits.py`.

@@ -162,14 +162,14 @@ def test_the_deepest_accepted_chain_executes(operation, snapshot):
         compile_sql(create_chain(step, step_count + 1))
 
 
-def test_a_release_without_a_join_count_reports_a_left_out_patient(snapshot, monkeypatch):
+def test_a_left_out_patient_is_counted_for_the_flag_without_a_join_count(snapshot, monkeypatch):
     statistic = prepare_statistic(
         compile_sql("SELECT count(DISTINCT patient_id) FROM visits"), snapshot
     )
     inject_kernel_error(monkeypatch, snapshot, ValueError())
     record_duckdb_patients(monkeypatch, failing_patient=17)
     (values,) = execute_with_recovery(statistic, [{}])
-    assert values.sum() == snapshot.patient_count
+    assert values.tolist() == [snapshot.patient_count - 1, 1]
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import os
 import random
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -23,7 +24,7 @@ from riverbend.storage.writer import write_snapshot
 from riverbend.system.errors import UnavailableError
 from tests.engine.cases import REQUEST_PATHS, ROOT
 from tests.examples import OMOP_EXAMPLE_PATHS
-from tests.query.harness import make_statistic
+from tests.query.harness import compile_sql, make_statistic
 
 PATHS = {
     "visits": [*REQUEST_PATHS, *sorted(ROOT.glob("benchmarks/unseen/**/*.toml"))],
@@ -47,10 +48,10 @@ def open_verifier(directory, schema_name="visits", row_count=5000):
 
 def verify_mean_age(verifier):
     plan = compile_statistic(make_statistic("SELECT avg(age) FROM visits"), load_schema("visits"))
-    verifier.verify_scan(plan, prepare_statistic(plan, verifier.snapshot), 0, 1)
+    verifier.verify_scan(plan, 0, 1)
 
 
-def copy_verified_bytes(verifier, plan, prepared, part_index, monkeypatch):
+def copy_verified_bytes(verifier, plan, part_index, monkeypatch):
     """Return a snapshot with the bytes that the verifier checks, and random bytes elsewhere."""
     snapshot, generator, mappings = verifier.snapshot, random.Random(part_index), {}
     for segment in snapshot.manifest.segments:
@@ -64,7 +65,7 @@ def copy_verified_bytes(verifier, plan, prepared, part_index, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(PageChecksums, "verify_range", copy_range)
         verifier._verify_ranges(verifier._list_cached_ranges())
-        verifier.verify_scan(plan, prepared, part_index, PART_COUNT)
+        verifier.verify_scan(plan, part_index, PART_COUNT)
     return Snapshot(snapshot.directory, snapshot.id, snapshot.manifest, list(mappings.values()))
 
 
@@ -79,7 +80,7 @@ def test_unverified_bytes_do_not_affect_a_part(schema_name, tmp_path, monkeypatc
         for part_index in range(PART_COUNT):
             batch = [draw_parameters(statistic, random.Random(n)) for n in range(part_index + 1)]
             expected = prepared.execute_batch(batch, part_index, PART_COUNT)
-            copy = copy_verified_bytes(verifier, plan, prepared, part_index, monkeypatch)
+            copy = copy_verified_bytes(verifier, plan, part_index, monkeypatch)
             values = prepare_statistic(plan, copy).execute_batch(batch, part_index, PART_COUNT)
             np.testing.assert_array_equal(values, expected, f"{path}, part {part_index}")
 
@@ -136,5 +137,29 @@ def test_damage_that_vanishes_within_a_scan_gives_no_wrong_value(tmp_path):
         values = prepared.execute({}).tolist()
         mapping[start : start + 64] = content
         with contextlib.suppress(SnapshotError):
-            verifier.verify_scan(plan, prepared, 0, 1)
+            verifier.verify_scan(plan, 0, 1)
             assert values == expected
+
+
+def test_verified_partitions_follow_from_the_run_and_not_from_earlier_ones(tmp_path, monkeypatch):
+    verifier = open_verifier(tmp_path)
+    plan = compile_sql(
+        """SELECT count(*) FROM visits WHERE diagnosis_code = $code AND age > $age
+        AND patient_id IN (SELECT patient_id FROM visits WHERE diagnosis_code = 'J18.9')""",
+        parameters={
+            "code": {"type": "text", "values": ["I10", "E11.9"]},
+            "age": {"type": "int", "min": 0, "max": 200},
+        },
+    )
+    monkeypatch.setattr(verifier, "_list_scanned_ranges", list_ranges := Mock(return_value=[]))
+
+    def list_partitions(prepared, code, age):
+        prepared.execute({"code": code, "age": age})
+        verifier.verify_scan(plan, 0, 1)
+        return list_ranges.call_args.args[1]
+
+    expected = list_partitions(prepare_statistic(plan, verifier.snapshot), "E11.9", 0)
+    prepared = prepare_statistic(plan, verifier.snapshot)
+    assert list_partitions(prepared, "I10", 0) != expected
+    assert len(expected[0]) == 2
+    assert [list_partitions(prepared, "E11.9", age) for age in (0, 109)] == [expected] * 2

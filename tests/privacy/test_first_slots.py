@@ -46,7 +46,7 @@ def snapshot(tmp_path_factory):
 def largest_patient_seconds(request, monkeypatch):
     """Return the value to which a patient with over 4,096 rows may raise an estimate."""
     if request.param == "real_estimate":
-        return 0.004
+        return 0.0021
     ignore_largest_patient(monkeypatch)
     return 0
 

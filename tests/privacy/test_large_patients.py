@@ -1,12 +1,16 @@
 """What answer times and failures reveal about a patient with many rows."""
 
+import multiprocessing
+import resource
 import time
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
 from riverbend.engine.executor import prepare_statistic
+from riverbend.engine.recovery import execute_with_recovery
 from riverbend.engine.synthetic import generate_batches
 from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
@@ -127,3 +131,27 @@ def test_padding_covers_a_pattern_that_only_her_row_causes_to_be_compiled(tmp_pa
     start_time = time.thread_time()
     prepared.execute({})
     assert time.thread_time() - start_time < 3 * plan.patient_seconds
+
+
+def try_scan_with_little_memory(directories):
+    """Return whether the scan of each snapshot succeeds with 16 MiB more than the first needed."""
+    plan, outcomes = compile_plan(PAIR_SQL.format("median")), []
+    statistics = [prepare_statistic(plan, open_snapshot(item)) for item in directories]
+    execute_with_recovery(statistics[0], [{}])
+    byte_count = int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
+    resource.setrlimit(resource.RLIMIT_AS, (byte_count + (16 << 20),) * 2)
+    for statistic in statistics:
+        try:
+            outcomes.append(bool(execute_with_recovery(statistic, [{}])))
+        except (MemoryError, ImportError):
+            outcomes.append(False)
+    return outcomes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="memory can shrink after admission")
+def test_lack_of_memory_does_not_reveal_a_patient(tmp_path):
+    directories = [write_patient(tmp_path, row_count) for row_count in (1, 1500)]
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        call = pool.apply_async(try_scan_with_little_memory, [directories])
+        with_small_patient, with_large_patient = call.get(120)
+    assert with_small_patient == with_large_patient

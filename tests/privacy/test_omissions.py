@@ -53,6 +53,13 @@ def test_flag_has_the_noise_of_one_component(sql, scale):
     assert rates[1:3] == pytest.approx([0.5 / math.e, 0.5], abs=0.05)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each hospital releases only a flag")
+@pytest.mark.parametrize("omitted_count", [1, 100])
+def test_result_of_forty_hospitals_reports_their_omitted_patients(omitted_count):
+    release = compile_sql("SELECT count(DISTINCT patient_id) FROM visits").release
+    assert 1 - (1 - measure_detection_rate(release, omitted_count)) ** 40 > 0.95
+
+
 def test_result_and_its_export_name_the_hospitals(create_cluster, monkeypatch, tmp_path):
     (tmp_path / "sitecustomize.py").write_text(ERROR_PATCH)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)

@@ -12,6 +12,7 @@ from riverbend.engine.operators.storage import Storage
 from riverbend.engine.operators.unions import Union
 from riverbend.engine.operators.windows import Window
 from riverbend.engine.scalars.binder import Binder
+from riverbend.engine.scalars.tables import Term
 from riverbend.model import relations
 from riverbend.model.expressions import Parameter, walk_expression
 from riverbend.query.rewriting import list_expressions
@@ -26,12 +27,26 @@ def bind_relation(binder: Binder, storage: Storage, relation: relations.Relation
         # No other run of the batch has all the same values.
         return _bind_operator(binder, storage, relation)
     columns = relations.get_columns(relation)
-    operator, terms = binder.reuse_binding(
-        (id(relation), "shared"),
-        binder.bind_terms(parameters),
-        lambda: (Shared(_bind_operator(binder, storage, relation)), binder.bind_terms(columns)),
-        itemgetter(1),
+    tables = storage.tables or [storage]
+
+    def bind_shared() -> tuple[Operator, list[Term], list[set[tuple[str, int]]]]:
+        earlier_partitions = [table.selected_partitions for table in tables]
+        for table in tables:
+            table.selected_partitions = set()
+        try:
+            operator = Shared(_bind_operator(binder, storage, relation))
+            partitions = [table.selected_partitions for table in tables]
+        finally:
+            for table, earlier in zip(tables, earlier_partitions, strict=True):
+                table.selected_partitions = earlier
+        return operator, binder.bind_terms(columns), partitions
+
+    operator, terms, partitions = binder.reuse_binding(
+        (id(relation), "shared"), binder.bind_terms(parameters), bind_shared, itemgetter(1)
     )
+    # A kept operator executes only for some rows, which must not decide what is verified.
+    for table, selected in zip(tables, partitions, strict=True):
+        table.selected_partitions |= selected
     for column, term in zip(columns, terms, strict=True):
         binder.define_column(column, term)
     return operator

@@ -6,12 +6,10 @@ on single patients, whom the time to verify them would reveal.
 
 import itertools
 import re
-import weakref
 from collections.abc import Collection, Iterator
 from operator import itemgetter
 from pathlib import Path
 
-from riverbend.engine.executor import PreparedStatistic
 from riverbend.engine.operators.storage import get_storage
 from riverbend.model.relations import list_scans
 from riverbend.query.plan import Plan
@@ -45,24 +43,18 @@ class ScanVerifier:
         self.snapshot.prefault()
         self._storage = get_storage(self.snapshot)
         self._tables = [self.snapshot.get_table(t.table) for t in manifest.schema.list_tables()]
-        self._first_partitions = weakref.WeakKeyDictionary[PreparedStatistic, _Partitions]()
         self._verify_ranges(self._list_cached_ranges())
 
     def has_changed(self) -> bool:
         """Tell whether a file has been written, linked or replaced since it was mapped."""
         return list_file_versions(self.snapshot.directory, self.snapshot.manifest) != self._versions
 
-    def verify_scan(
-        self, plan: Plan, prepared: PreparedStatistic, part_index: int, part_count: int
-    ) -> None:
+    def verify_scan(self, plan: Plan, part_index: int, part_count: int) -> None:
         """Raise SnapshotError if the scan that has just ended may have read damaged bytes."""
         partitions = []
         for storage in self._storage.tables or [self._storage]:
             partitions.append(storage.selected_partitions)
             storage.selected_partitions = set()
-        # A filter without parameters is bound only once. Later scans execute it only for some rows.
-        first_partitions = self._first_partitions.setdefault(prepared, partitions)
-        partitions = [new | old for new, old in zip(partitions, first_partitions, strict=True)]
         self._verify_ranges(self._list_scanned_ranges(plan, partitions, part_index, part_count))
         if self.has_changed():
             # The write may have undone damage that the scan had already read.

@@ -624,7 +624,8 @@ class Scheduler:
         }
         remaining_seconds = max(item.deadline for item in works.values()) - self._now
         round_count = len(works) / len(self._list_workers(work))
-        if round_count <= 1 or round_count * slot.get_job_seconds(1, 1) < remaining_seconds * 3 / 4:
+        # The other half is for the jobs' overhead, which can be as long as a short job.
+        if round_count <= 1 or round_count * slot.get_job_seconds(1, 1) < remaining_seconds / 2:
             return False
         slot.lower_seconds(slot.seconds / 2, slot.setup_seconds / 2)
         return True

@@ -194,9 +194,7 @@ class _Worker:
                 exact_values = _scan_rows(statistic, task, [run.parameters for run in runs])
             finally:
                 # Damage can also be the cause of an exception or an interrupt.
-                verifier.verify_scan(
-                    statistic.plan, statistic.prepared, task.part_index, task.part_count
-                )
+                verifier.verify_scan(statistic.plan, task.part_index, task.part_count)
             cpu_seconds, wall_seconds = time.thread_time() - cpu_time, time.monotonic() - wall_time
         wait_seconds = max(read_core_wait_seconds() - self._core_wait_seconds, 0)
         times = cpu_seconds, wall_seconds, wait_seconds
