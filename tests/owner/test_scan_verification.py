@@ -163,3 +163,6 @@ def test_verified_partitions_follow_from_the_run_and_not_from_earlier_ones(tmp_p
     assert list_partitions(prepared, "I10", 0) != expected
     assert len(expected[0]) == 2
     assert [list_partitions(prepared, "E11.9", age) for age in (0, 109)] == [expected] * 2
+    prepared.execute_kernels([{"code": "E11.9", "age": 0}], range(0))
+    verifier.verify_scan(plan, 0, 1)
+    assert list_ranges.call_args.args[1] == expected
