@@ -362,7 +362,8 @@ def test_a_backup_of_an_abandoned_history_undoes_no_acknowledged_change(harness)
 
 
 @pytest.mark.parametrize(
-    ("is_restore_known", "budget", "expected"), [(True, 20, 20), (False, 1, 1), (False, 20, 10)]
+    ("is_restore_known", "budget", "expected"),
+    [(True, 1, 1), (True, 20, 10), (False, 1, 1), (False, 20, 10)],
 )
 def test_a_reboot_before_the_recovery_undoes_no_restriction(
     harness, is_restore_known, budget, expected
@@ -408,6 +409,30 @@ def test_lost_zcdp_envelopes_fix_the_accountant(harness):
     harness.run_session()
     assert harness.owner.get_budget().debit_count == 0
     assert "may have lost a debit" in str(harness.owner.set_policy(accountant="basic"))
+
+
+def test_an_image_from_before_a_recovery_undoes_no_acknowledged_change(harness):
+    harness.run_session()
+    backup, image = harness.owner.copy(), harness.owner.copy()
+    image.state.begin_epoch(is_history_lost=True)
+    image.clock += 10_000
+    image.set_policy(budget=20 * UNIT)
+    harness.restore_hospital(backup)
+    harness.owner.set_policy(budget=UNIT)
+    harness.run_session()
+    harness.restore_hospital(image)
+    harness.owner.epoch += 1
+    harness.run_session()
+    assert harness.owner.get_budget().policy.budget == UNIT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2 kept no delivered partial")
+def test_the_partial_of_a_debit_that_was_settled_before_the_upgrade_is_kept():
+    owner = RestoreHarness(is_upgraded=False).owner
+    owner.hold("run")
+    owner.answer_claims()
+    owner.apply(commands.UpgradeRules)
+    assert owner.state.debits.released_partials.list_missing(0, 10)
 
 
 def test_the_partial_of_a_debit_that_is_open_at_the_upgrade_is_kept():

@@ -186,8 +186,8 @@ class Restoration:
 
     def _outranks_receipts(self, entry: entries.LedgerEntry, nonce: bytes, epoch: int) -> bool:
         """Tell whether a change followed the restore or, if that is unknown, only restricts."""
-        if restore_position := self._store.get_setting("restore_position"):
-            return get_nonce_position(nonce) > restore_position
+        if get_nonce_position(nonce) <= self._store.get_setting("restore_position"):
+            return False
         if self._changes.has_started_in_epoch(nonce, epoch):
             return True
         if isinstance(entry, entries.PolicyEntry):
