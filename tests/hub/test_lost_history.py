@@ -95,9 +95,11 @@ def test_a_run_that_had_a_result_is_lost_and_never_ends_differently(is_run_in_ba
     )
     hub.reconnect("a", verdicts={run.id: True})
     hub.reopen()
-    assert isinstance(hub.admit_run(), ConflictError)
+    # The result could still be rebuilt, if b had witnessed the removal of a.
+    assert isinstance(hub.admit_run(), UnavailableError)
     assert not hub.state.runs.unfinished
     hub.reconnect("b")
+    assert isinstance(hub.admit_run(), ConflictError)
     assert hub.report("b", answers=build_query(run)) == [Outcome.UNKNOWN_RUN]
 
 

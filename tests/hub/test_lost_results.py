@@ -218,3 +218,17 @@ def test_a_run_that_every_hospital_has_missed_is_not_computed_again():
     hub.reconnect("a")
     hub.reconnect("b", outcomes=outcomes)
     assert isinstance(hub.admit_run(), ConflictError)
+
+
+def test_a_result_survives_the_removal_of_a_hospital_whose_strict_debit_is_settled():
+    hub = HubHarness().integrate()
+    backup, run = hub.create_backup(), hub.admit_run()
+    hub.answer("a", run, partial=b"a")
+    hub.answer("b", run)
+    hub.set_membership("b", is_removed=True)
+    outcomes = hub.record_outcomes("a")
+    hub.restore(backup)
+    hub.reconnect("b", verdicts={run.id: True})
+    assert isinstance(hub.admit_run(), UnavailableError)
+    return_partial(hub, "a", run, outcomes=outcomes)
+    assert hub.admit_run().answers == ["delivered", "removed"]

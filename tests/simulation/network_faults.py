@@ -8,6 +8,9 @@ from tests.simulation.faults import FaultInjector, randomize_network
 
 _CLOCK_OFFSETS = (0, -0.5, 2, -30, 3600, -400 * 86_400, 400 * 86_400)
 
+# Each record that a restore recovers can cause another restore, so a seed could never end.
+_MAX_RESTORE_COUNT = 200
+
 
 class _GroupFaultInjector(FaultInjector):
     """Restarts nothing after stop, because a restore may have replaced the group."""
@@ -93,7 +96,8 @@ class NetworkFaultInjector:
 
     def _react_to_transition(self, owner):
         """Aim a fault at the short windows after a hold, an acceptance or a recovered record."""
-        if self._simulation.draw_chance(self._reaction_probability):
+        is_due = self._simulation.draw_chance(self._reaction_probability)
+        if is_due and self._checker.restore_counts.total() < _MAX_RESTORE_COUNT:
             delay_seconds = self._random.expovariate(self._random.choice([50, 1000]))
             self._simulation.schedule(delay_seconds, self._apply_random_fault, owner)
 

@@ -88,15 +88,8 @@ class LostResults:
 
     def may_rebuild(self, run_id: str) -> bool:
         """Return False if a lost run is certain to stay lost."""
-        if not self._owners.is_recovering:
-            return False
         query = "SELECT 1 FROM returned_runs WHERE id = ? AND admission IS NULL"
-        rows = self._store.execute(
-            "SELECT owner FROM returned_answers WHERE run_id = ? AND answer = ? AND item IS NULL",
-            (run_id, DELIVERED),
-        ).fetchall()
-        lacks_partial = any(self._owners.has_reported(owner) for (owner,) in rows)
-        return not (lacks_partial or self._store.fetch_value(query, run_id))
+        return self._owners.is_recovering and not self._store.fetch_value(query, run_id)
 
     def add_partial(self, owner: str, returned: ReturnedPartial, item: Item | None) -> bool:
         """Note a partial that a lost history may have served. Return whether item was adopted."""
@@ -209,6 +202,9 @@ class LostResults:
             " ORDER BY certainty DESC",
             (run_id, owner),
         ).fetchall()
+        if (_Certainty.COMMITTED, "removed", None) in rows:
+            # A strict debit is settled before its delivery, which a removal can still refuse.
+            rows = [row for row in rows if row[1:] != (DELIVERED, None)]
         if not rows:
             return _UNKNOWN, None
         (certainty, answer, item), *others = rows

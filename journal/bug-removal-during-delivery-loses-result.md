@@ -1,0 +1,16 @@
+# A hub restore lost the results that a removal had ended while they were `delivering`
+
+An independent model reviewer of the hub found it, in 9 of 9 and 3 of 9 such runs.
+
+## Cause
+
+The rebuild took a settled debit for a delivery, which contradicted the witness's `removed`. A strict debit is settled before its delivery.
+
+## Fix
+
+`removed` overrides a delivery that has no partial. So a settled debit without a partial no longer proves a run lost before the recovery ends,
+and its submission gets `UnavailableError` until then.
+
+## Tests
+
+`test_a_result_survives_the_removal_of_a_hospital_whose_strict_debit_is_settled` in `tests/hub/test_lost_results.py`.
