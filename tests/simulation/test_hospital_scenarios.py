@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+from unittest import mock
 
 import pytest
 
@@ -127,6 +128,27 @@ def test_the_clocks_of_one_group_renew_no_budget_in_a_year_that_opened_early(sce
     scenario.deployment.clock_offsets.update(dict.fromkeys(names, YEAR_SECONDS))
     scenario.simulation.run_for(10)
     assert wait_for_answer(scenario, start_run(scenario)) == "budget_exhausted"
+
+
+@pytest.mark.parametrize(
+    "group",
+    [OWNER, pytest.param("hub", marks=mark_known_issue("the year may have opened early"))],
+)
+def test_a_clock_in_the_previous_year_declines_no_run(scenario, group, monkeypatch):
+    # The simulated replicas have no warnings, and their snapshots no format.
+    monkeypatch.setattr("riverbend.node.base.Node.get_warnings", lambda _: [])
+    exhaust_limit(scenario)
+    set_clock_offsets(scenario, YEAR_SECONDS)
+    leader = scenario.deployment.groups[OWNER].find_leader()
+    stopped, slow = (replica for replica in list_replicas(scenario) if replica is not leader)
+    stopped.crash()
+    names = [slow.name] if group == OWNER else scenario.deployment.groups["hub"].replicas
+    scenario.deployment.clock_offsets.update(dict.fromkeys(names, 0))
+    scenario.simulation.run_for(10)
+    [node] = (node for node in scenario.deployment.list_nodes(OWNER) if node.replica.is_leader)
+    monkeypatch.setattr(node.snapshots, "get_manifest", lambda _: mock.Mock())
+    assert any("clocks" in text for text in node.get_warnings()) == (group == "hub")
+    require_outcome(wait_for_answer(scenario, start_run(scenario)), "delivered")
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

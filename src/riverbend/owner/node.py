@@ -171,6 +171,12 @@ class OwnerNode(Node):
     def get_warnings(self) -> list[str]:
         """Add the datasets whose escrow allowance is low, and those that release 0.1 imported."""
         warnings = super().get_warnings() + list_escrow_warnings(self._list_current_budgets())
+        clock_year, year = self.debit_queue.clock_year, self.state.budgets.year
+        if self._leader_tasks and 0 < clock_year < year:
+            warnings.append(
+                f"the hub's clock or most others are in {clock_year}, so the spending of "
+                f"{clock_year} to {year} counts against one budget; check the clocks"
+            )
         return warnings + [
             f"{name} was imported by Riverbend 0.1, which misread some files; import it again"
             for name, entry in self.state.governance.datasets.items()

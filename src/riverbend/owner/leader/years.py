@@ -19,9 +19,9 @@ def choose_next_year(
 
 
 def get_clock_year(hub_clock: float, replica_clocks: list[float]) -> int:
-    """Return the last year that hub_clock and most of replica_clocks have reached, at least 1."""
-    replica_year = statistics.median_low(map(_get_utc_year, replica_clocks))
-    return max(min(_get_utc_year(hub_clock), replica_year), 1)
+    """Return the last year that hub_clock and most of all the clocks have reached, at least 1."""
+    majority_year = statistics.median_low(map(_get_utc_year, [hub_clock, *replica_clocks]))
+    return max(min(_get_utc_year(hub_clock), majority_year), 1)
 
 
 def _get_utc_year(unix_time: float) -> int:
