@@ -232,3 +232,28 @@ def test_a_result_survives_the_removal_of_a_hospital_whose_strict_debit_is_settl
     assert isinstance(hub.admit_run(), UnavailableError)
     return_partial(hub, "a", run, outcomes=outcomes)
     assert hub.admit_run().answers == ["delivered", "removed"]
+
+
+@pytest.mark.parametrize("backup_index", range(3))
+@pytest.mark.parametrize("owners", ["ab", "ba"])
+@pytest.mark.parametrize("is_debit_held", [False, True])
+def test_a_result_with_a_lost_strict_value_survives(backup_index, owners, is_debit_held):
+    hub = HubHarness().integrate()
+    backups = [hub.create_backup()]
+    run = hub.admit_run()
+    backups.append(hub.create_backup())
+    hub.answer("b", run)
+    backups.append(hub.create_backup())
+    hub.answer("a", run, partial=b"a")
+    claims = [Answer(run.id, "restored", may_have_left=True)]
+    hub.report("b", answers=claims)
+    outcomes = hub.record_outcomes("a")
+    hub.restore(backups[backup_index])
+    for owner in owners:
+        if owner == "a":
+            return_partial(hub, "a", run, outcomes=outcomes)
+        else:
+            fields = {"answers": claims} if is_debit_held else {"verdicts": {run.id: True}}
+            hub.reconnect("b", **fields)
+    assert hub.admit_run().answers == ["delivered", "lost"]
+    assert hub.report("b", answers=claims) == [Outcome.ACCEPTED]

@@ -240,6 +240,7 @@ class OutcomeEntry(_Entry, frozen=True):
         "expired",
         "owner_excluded",
         "owner_not_upgraded",
+        "owner_lost",
         "hospital_removed",
         "hospital_admitted",
     ]

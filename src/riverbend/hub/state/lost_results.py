@@ -11,7 +11,7 @@ from riverbend.hub.state.blobs import BlobTable
 from riverbend.hub.state.commands import Admission
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.requests import RequestTable
-from riverbend.hub.state.run import ACCEPTED, DELIVERED, PENDING, Run
+from riverbend.hub.state.run import ACCEPTED, DELIVERED, PENDING, VALUE_LOST, Run
 from riverbend.hub.state.runs import RunTable
 from riverbend.node.store import Store
 from riverbend.protocol.documents import RunDocument
@@ -34,7 +34,10 @@ EXCLUSION_REASONS = {
     "expired": "deadline",
     "owner_excluded": "removed",
     "owner_not_upgraded": "not_upgraded",
+    "owner_lost": VALUE_LOST,
 }
+# These can follow the acceptance of a strict claim, and so the settlement of its debit.
+UNDELIVERED_REASONS = ("removed", VALUE_LOST)
 
 
 class _Certainty(enum.IntEnum):
@@ -202,8 +205,7 @@ class LostResults:
             " ORDER BY certainty DESC",
             (run_id, owner),
         ).fetchall()
-        if (_Certainty.COMMITTED, "removed", None) in rows:
-            # A strict debit is settled before its delivery, which a removal can still refuse.
+        if any((_Certainty.COMMITTED, reason, None) in rows for reason in UNDELIVERED_REASONS):
             rows = [row for row in rows if row[1:] != (DELIVERED, None)]
         if not rows:
             return _UNKNOWN, None

@@ -510,7 +510,7 @@ class HubState:
 
     def _apply_outcome(self, owner: str, entry: OutcomeEntry) -> None:
         match entry.outcome:
-            case "expired" | "owner_excluded" | "owner_not_upgraded":
+            case "expired" | "owner_excluded" | "owner_not_upgraded" | "owner_lost":
                 self.verdicts.apply_expiry(owner, entry)
             case "integrated" | "rejected" | "withdrawn" as outcome:
                 self.requests.apply_outcome(owner, entry.subject_id, outcome)

@@ -22,7 +22,7 @@ from typing import Literal
 
 from riverbend.hub.blobs.format import Item, is_in_tail
 from riverbend.hub.state.blobs import BlobTable
-from riverbend.hub.state.lost_results import EXCLUSION_REASONS, LostResults
+from riverbend.hub.state.lost_results import EXCLUSION_REASONS, UNDELIVERED_REASONS, LostResults
 from riverbend.hub.state.notices import NoticeTable
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.rules import Rules
@@ -295,6 +295,7 @@ class VerdictRule:
             self._runs.record_answer(run, owner, ACCEPTED)
         elif reason == RESTORED_REASON:
             self._runs.record_answer(run, owner, VALUE_LOST)
+            self._announce_exclusion(run, owner, "owner_lost")
         return Outcome.ACCEPTED, partial is not None
 
     # Removals
@@ -375,12 +376,11 @@ class VerdictRule:
         self._announce_exclusion(run, owner, "owner_excluded")
 
     def _announce_exclusion(
-        self, run: Run, owner: str, outcome: Literal["expired", "owner_excluded"]
+        self, run: Run, owner: str, outcome: Literal["expired", "owner_excluded", "owner_lost"]
     ) -> None:
         if not self._rules.is_legacy:
-            entry = OutcomeEntry(
-                f"{run.id}/{owner}", outcome, self._list_refutable_owners(run, [owner])
-            )
+            refutable = () if run.is_charged(owner) else self._list_refutable_owners(run, [owner])
+            entry = OutcomeEntry(f"{run.id}/{owner}", outcome, refutable)
             self._notices.add_notices(self._choose_witnesses(run), entry)
 
     def resume_inherited_runs(self) -> None:
@@ -516,7 +516,7 @@ class VerdictRule:
 
     def _adopt_exclusion(self, run: Run, owner: str, entry: OutcomeEntry) -> None:
         reason, answer = EXCLUSION_REASONS[entry.outcome], run.get_answer(owner)
-        if answer == PENDING or (answer, reason) == (ACCEPTED, "removed"):
+        if answer == PENDING or (answer == ACCEPTED and reason in UNDELIVERED_REASONS):
             if owner not in entry.excluded_owners:
                 self._save_lost_verdict(run.id, owner, is_accepted=True)
             self._runs.record_answer(run, owner, reason)
