@@ -8,4 +8,7 @@ Both came with the [estimate of sorts](bug-answer-time-large-patient.md). An ind
 
 **Fix.** Every column has at least one code, and a rank at most 100,000. That sort was measured at 10.6 ms for 100,000 rows, and is estimated at 8.5 ms.
 
+A second model tester found two mistakes in that fix. A domain with two infinite ends still gave NaN. And a rank alone counted as a narrow sort, at half of
+its measured 7 ms; it is a wide one again.
+
 **Tests.** `tests/privacy/test_sort_estimates.py` and `tests/query/test_sql_cutoffs.py`.

@@ -44,6 +44,7 @@ def compile_without_row_limit(source):
         ),
         WINDOW.format("count(*)", ", total_cost, diagnosis_code"),
         WINDOW.format("lag(age)", "ORDER BY admit_date"),
+        WINDOW.format("lag(age)", "ORDER BY visit_id"),
         FIRST_ROW,
         FIRST_ROW + " OR n = 3",
     ],
@@ -100,4 +101,12 @@ def test_sort_by_a_column_that_is_always_null_has_an_estimate():
     plan = compile_without_row_limit("""(SELECT DISTINCT patient_id, coalesce(z, n) FROM (
         SELECT patient_id, sex, count(*) AS n, min(TRY_CAST(sex AS INTEGER)) AS z
         FROM visits GROUP BY ALL))""")
+    assert 0 < plan.patient_seconds < 0.1
+
+
+def test_sort_by_a_count_that_no_row_passes_has_an_estimate():
+    plan = compile_without_row_limit("""(SELECT DISTINCT patient_id, m FROM (
+        SELECT patient_id, sex, max(n) AS m
+        FROM (SELECT patient_id, sex, age, count(*) AS n FROM visits GROUP BY ALL)
+        WHERE n >= NULL::INTEGER GROUP BY ALL))""")
     assert 0 < plan.patient_seconds < 0.1

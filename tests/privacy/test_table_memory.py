@@ -14,6 +14,7 @@ from riverbend.query.compiler import compile_statistic
 from riverbend.query.limits import MAX_PATIENT_BYTES, MAX_PATIENT_ROW_COUNT
 from tests.engine.test_engine_differential import assert_same_values
 from tests.examples import EXAMPLES_DIRECTORY
+from tests.privacy.test_code_lists import compile_join
 from tests.privacy.test_large_patients import SCHEMA, compile_plan
 from tests.privacy.test_stored_row_limits import write_patients
 from tests.query.harness import make_statistic
@@ -28,6 +29,18 @@ JOIN_SQL = f"""SELECT count(*) FROM visits JOIN (VALUES {PREFIXES}) t(prefix)
 def snapshot(tmp_path_factory):
     codes = list(map(str, range(CODE_COUNT)))
     return write_patients(tmp_path_factory.mktemp("codes"), [CODE_COUNT], diagnosis_code=codes)
+
+
+def measure_largest_bytes(plan, snapshot):
+    """Return the peak memory, scaled to the codes of the largest patient."""
+    statistic = prepare_statistic(plan, snapshot)
+    tracemalloc.start()
+    try:
+        statistic.execute({})
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    return peak_bytes * MAX_PATIENT_ROW_COUNT / CODE_COUNT
 
 
 def build_sql(term, term_count):
@@ -46,14 +59,13 @@ def test_bound_covers_the_tables_of_each_constant_row(snapshot, term, term_count
     plan = compile_plan(build_sql(term, term_count))
     assert not plan.duckdb_reason
     assert assert_same_values(plan, snapshot, {})[0] > 0
-    statistic = prepare_statistic(plan, snapshot)
-    tracemalloc.start()
-    try:
-        statistic.execute({})
-        _, peak_bytes = tracemalloc.get_traced_memory()
-    finally:
-        tracemalloc.stop()
-    assert peak_bytes * MAX_PATIENT_ROW_COUNT / CODE_COUNT < plan.patient_bytes
+    assert measure_largest_bytes(plan, snapshot) < plan.patient_bytes
+
+
+def test_bound_covers_the_matches_of_a_left_out_patient(snapshot):
+    plan = compile_join(400, "diagnosis_code <> code")
+    assert plan.aggregations[0].max_row_product < CODE_COUNT
+    assert measure_largest_bytes(plan, snapshot) < plan.patient_bytes
 
 
 def test_tables_past_the_limit_select_duckdb_unless_the_request_is_earlier():

@@ -42,6 +42,8 @@ _TEXT_OBJECT_BYTES = 80
 _CHARACTER_BYTES = 4
 # The flag of NULL and the truth values of a table's entry. Its value is also held as a code.
 _ENTRY_BYTES = 3
+# The indexes from which a join lists the constant rows that each stored text matches.
+_MATCH_BYTES = 24
 
 
 class KernelMemory:
@@ -66,6 +68,8 @@ class KernelMemory:
         self.patient_bytes = max(
             sum(max(count, min_count) * size for count, size in item) for item in steps
         )
+        # Without a limit, the rows of her joins take more than these lists.
+        self.patient_bytes += min_count * _MATCH_BYTES * sum(map(_count_text_matches, aggregations))
         self.row_bytes = max(sum(size for _, size in item) for item in steps)
         # The lookup tables with several entries for each text that only she has.
         self.table_bytes = sum(map(self._measure_tables, aggregations))
@@ -164,6 +168,17 @@ class KernelMemory:
             return 0
         arguments = expression.arguments if isinstance(expression, Operation | Call) else ()
         return int(self._texts.bound_length(expression, list(map(self._measure_text, arguments))))
+
+
+def _count_text_matches(aggregation: Aggregation) -> int:
+    """Return how many constant rows one stored text can match, in all joins together."""
+    return sum(
+        count_constant_matches(join.condition, join.right, True)
+        for join in walk_relation(aggregation.input)
+        if isinstance(join, Join) and isinstance(join.right, Values) and join.condition
+        if len(join.right.rows) <= limits.MAX_BOUND_CONSTANT_ROWS
+        and any(node.type == TEXT for node in list_distinct_nodes(join.condition))
+    )
 
 
 def _reads_one_text(call: Call) -> bool:

@@ -112,7 +112,10 @@ class LookupTables:
             return max(len(domain.values), 1)
         if column.type == TEXT:
             return NOMINAL_DICTIONARY_SIZE
-        return math.inf if column.type == DOUBLE else max(domain.high - domain.low + 1, 1)
+        if column.type == DOUBLE:
+            return math.inf
+        # An empty domain can have infinite ends.
+        return domain.high - domain.low + 1 if domain.low < domain.high else 1
 
 
 def _may_have_joint_table(expression: Expression) -> bool:

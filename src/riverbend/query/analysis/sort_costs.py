@@ -76,7 +76,7 @@ class SortCosts:
             if item.argument and item.function.startswith(("quantile", "count_distinct")):
                 sort_time = self._estimate_sort_time([item.argument], source)
                 # The kernels count the distinct values of a small domain with a table.
-                is_small = sort_time == _NARROW_SORT_TIME
+                is_small = sort_time == _NARROW_SORT_TIME or self._is_rank(item.argument, source)
                 time += 0 if item.function == "count_distinct" and is_small else sort_time
         return time
 
@@ -101,14 +101,16 @@ class SortCosts:
         return time + MERGE_TIME * bool(merges_runs)
 
     def _estimate_sort_time(self, values: Sequence[Expression], source: Relation) -> int:
+        ranks = [item for item in values if self._is_rank(item, source)]
         counts = [
             MAX_PATIENT_ROW_COUNT
-            if self._is_rank(item, source)
+            if item in ranks
             else min(max(self._tables.count_results(item), 1), 2**_WORD_BITS)
             for item in values
         ]
         bit_count = sum(map(math.log2, counts))
-        if bit_count <= math.log2(MAX_TABLE_SIZE):
+        # A rank shares a word with other keys, but all of her rows can differ in it.
+        if bit_count <= math.log2(MAX_TABLE_SIZE) and not ranks:
             return _NARROW_SORT_TIME * bool(values)
         # The codes of a computed value can need a word of their own.
         wide_count = sum(count > MAX_TABLE_SIZE for count in counts)
