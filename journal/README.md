@@ -173,6 +173,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A bounded mean across patients was refused as an overflow](bug-bounded-mean-refused.md)
 - [The simulator reported an integration "after an acknowledged rejection"](bug-checker-repeats-outcome-check.md)
 - [A clock that jumped a year for seconds gave a second budget](bug-clock-jump-renews-budget.md)
+- [Long code lists missed every deadline, and an 8 GB node refused short ones](bug-code-list-regressions.md)
 - [A colluding hub and researcher got epsilon 11 on a budget of 10](bug-collusion-exceeds-budget.md)
 - [Concurrent backups to one path overwrote each other](bug-concurrent-backups-overwrite.md)
 - [1,650 connected researchers stopped the hub](bug-connections-exhaust-descriptors.md)
@@ -180,6 +181,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [After Back, ticks moved to other requests](bug-console-selection-after-back.md)
 - [A stale tab, Back or "Send it again" undid a newer policy](bug-console-stale-policy.md)
 - [The bound on memory omitted the lookup tables of each constant row](bug-constant-join-table-memory.md)
+- [Correcting a slow hub clock across a restart of the whole hub closes open runs early (open)](bug-corrected-clock-closes-run-early.md)
 - [Padding excluded an idle hospital from costly runs](bug-costly-runs-exclude-hospital.md)
 - [A count of the cells in a subquery was refused as too large](bug-count-of-cells-refused.md)
 - [Damaged copies of a blob counted as good, and were never repaired or dropped](bug-damaged-blob-copies.md)
@@ -187,6 +189,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Damage in a running replica's database or WAL was read, and spread](bug-damaged-state-pages.md)
 - [Any exception that depended on the data was a free, exact bit](bug-data-dependent-errors.md)
 - [A data frame merged 17-digit keys beside a NULL key](bug-data-frame-rounds-keys.md)
+- [A hub restore lost a result that listed a hospital as `restored`](bug-decline-restored-loses-result.md)
 - [Reading a paid result raised RecursionError](bug-deep-output-plan.md)
 - [A default dataset turned strict, and its pause stalled runs past their deadline](bug-default-dataset-turns-strict.md)
 - [A paused replica undid a later `group add` or `group remove`](bug-delayed-group-change.md)
@@ -208,6 +211,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [After a failed fsync, the next reboot lost the log or the database](bug-failed-fsync-leaves-hole.md)
 - [Noise alone made results state that they were biased](bug-false-bias-notice.md)
 - [A lost admission from a fast clock undid a removal after a restore and a reboot](bug-fast-clock-undoes-removal.md)
+- [A hub that was restored from a backup of 0.1 awaited no absent hospital](bug-first-release-backup-awaits-nobody.md)
 - [One follower's clock jump made its hospital decline valid runs](bug-follower-error-declines-runs.md)
 - [COALESCE of patient ids after two full joins lost patients](bug-full-join-coalesce.md)
 - [One row decided whether a run with a global replacement missed its deadline](bug-global-replacement-time.md)
@@ -303,6 +307,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [After a recovery, the next import published a withheld column](bug-recovery-keeps-wrong-schema.md)
 - [An approval that was refused applied when a paused follower resumed](bug-refused-approval-applies-later.md)
 - [Runs that got a definite refusal were executed and charged](bug-refused-runs-are-charged.md)
+- [A hub restore lost the results that a removal had ended while they were `delivering`](bug-removal-during-delivery-loses-result.md)
 - [After a hub restore, a removal or a power loss refunded a partial that had been read](bug-removal-refunds-released-partial.md)
 - [`group remove` could take away the only copies of a dataset](bug-removal-takes-snapshot-copies.md)
 - [A removal that preceded every answer of a run had no witness](bug-removal-without-witness.md)
@@ -337,19 +342,24 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A restored authority's revocation spared a key that it had no record of](bug-revocation-spares-unrecorded-key.md)
 - [A restored hub kept what a revoked admin changed before the revocation returned](bug-revoked-admin-after-hub-restore.md)
 - [Queued runs of a revoked key were computed and charged](bug-revoked-key-is-charged.md)
+- [A revoked member could read requests from a restored hub](bug-revoked-member-reads-during-recovery.md)
 - [Queued runs of a revoked request kept executing](bug-revoked-runs-execute.md)
+- [On a slow link, revoking a signer made a large earlier result unreadable](bug-revoked-signer-on-slow-link.md)
 - [With the hub down, revoking several requests left some releasing](bug-revoking-several-without-hub.md)
 - [A rolling restart failed a lone costly run](bug-rolling-restart-long-job.md)
 - [A self-join under ROW_NUMBER() lost its later rows](bug-row-number-join-rewrite.md)
 - [ORDER BY (a, b) DESC kept another row if an item was NULL](bug-row-value-order.md)
 - [One `list_runs` crashed every gateway in a loop](bug-run-list-crashes-gateways.md)
 - [`run submit` called a repetition safe without its key, and `--reuse` overrode a key](bug-run-submit-advice.md)
+- [A hub that is short of CPU time refuses runs that would fit (open)](bug-saturated-hub-refuses-runs.md)
 - [Fixes of the scheduler made other runs miss their deadlines](bug-scheduler-regressions.md)
 - [With many wide schemas, a hospital never answered after a change of leader](bug-schemas-block-hub-session.md)
 - [A second restore reset a dataset's budget to the default](bug-second-restore-resets-budget.md)
 - [The interval of the largest cell missed its count](bug-selected-row-intervals.md)
+- [One wide run made most of a later burst fail, for the year](bug-setup-time-never-recovers.md)
 - [Totals shared their simulated noise](bug-shared-replicates.md)
 - [A shared scan revealed whether it had finished by its deadline](bug-shared-scan-interrupt.md)
+- [One seed of the network campaign never ended](bug-simulated-restores-never-end.md)
 - [A patient's slope of eGFR was refused as too complex](bug-slope-too-complex.md)
 - [With slow hub disks, one finished run blocked its hospital until that run's deadline](bug-slow-hub-repeats-envelope.md)
 - [A slow link reserved the budget, run after run](bug-slow-link-reserves-budget.md)
@@ -359,6 +369,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A stream of small runs kept a larger one from being sent](bug-small-runs-starve-large-run.md)
 - [An import that was repeated after a failed fsync was acknowledged without its rows on disk](bug-snapshot-sync-failure.md)
 - [A snapshot's `verify` missed faults that give wrong results](bug-snapshot-verify-gaps.md)
+- [The estimate of sorts crashed the compiler, and limited distinct visits](bug-sort-estimate-errors.md)
 - [The interval of a quantile of sparse values covered in half of the runs](bug-sparse-quantile-interval.md)
 - [Two checker rules reported correct histories](bug-stale-supersession-and-budget-checks.md)
 - [A subquery over noised cells made every interval infinite](bug-subquery-infinite-intervals.md)
@@ -371,6 +382,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The undo of a revoked certificate's changes left grants, and raised a budget](bug-undo-of-revoked-changes-grants.md)
 - [The undo of a revoked operator's change repeated the change that it had replaced](bug-undo-repeats-replaced-change.md)
 - [The undo brought back a named cap that a revoked data owner had removed](bug-undo-restores-named-cap.md)
+- [The hub listed the schema of an import that had been undone](bug-undone-import-is-listed.md)
 - [Stacking two counts with UNION ALL made them share the row bound](bug-union-shares-sample.md)
 - [One added or reordered column excluded a hospital from every request](bug-unread-column.md)
 - [One unreadable blob ended a hub node at every start](bug-unreadable-blob-stops-node.md)
