@@ -14,6 +14,8 @@ Aiming at three quarters of the remaining time left 12 of the tester's 500 late 
 The tester's script then still failed once in three runs. If the wide run was a worker's first, that worker verified its 240,000 partitions after every later scan, so the trial
 really overran. The verifier kept a first scan's partitions for the sake of filters that are bound once. Each kept binding now records its own.
 
-**Cost.** A burst that cannot be in time costs a noise level, at intervals that start at 30 s and double. Lone runs stay slow, below 64 margins.
+**Cost.** A burst that takes over half its deadline on a correct slot costs a noise level. With a backoff of 30 s that doubled, a second model tester's daily bursts cost one
+each, until they were late. It now starts at 6 h and grows 16 times, so one leader spends at most four a year. In 15 modelled workloads near capacity, the twelfth daily burst then ended 0 to 4 levels higher, with up to 12 more late runs of 250. Within that time a burst of short runs can still be late,
+which has an expected failure: only a trial tells the two kinds of burst apart. Lone runs stay slow, below 64 margins.
 
 **Test.** `test_burst_of_short_runs_completes_after_one_long_run` in `tests/owner/test_padding_recovery.py`, and the last test of `tests/owner/test_scan_verification.py`.

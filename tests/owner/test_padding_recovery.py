@@ -62,6 +62,29 @@ def test_bursts_that_cannot_be_in_time_cost_few_overruns(worker_count):
     assert slot.get_margin_seconds(1) < 0.25 and measure_wait(hospital, slot, 2) < 3
 
 
+def count_late_runs(hospital, slot, seconds, run_count):
+    works = [hospital.submit_run(slot, seconds) for _ in range(run_count)]
+    hospital.run_for(31)
+    return sum(hospital.get_wait(work) >= 30 for work in works)
+
+
+def test_daily_bursts_on_a_correct_slot_stay_in_time():
+    hospital, slot = HospitalModel(), Slot(0.0004, 64)
+    for _ in range(5):
+        measure_wait(hospital, slot, 0.3)
+    for _ in range(20):
+        assert count_late_runs(hospital, slot, 0.3, 160) == 0
+        hospital.run_for(86_400)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trial follows one that overran")
+def test_burst_of_short_runs_completes_an_hour_after_a_burst_of_long_ones():
+    hospital, slot = HospitalModel(), Slot(0.0004, 64)
+    count_late_runs(hospital, slot, 1, 100)
+    hospital.run_for(3600)
+    assert count_late_runs(hospital, slot, 0.002, 500) == 0
+
+
 @pytest.mark.parametrize(("seconds", "is_in_time"), [(20, True), (200, False)])
 def test_attempts_to_lower_a_correct_slot_keep_its_margin_short(seconds, is_in_time):
     hospital, slot = HospitalModel(), Slot(0.0005, 64)

@@ -84,11 +84,12 @@ def test_accepted_plan_fits_with_the_largest_patients(tmp_path, sql, row_counts)
 
 
 @pytest.mark.parametrize("worker_count", [1, 2, 8, 64])
-@pytest.mark.parametrize("gibibytes", [1, 4, 64, 1024])
+@pytest.mark.parametrize("gibibytes", [1, 4, 32, 64, 1024])
 def test_shares_fit_the_memory_together(gibibytes, worker_count):
     shares = divide_memory(gibibytes * GIB, worker_count)
     assert len(shares) == worker_count and sum(shares) < gibibytes * GIB
-    assert (shares[0] == MAX_WORKER_BYTES) == (gibibytes >= 64)
+    # 64 workers take 24 GiB for ordinary plans.
+    assert (shares[0] == MAX_WORKER_BYTES) == (gibibytes >= (64 if worker_count == 64 else 32))
 
 
 def test_plan_runs_only_on_the_workers_that_have_its_memory():

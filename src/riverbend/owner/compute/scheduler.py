@@ -321,7 +321,7 @@ class Scheduler:
         if seconds := job.padded_seconds - batch.job_seconds:
             # A patient is in only one part, so the parts of a batch count as one overrun.
             if not batch.overrun_seconds:
-                slot.record_overrun(self._now)
+                slot.record_overrun(self._now, batch.is_trial)
                 self._effects.append(StoreOverrun(slot, batch.is_calibration))
             # Past the CPU limit the batch ends here, so this part stands for all of them.
             is_last_part = batch.works and not is_within_limit
@@ -617,7 +617,7 @@ class Scheduler:
 
     def _lower_slot_for_backlog(self, work: Work, slot: Slot) -> bool:
         """Halve a slot if its queued runs would otherwise be late, and tell whether it did."""
-        if not slot.may_be_halved() or self._now < slot.lowering_time:
+        if not slot.may_be_halved() or self._now < max(slot.lowering_time, slot.trial_time):
             return False
         works = {
             item.works[0].parameters: item.works[0] for item in self._queue if item.slot is slot

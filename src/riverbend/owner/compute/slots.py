@@ -38,6 +38,8 @@ _MIN_LOWERED_MARGINS, _LOWERING_BATCH_COUNT = 64, 4
 # For a backlog that would be late, one of over this many margins is halved after one such batch.
 # The second is for a costly plan, whose margin an overrun can double.
 _MIN_HALVED_MARGINS, _MIN_COSTLY_HALVED_MARGINS = 1, 4
+# If such a trial overruns, there is no other for this long, which grows by this factor each time.
+_TRIAL_BACKOFF_SECONDS, _TRIAL_BACKOFF_FACTOR = 6 * 3600.0, 16
 # An overrun of a lowered slot multiplies that count by this. No deadline then lowers the slot for
 # this long, which doubles each time.
 _LOWERING_BACKOFF_FACTOR, _LOWERING_BACKOFF_SECONDS = 4, 30.0
@@ -87,6 +89,9 @@ class Slot:
     failed_lowering_count: int = 0
     # No deadline lowers seconds before this time.
     lowering_time: float = -math.inf
+    failed_trial_count: int = 0
+    # No backlog lowers the slot before this time.
+    trial_time: float = -math.inf
 
     def _get_level(self, due_batch_count: int) -> tuple[float, int]:
         """Return the scale and the margin of the next noise level."""
@@ -156,9 +161,13 @@ class Slot:
         self.setup_seconds += added_seconds
         self.seconds = max(self.seconds - added_seconds * self.raised_part_count, 0.0)
 
-    def record_overrun(self, now: float) -> None:
+    def record_overrun(self, now: float, is_trial: bool = False) -> None:
         """Count a batch's first overrun, and undo the last lowering of seconds."""
         self.overrun_count += 1
+        if is_trial:
+            factor = _TRIAL_BACKOFF_FACTOR**self.failed_trial_count
+            self.trial_time = now + _TRIAL_BACKOFF_SECONDS * factor
+            self.failed_trial_count += 1
         self.punctual_batch_count = 0
         if self.previous_seconds or self.previous_setup_seconds:
             self.seconds = max(self.seconds, self.previous_seconds)
