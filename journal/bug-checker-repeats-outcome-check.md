@@ -18,6 +18,12 @@ So each rejection had lost the race, and acted as a revocation, as it does witho
 
 An outcome is judged at its first announcement only. With that change alone, the three seeds pass every other rule at that commit.
 
+## Another false alarm
+
+Seed 700130 of the same campaign reports at 7d1b820 that a year "opened without a majority of clocks". Three of a hospital's five clocks stepped back 30 s, half a second
+before the true new year. The leader advanced a peer's last reported clock by its age, and opened the year 0.2 s after its true start. The checker knows only the
+clocks' own readings. Its rule was left as it is.
+
 ## Tests
 
 `tests/simulation/test_delayed_calls.py` runs the checker. The seeds' histories change with the code, so they are not kept as tests.

@@ -11,7 +11,7 @@ A hospital declines as `restored` both without a debit and for a recovered debit
 Only the second has `may_have_left`. The first now counts like any other decline.
 
 Seed 186 failed the same rule, and is a listed exception: the only witness of a hospital's admission was restored with the hub, which then did not await that hospital.
-The checker excuses a lost result for that only if one of its hospitals was ever removed and some hospital was restored.
+The checker excuses a lost result for that only if a witness of one of its hospitals' admissions was restored.
 
 ## Tests
 

@@ -58,8 +58,9 @@ class HubLossChecker(PromiseChecker):
         super().__init__(deployment)
         self.is_hub_healthy = False
         self.was_network_empty = False
-        # The owners that any history has removed.
-        self._removed_names = set()
+        # The (witness, owner) pairs of admissions. If the witness is restored with the hub, that
+        # may not await the owner.
+        self._admissions, self._unwitnessed_members = set(), set()
         # What clients were shown: by request id, and by run id.
         self.shown_outcomes, self._shown_results = {}, {}
         # The owners whose ledger has had the outcome of a subject since their last restore.
@@ -81,7 +82,6 @@ class HubLossChecker(PromiseChecker):
             return
         self._applied_indexes["hub"] = index
         self._path_counts["blob lost on every disk"] += result is True
-        self._removed_names |= state.owners.removed_names
         self.was_network_empty |= bool(state.owners.records) and not state.owners.has_members()
         for _, outcomes in list_report_results(decode_union(encoded_command, HubCommand), result):
             for outcome in outcomes if isinstance(outcomes, list) else ():
@@ -93,6 +93,7 @@ class HubLossChecker(PromiseChecker):
 
     def observe_restore(self, owner):
         super().observe_restore(owner)
+        self._unwitnessed_members |= {name for key, name in self._admissions if key == owner}
         for subject_id, owners in self._witnesses.items():
             owners.discard(owner)
             if not owners:
@@ -110,6 +111,9 @@ class HubLossChecker(PromiseChecker):
                 entry = model.append_record(encoded_record).entry
                 if isinstance(entry, ledger.OutcomeEntry):
                     self._witnesses[entry.subject_id].add(owner)
+                    name, _, number = entry.subject_id.partition("/")
+                    if entry.outcome == "hospital_admitted" and number != "0":
+                        self._admissions.add((owner, name))
                 elif isinstance(entry, ledger.HoldEntry):
                     self.on_transition(owner)
 
@@ -148,14 +152,15 @@ class HubLossChecker(PromiseChecker):
                 run_id in self._unconfirmed_ids
                 or self._path_counts["blob lost on every disk"]
                 or any(self.restore_counts[owner] for owner in answers)
-                # A restored witness can lose the admission for which the hub would await an owner.
-                or (self.restore_counts.total() and self._removed_names.intersection(answers))
+                or self._unwitnessed_members.intersection(answers)
                 or any(self._lacks_witness(run_id, *pair) for pair in answers.items())
             ), f"a result that its hospitals hold was lost: {run_id} {answers}"
 
     def _lacks_witness(self, run_id, owner, answer):
-        subject_id = {"deadline": run_id, "removed": f"{run_id}/{owner}"}.get(answer)
-        return subject_id and not self._witnesses[subject_id]
+        has_witness = self._witnesses[f"{run_id}/{owner}"] or (
+            answer == "deadline" and self._witnesses[run_id]
+        )
+        return answer in ("deadline", "removed") and not has_witness
 
     def check_run_status(self, run_id, status, earlier_answers):
         if status.state not in hub_calls.FINAL_RUN_STATES:

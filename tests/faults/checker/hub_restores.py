@@ -139,11 +139,11 @@ def _is_result_returned(index, run):
 def _is_answer_recorded(index, run_id, owner, answer):
     if answer == "delivered":
         return {item.outcome for item in index.verdicts.get((owner, run_id), [])} == {"accepted"}
-    if answer in _EXCLUSIONS_BY_HUB:
-        subject_id = run_id if answer == "deadline" else f"{run_id}/{owner}"
-        return any(subject_id in log.ledger.witnessed_ids for log in index.ledgers.values())
-    # These can also follow a contribution, so a restored hub does not rely on them.
-    return answer not in ("already_answered", "lost")
+    if answer in (*_EXCLUSIONS_BY_HUB, "lost"):
+        subject_ids = {f"{run_id}/{owner}"} | ({run_id} if answer == "deadline" else set())
+        return any(subject_ids & log.ledger.witnessed_ids for log in index.ledgers.values())
+    # This can also follow a contribution, so a restored hub does not rely on it.
+    return answer != "already_answered"
 
 
 def _concerns_lost_subject(index, violation):
