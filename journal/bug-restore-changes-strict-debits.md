@@ -8,7 +8,7 @@ Network seed 73018 found the first, and an independent model tester of histories
 envelope that left, whose debit stays, and one that never did.
 
 **Fix.** Receipts carry every refund and every settlement of a strict debit, in ledger order. So a refund is receipted before
-the debit that uses its room. A strict settlement travels with its envelope, and a void can cost one more report.
+the debit that uses its room. A strict envelope [waits for that receipt](bug-strict-envelope-precedes-receipt.md), and a void can cost one more report.
 Plain escrow settlements stay out, since they would add a report to every lone run.
 
 **Backups from before the upgrade.** Release 0.2 had reported no refund, and a zCDP debit got its charge from the budget at the upgrade.

@@ -20,7 +20,7 @@ def test_year_opens_at_midnight_with_statuses_from_before_it(monkeypatch):
     def choose_year(offset_seconds):
         clock.time.return_value = now = NEW_YEAR_TIME + offset_seconds
         clock.monotonic.return_value = 100 + offset_seconds
-        return choose_next_year(2030, now + 1, peers.list_clocks(), 3)
+        return choose_next_year(2030, now + 1, peers.list_clocks(is_extrapolated=True), 3)
 
     replica = Mock(members=[SimpleNamespace(name=name, address=name) for name in "abc"])
     peers = Peers(SimpleNamespace(name="a"), Mock(), replica)

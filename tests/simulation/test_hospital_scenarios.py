@@ -1,6 +1,7 @@
 """Scripted clock jumps, reboots, removals and restores of one hospital."""
 
 import asyncio
+import datetime
 import functools
 from unittest import mock
 
@@ -130,10 +131,33 @@ def test_the_clocks_of_one_group_renew_no_budget_in_a_year_that_opened_early(sce
     assert wait_for_answer(scenario, start_run(scenario)) == "budget_exhausted"
 
 
-@pytest.mark.parametrize(
-    "group",
-    [OWNER, pytest.param("hub", marks=mark_known_issue("the year may have opened early"))],
-)
+def test_the_hubs_clock_and_one_other_renew_no_budget_while_a_replica_is_down(scenario):
+    exhaust_limit(scenario)
+    set_clock_offsets(scenario, YEAR_SECONDS)
+    set_clock_offsets(scenario, 0)
+    leader = scenario.deployment.groups[OWNER].find_leader()
+    next(replica for replica in list_replicas(scenario) if replica is not leader).crash()
+    names = [leader.name, *scenario.deployment.groups["hub"].replicas]
+    scenario.deployment.clock_offsets.update(dict.fromkeys(names, YEAR_SECONDS))
+    scenario.simulation.run_for(10)
+    assert wait_for_answer(scenario, start_run(scenario)) == "budget_exhausted"
+
+
+def test_clocks_that_are_set_back_just_before_midnight_open_no_year(scenario):
+    deployment, leader = scenario.deployment, scenario.deployment.groups[OWNER].find_leader()
+    year = deployment.get_leader_state(OWNER).budgets.year
+    midnight = datetime.datetime(year + 1, 1, 1, tzinfo=datetime.UTC).timestamp()
+    set_clock_offsets(scenario, midnight - deployment.get_unix_time(leader.name) - 10.1)
+    deployment.checker.observe_clocks()
+    for replica in list_replicas(scenario):
+        deployment.clock_offsets[replica.name] -= 3600 * (replica is not leader)
+    scenario.simulation.run_for(0.2)
+    assert wait_for_answer(scenario, start_run(scenario)) == "delivered"
+    assert deployment.get_leader_state(OWNER).budgets.year == year
+
+
+@mark_known_issue("a slow clock looks as if the year had opened early")
+@pytest.mark.parametrize("group", [OWNER, "hub"])
 def test_a_clock_in_the_previous_year_declines_no_run(scenario, group, monkeypatch):
     # The simulated replicas have no warnings, and their snapshots no format.
     monkeypatch.setattr("riverbend.node.base.Node.get_warnings", lambda _: [])
@@ -147,7 +171,7 @@ def test_a_clock_in_the_previous_year_declines_no_run(scenario, group, monkeypat
     scenario.simulation.run_for(10)
     [node] = (node for node in scenario.deployment.list_nodes(OWNER) if node.replica.is_leader)
     monkeypatch.setattr(node.snapshots, "get_manifest", lambda _: mock.Mock())
-    assert any("clocks" in text for text in node.get_warnings()) == (group == "hub")
+    assert any("clocks" in text for text in node.get_warnings())
     require_outcome(wait_for_answer(scenario, start_run(scenario)), "delivered")
 
 
@@ -247,6 +271,22 @@ def test_a_restored_hospital_shows_no_stale_listing_and_takes_any_removal(scenar
     scenario.simulation.run_for(15)
     listings = call_hospital(scenario, operator, owner_calls.ListDataOwners())
     assert {item.name for item in listings} == {DEPUTY_NAME, f"{OWNER}-data-owner"}
+
+
+def test_a_restore_and_a_removal_void_no_strict_debit_whose_envelope_left(scenario):
+    set_policy(scenario, escrow_allowance=0)
+    backup = scenario.deployment.create_backup(OWNER)
+    scenario.is_lost = has_envelope
+    scenario.start_run()
+    assert scenario.lost_calls
+    scenario.is_lost = opens_session
+    scenario.deployment.restore_backup(OWNER, backup)
+    scenario.run_task(scenario.workload.set_membership(OWNER, is_removed=True))
+    scenario.simulation.run_for(10)
+    scenario.is_lost = lambda _: False
+    scenario.simulation.run_for(20)
+    budget = call_hospital(scenario, DATA_OWNER, owner_calls.GetBudget(DATASET))
+    assert (budget.spent, budget.held) == (scenario.workload._epsilon, 0)
 
 
 @mark_known_issue("a strict debit whose envelope may have left stays charged")

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 from riverbend.consensus.replica import Replica
 from riverbend.owner.compute import tasks
+from riverbend.owner.leader.years import get_utc_year
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.endpoint import Endpoint
@@ -30,6 +31,15 @@ class Peer:
     status: tasks.PeerStatus | None = None
     # When status arrived, on the monotonic clock.
     status_time: float = 0.0
+
+    def get_status_age(self) -> float:
+        """Return the seconds since status arrived."""
+        return time.monotonic() - self.status_time
+
+    def is_past_new_year(self) -> bool:
+        """Tell whether a year should have begun on the peer's clock since its status."""
+        clock = self.status.clock if self.status else 0
+        return get_utc_year(clock + self.get_status_age()) > get_utc_year(clock)
 
     def is_ready(self, snapshot_ids: set[str]) -> bool:
         """Tell whether the peer has reported that it can compute on snapshot_ids."""
@@ -72,10 +82,14 @@ class Peers:
         if peer := self._peers.get(address):
             peer.status = None
 
-    def list_clocks(self) -> list[float]:
-        """Return this replica's Unix time, and each live peer's, advanced by its status's age."""
-        now, peers = time.monotonic(), self._peers.values()
-        return [time.time(), *(p.status.clock + now - p.status_time for p in peers if p.status)]
+    def list_clocks(self, is_extrapolated: bool = False) -> list[float]:
+        """Return this replica's Unix time, and the last that each live peer reported.
+
+        is_extrapolated adds each status's age, although that clock may have been set back since.
+        """
+        peers = self._peers.values()
+        clocks = (p.status.clock + is_extrapolated * p.get_status_age() for p in peers if p.status)
+        return [time.time(), *clocks]
 
     async def refresh_statuses(self) -> None:
         """Ask every peer for its status."""
@@ -92,6 +106,7 @@ class Peers:
                     peer
                     for peer in self.list_peers()
                     if is_expired
+                    or peer.is_past_new_year()
                     or not peer.is_ready(list_snapshot_ids())
                     or peer.endpoint.get_silence_seconds() > _MAX_SILENCE_SECONDS
                 ]

@@ -28,6 +28,7 @@ _ENVELOPE_TIMEOUT_SECONDS = 2.0
 # takes longer than this shows an overloaded hub, for which fewer and larger reports are cheaper.
 _OVERLOAD_SECONDS = 0.15
 _RETRY_SECONDS = 0.05
+_NO_POSITION = 2**63
 
 
 @dataclass
@@ -44,6 +45,8 @@ class ReportStream:
     # The debits that any report has claimed, or None after the first complete report.
     _told_positions: set[int] | None = field(default_factory=set)
     _query_times: dict[int, float] = field(default_factory=dict)
+    # For each settled strict debit, the position of a receipt that covers its settlement.
+    _settlement_positions: dict[int, int] = field(default_factory=dict)
     # Whether an attempt has failed, for the number of each outstanding report.
     _has_failed: dict[int, bool] = field(default_factory=dict)
     # By the same numbers. Set if the previous report was sent or answered since the last attempt.
@@ -120,8 +123,14 @@ class ReportStream:
         return claims, self._sent_charges - earlier_charges
 
     def _is_receipted(self, debit: Debit) -> bool:
-        """Tell whether a recovery would find the debit after a restore of every disk."""
-        return debit.position <= self._receipted_position
+        """Tell whether a recovery would find the debit and, if it is strict, its settlement."""
+        position = debit.position
+        if not debit.entry.is_escrow:
+            # A strict debit that is recovered as held can be voided, and then reserves nothing.
+            if debit.is_settled and not self._receipts.is_truncated:
+                self._settlement_positions.setdefault(position, self._receipts.position)
+            position = self._settlement_positions.get(position, _NO_POSITION)
+        return position <= self._receipted_position
 
     def _risks_reserve(self, debit: Debit) -> bool:
         """Tell whether sending the envelope is what would make a refusal reserve its charge."""
@@ -175,6 +184,8 @@ class ReportStream:
             if debit and (verdict := self._interpret_outcome(debit, outcome)):
                 is_last_message = bool(claim.partial or claim.decline_reason or claim.is_query)
                 verdicts.append((position, verdict, is_last_message))
+                if verdict != Outcome.OPEN:
+                    self._settlement_positions.pop(position, None)
                 is_urgent |= verdict != Outcome.ACCEPTED or not claim.partial
         self._queue.add_verdicts(verdicts, report.receipt_position, fence, is_urgent)
         self._queue.resume_work()

@@ -51,7 +51,7 @@ class HubSession:
     _credentials: Credentials
     _compute: ComputeDriver
     _queue: DebitQueue
-    _list_clocks: Callable[[], list[float]]
+    _list_clocks: Callable[[bool], list[float]]
     # Counts by RUN_RESULTS, which this session adds to.
     _run_results: dict[str, int]
     # When the hub last answered a pull of this leader, on the event loop's clock.
@@ -187,12 +187,14 @@ class HubSession:
     def _start_year_if_due(self, hub_clock: float) -> bool:
         """Return whether a year is opening, or may open once more peers have sent their clocks."""
         open_year, replica_count = self._state.budgets.year, len(self._replica.members)
-        clocks = self._list_clocks()
+        clocks = self._list_clocks(False)
         self._queue.clock_year = get_clock_year(hub_clock, clocks)
         year = choose_next_year(open_year, hub_clock, clocks, replica_count)
         if year and not self._is_opening_year:
             self._is_opening_year = True
             self._link.tasks.create_task(self._open_year(year))
+        # Only reported clocks open a year. Runs wait for those that are about to report it.
+        clocks = self._list_clocks(True)
         if self._link.get_time() < self._opened_at + _YEAR_TIMEOUT_SECONDS:
             clocks = clocks + [hub_clock] * (replica_count - len(clocks))
         return bool(choose_next_year(open_year, hub_clock, clocks, replica_count))

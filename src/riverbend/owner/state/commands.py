@@ -146,7 +146,7 @@ class Hold(RecordedCommand, frozen=True):
     sender: bytes = b""
     # See earlier_runs.py.
     inputs_id: str = ""
-    # The last year that the hub's clock and most clocks have reached. 0 if it is unknown.
+    # The last year that the hub's clock and most replicas' have reached. 0 if it is unknown.
     clock_year: Count = 0
     # The signed RunDocument; see released_partials.py. None in releases 0.1 and 0.2.
     run: Signed | None = None

@@ -5,8 +5,8 @@
     settle_debits  the hub's committed verdict settles the debit or voids it
 
 In escrow release the sealed partial travels with the claim, once the hub has the debit's receipt.
-In strict release it travels only after the settlement is committed. Everything here reads or
-changes committed state alone.
+In strict release it travels only after the hub has the settlement's receipt. Everything here
+reads or changes committed state alone.
 """
 
 import functools
