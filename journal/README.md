@@ -372,6 +372,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The estimate of sorts crashed the compiler, and limited distinct visits](bug-sort-estimate-errors.md)
 - [The interval of a quantile of sparse values covered in half of the runs](bug-sparse-quantile-interval.md)
 - [Two checker rules reported correct histories](bug-stale-supersession-and-budget-checks.md)
+- [A restore and a removal refunded a strict envelope that had left](bug-strict-envelope-precedes-receipt.md)
 - [A subquery over noised cells made every interval infinite](bug-subquery-infinite-intervals.md)
 - [A sum of no values counted as 0 in aggregates over cells](bug-sum-of-no-values.md)
 - [A call outlasted `timeout_seconds` while its connection was transferring](bug-transfer-outlasts-timeout.md)
