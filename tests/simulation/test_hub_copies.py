@@ -2,7 +2,9 @@
 
 import pytest
 
+from riverbend import ConflictError
 from riverbend.protocol import hub_calls
+from riverbend.protocol.encoding import encode
 from tests.simulation.fakes import SNAPSHOT_IDS, FakeCredentials
 from tests.simulation.hub_loss_campaign import HubLossChecker, HubLossWorkload
 from tests.simulation.test_envelope_scenarios import DATASET, OWNER, open_scenario
@@ -39,6 +41,18 @@ def test_a_result_survives_a_restore_of_a_hospital_and_then_of_the_hub(scenario,
         scenario.simulation.run_for(15)
     status = call_hub(scenario, *read)
     assert (status.answers, status.partials) == (expected.answers, expected.partials)
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="the partial is not yet fetched")
+def test_a_result_survives_a_restore_of_the_hub_during_the_fetch(scenario):
+    deployment = scenario.deployment
+    backups = {group: deployment.create_backup(group) for group in (OWNER, "hub")}
+    read = execute_run(scenario, (DATASET,))
+    scenario.is_lost = lambda body: body.startswith(encode("GetDeliveredPartial"), 1)
+    for group, backup in backups.items():
+        deployment.restore_backup(group, backup)
+        scenario.simulation.run_for(15)
+    assert call_hub(scenario, *read).state == "complete"
 
 
 def test_a_request_survives_a_restore_of_its_hospital_and_then_of_the_hub(scenario):
