@@ -4,6 +4,7 @@ import pytest
 
 from riverbend import ConflictError, UnavailableError
 from riverbend.hub.catalog import Catalog
+from riverbend.hub.state.commands import AddRequest
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import Answer, LostRecords, Outcome, ReturnedPartial
 from riverbend.protocol.ledger import OutcomeEntry
@@ -257,3 +258,19 @@ def test_a_result_with_a_lost_strict_value_survives(backup_index, owners, is_deb
             hub.reconnect("b", **fields)
     assert hub.admit_run().answers == ["delivered", "lost"]
     assert hub.report("b", answers=claims) == [Outcome.ACCEPTED]
+
+
+@pytest.mark.parametrize(
+    ("kinds", "expected"), [(["approve", "revoke"], "integrated"), ([], "pending")]
+)
+def test_a_request_that_is_submitted_again_regains_an_integration_with_an_outside_witness(
+    kinds, expected
+):
+    hub = HubHarness()
+    hub.restore(hub.empty_backup)
+    hub.reconnect("c", outcomes=[OutcomeEntry(hub.request_id, "integrated")])
+    hub.reconnect("a", endorsements=hub.endorse("a", "approve"))
+    hub.reconnect("b", endorsements=hub.endorse("b", *kinds))
+    hub.apply(AddRequest(hub.request, 0))
+    hub.record_outcomes("a")
+    assert hub.get_request_state() == expected

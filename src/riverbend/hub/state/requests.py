@@ -461,9 +461,22 @@ class RequestTable:
                 informed_owners.add(owner)
         for owner, _, outcome in rows:
             is_pending = self.find_state(request_id) == "pending"
-            if outcome and is_pending and self._may_witness(owner, request_id, outcome):
+            # The recovery, and the removals for which another hospital witnessed, may have ended.
+            if (
+                outcome
+                and is_pending
+                and (self._may_witness(owner, request_id, outcome) or self._is_endorsed(request_id))
+            ):
                 self._recover_outcome(request_id, outcome)
         self._decide_request(request_id)
+
+    def _is_endorsed(self, request_id: str) -> bool:
+        """Return whether every hospital has approved the request, whatever it decided later."""
+        query = (
+            "SELECT dataset_count = (SELECT COUNT(*) FROM endorsements WHERE request = sequence)"
+            " FROM requests WHERE id = ?"
+        )
+        return not self._rules.is_legacy and bool(self._store.fetch_value(query, request_id))
 
     def count_lost_run(self, request_id: str, run_id: str) -> None:
         """Count, once, a run whose admission the hub has lost."""
