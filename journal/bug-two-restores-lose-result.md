@@ -14,7 +14,7 @@ Another found it of the debits that were open at the upgrade from 0.1 or 0.2, so
 the backup that the upgrade requires has them, and fetching would copy every result of the year.
 
 **What remains.** A restore of the hub before that has finished. No disk then has the partial.
-The fetch takes a round trip per 8 partials, and no health check shows it: a model tester lost 750 of 900 results that way. There was no time left to add that
-check. `test_a_result_survives_a_restore_of_the_hub_during_the_fetch` is the expected failure.
+The fetch takes a round trip per 8 partials; a model tester lost 750 of 900 results that way while every check passed. So the leader is now unhealthy
+while a debit with a verdict lacks its partial. `test_a_result_survives_a_restore_of_the_hub_during_the_fetch` is the expected failure.
 
 **Test.** `tests/simulation/test_hub_copies.py`, and `test_the_partial_of_a_debit_that_is_open_at_the_upgrade_is_kept`.

@@ -73,6 +73,16 @@ def test_a_refused_strict_delivery_is_refunded_only_if_it_never_left(owner):
     assert (budget.spent, budget.held, budget.escrow_voided) == (0, 0, 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a settled debit shows its value")
+def test_no_value_is_shown_of_a_strict_debit_that_is_then_refunded(owner):
+    owner.set_policy(escrow_allowance=0)
+    position = hold_debit(owner)
+    owner.answer_claims()
+    [(_, plaintext)] = owner.state.debits.read_ledger(position, position)
+    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, [(position, SENDER)])
+    assert owner.state.debits.find_state("run") != "voided" or plaintext is None
+
+
 def test_no_page_of_an_export_lacks_the_values_that_a_later_refund_erased(owner):
     owner.set_policy(escrow_allowance=0)
     position = hold_debit(owner)

@@ -16,6 +16,10 @@ def scenario():
         yield scenario
 
 
+def fetches_partial(body):
+    return body.startswith(encode("GetDeliveredPartial"), 1)
+
+
 def call_hub(scenario, credentials, call):
     return scenario.run_task(scenario.workload._call(credentials, "hub", call))
 
@@ -48,11 +52,24 @@ def test_a_result_survives_a_restore_of_the_hub_during_the_fetch(scenario):
     deployment = scenario.deployment
     backups = {group: deployment.create_backup(group) for group in (OWNER, "hub")}
     read = execute_run(scenario, (DATASET,))
-    scenario.is_lost = lambda body: body.startswith(encode("GetDeliveredPartial"), 1)
+    scenario.is_lost = fetches_partial
     for group, backup in backups.items():
         deployment.restore_backup(group, backup)
         scenario.simulation.run_for(15)
     assert call_hub(scenario, *read).state == "complete"
+
+
+def test_a_hospital_is_unhealthy_until_it_has_fetched_its_partials(scenario, monkeypatch):
+    # The simulated replicas have no status.
+    monkeypatch.setattr("riverbend.node.base.Node.get_problems", lambda _: [])
+    backup = scenario.deployment.create_backup(OWNER)
+    execute_run(scenario, (DATASET,))
+    scenario.deployment.restore_backup(OWNER, backup)
+    for is_lost, expected in ((fetches_partial, True), (lambda _: False, False)):
+        scenario.is_lost = is_lost
+        scenario.simulation.run_for(15)
+        nodes = scenario.deployment.list_nodes(OWNER)
+        assert any("partials" in text for n in nodes for text in n.get_problems()) == expected
 
 
 def test_a_request_survives_a_restore_of_its_hospital_and_then_of_the_hub(scenario):

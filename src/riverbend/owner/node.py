@@ -162,6 +162,8 @@ class OwnerNode(Node):
             problems.append(f"the hub has not answered for {silence_seconds:.0f} s")
         if self._leader_tasks and self._session.is_syncing():
             problems.append("the hub may have lost receipts, which are being sent again")
+        if self._leader_tasks and self._session.is_fetching_partials():
+            problems.append("the partials of recovered debits are being fetched from the hub")
         if (stall_seconds := self.compute.get_stall_seconds()) > _MAX_STALL_SECONDS:
             problems.append(f"runs have made no progress for {stall_seconds:.0f} s")
         if (age_seconds := self.compute.get_queue_age_seconds()) > _MAX_QUEUE_AGE_SECONDS:

@@ -63,6 +63,12 @@ class HubSession:
         """Tell whether the hub may have lost receipts that this session has yet to send again."""
         return self._needs_sync and not (self._reports and self._reports.is_complete)
 
+    def is_fetching_partials(self) -> bool:
+        """Tell whether this session has yet to fetch the partial of a debit with a verdict."""
+        debits = self._state.debits
+        missing = debits.released_partials.list_missing(0, len(debits.outbox) + 1)
+        return bool(self._reports) and any(key not in debits.outbox for key, _ in missing)
+
     async def run_until_error(self) -> None:
         """Open the session and serve it. It starts from state, not from a cursor."""
         try:
