@@ -284,6 +284,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Six kinds of ordering were dropped or misbound](bug-orderings.md)
 - [A hospital that declined every run after a restore was healthy](bug-outdated-dataset-is-healthy.md)
 - [SQL that mixed patients through an outer or ASOF join was answered as other SQL](bug-outer-join-links.md)
+- [After a hub restore, a request that was submitted again changed from `integrated` to `rejected`](bug-outside-integration-is-dropped.md)
 - [After a hub power loss, an absent hospital that was not in a run kept it open](bug-outside-witness-stalls-run.md)
 - [An overflow in BETWEEN and other implicit casts silently gave NULL](bug-overflow-in-implicit-casts.md)
 - [Overlapping `certificate revoke` commands lost confirmed revocations](bug-overlapping-certificate-revocations.md)
@@ -359,6 +360,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [One wide run made most of a later burst fail, for the year](bug-setup-time-never-recovers.md)
 - [Totals shared their simulated noise](bug-shared-replicates.md)
 - [A shared scan revealed whether it had finished by its deadline](bug-shared-scan-interrupt.md)
+- [A data owner can see the value of a strict debit that is then refunded](bug-shown-strict-value-is-refunded.md)
 - [One seed of the network campaign never ended](bug-simulated-restores-never-end.md)
 - [A patient's slope of eGFR was refused as too complex](bug-slope-too-complex.md)
 - [With slow hub disks, one finished run blocked its hospital until that run's deadline](bug-slow-hub-repeats-envelope.md)
