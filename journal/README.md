@@ -211,6 +211,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [After a failed fsync, the next reboot lost the log or the database](bug-failed-fsync-leaves-hole.md)
 - [Noise alone made results state that they were biased](bug-false-bias-notice.md)
 - [A lost admission from a fast clock undid a removal after a restore and a reboot](bug-fast-clock-undoes-removal.md)
+- [A restored hospital's fetch of its partials is late to show, and delays runs (open)](bug-fetch-of-partials.md)
 - [A hub that was restored from a backup of 0.1 awaited no absent hospital](bug-first-release-backup-awaits-nobody.md)
 - [One follower's clock jump made its hospital decline valid runs](bug-follower-error-declines-runs.md)
 - [COALESCE of patient ids after two full joins lost patients](bug-full-join-coalesce.md)
@@ -258,6 +259,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [`revoke --keep-newest-key` revoked the new key](bug-keep-newest-key.md)
 - [Keys of 17 or 18 digits came back as other numbers](bug-large-keys-rounded.md)
 - [One researcher's valid runs or requests made the hub unavailable](bug-large-submissions-stall-hub.md)
+- [After a hub restore, an approval without effect is shown (open)](bug-late-approval-after-restore.md)
 - [One late run reserved a default dataset's whole budget](bug-late-run-reserves-whole-budget.md)
 - ["The latest matching visit" returned the wrong row, and one patient switched that on for all](bug-latest-match.md)
 - [A hospital whose leader alone could not reach the hub was excluded without limit](bug-leader-cut-off-from-hub.md)
@@ -309,6 +311,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [An approval that was refused applied when a paused follower resumed](bug-refused-approval-applies-later.md)
 - [Runs that got a definite refusal were executed and charged](bug-refused-runs-are-charged.md)
 - [A hub restore lost the results that a removal had ended while they were `delivering`](bug-removal-during-delivery-loses-result.md)
+- [A removal just after a deadline gives an exclusion two records (open)](bug-removal-during-expiry.md)
 - [After a hub restore, a removal or a power loss refunded a partial that had been read](bug-removal-refunds-released-partial.md)
 - [`group remove` could take away the only copies of a dataset](bug-removal-takes-snapshot-copies.md)
 - [A removal that preceded every answer of a run had no witness](bug-removal-without-witness.md)

@@ -6,6 +6,7 @@ import itertools
 
 import aiohttp
 
+from riverbend import ConflictError
 from riverbend.console.server import serve_console
 from riverbend.deploy.backup import create_backup, restore_backup
 from tests.deploy.waiting import wait_until
@@ -75,5 +76,7 @@ def restore_hospital_afterward(cluster, backup_directory):
     addresses = [cluster.wait_until_reachable(name).address for name in names]
     with cluster.connect("hospital-01-operator") as operator:
         for address in addresses[:2]:
-            operator.vouch(address)
+            # With all replicas running, the group also recovers by itself, and may be first.
+            with contextlib.suppress(ConflictError):
+                operator.vouch(address)
     cluster.wait_until_ready()

@@ -27,8 +27,8 @@ DATASET = "hospital-01/visits"
 CALENDAR_PATCH = """
 import os
 from riverbend.owner.leader import years
-get_real_year = years._get_utc_year
-years._get_utc_year = lambda time: get_real_year(time) - (not os.path.exists({marker!r}))
+get_real_year = years.get_utc_year
+years.get_utc_year = lambda time: get_real_year(time) - (not os.path.exists({marker!r}))
 """
 
 

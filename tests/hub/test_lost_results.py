@@ -184,6 +184,22 @@ def test_a_removal_that_precedes_every_answer_survives():
     assert hub.report("b", session=0, answers=build_query(run)) == [Outcome.REFUSED]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the witness records two reasons")
+def test_a_removal_between_an_expiry_and_its_closure_survives():
+    hub = HubHarness().integrate()
+    backup, run = hub.create_backup(), hub.admit_run()
+    hub.answer("a", run, partial=b"a")
+    hub.apply_batch(expired_run_ids=[run.id])
+    hub.set_membership("b", is_removed=True)
+    outcomes = hub.record_outcomes("a")
+    expected = hub.get_run(run).answers
+    hub.restore(backup)
+    hub.reconnect("b")
+    return_partial(hub, "a", run, outcomes=outcomes)
+    assert not hub.state.verdicts.is_lost(run.id)
+    assert hub.admit_run().answers == expected
+
+
 def test_the_reason_of_a_late_decline_after_a_reboot_survives():
     hub = HubHarness().integrate()
     backup, run = hub.create_backup(), hub.admit_run()

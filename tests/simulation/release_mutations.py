@@ -97,6 +97,7 @@ RELEASE_BUGS = {
     "sending a strict partial with its claim": (
         "before its settlement",
         (reports, "build_claim", "debit.entry.is_escrow or debit.is_settled", "True"),
+        (ReportStream, "_is_receipted", "not debit.entry.is_escrow", "False"),
     ),
     "forgetting voided escrow": (
         "exceed the allowance",
