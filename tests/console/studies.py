@@ -76,7 +76,7 @@ def restore_hospital_afterward(cluster, backup_directory):
     addresses = [cluster.wait_until_reachable(name).address for name in names]
     with cluster.connect("hospital-01-operator") as operator:
         for address in addresses[:2]:
-            # With all replicas running, the group also recovers by itself, and may be first.
+            # A follower that stored nothing since its backup is current, and refuses a vouch.
             with contextlib.suppress(ConflictError):
                 operator.vouch(address)
     cluster.wait_until_ready()
