@@ -194,10 +194,35 @@ def test_a_rare_combination_does_not_fill_the_cells_of_unused_key_values():
     assert combine_partials(release, [totals], 10 * EPSILON, {}).rows == [{"x": 500}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an interval is that of its cell")
-def test_the_interval_of_the_last_row_covers_a_cell_that_noise_hides():
-    table = combine_counts_by_sex(LATEST_COUNT, [1000] * 10 + [2] + [0] * 5, [0] * 16)
-    assert is_covered(table.intervals[0]["x"], 2)
+@pytest.mark.parametrize(
+    "query",
+    [
+        LATEST_COUNT,
+        "SELECT DISTINCT ON (sex) sex, n AS x FROM cells ORDER BY sex, age DESC",
+        """SELECT x FROM (SELECT n AS x, rank() OVER (ORDER BY age DESC) AS r FROM cells
+            WHERE sex = 'F') WHERE r = 1""",
+        f"SELECT a.age, x FROM cells a, ({LATEST_COUNT})",
+        f"({LATEST_COUNT}) UNION ALL SELECT sum(n) FROM cells",
+    ],
+)
+def test_the_interval_of_the_last_row_covers_a_cell_that_noise_hides(query):
+    table = combine_counts_by_sex(query, [1000] * 10 + [2] + [0] * 5, [0] * 16)
+    assert all(is_covered(table.intervals[0]["x"], count) for count in (2, 1000))
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT age, n AS x FROM cells WHERE sex = 'F' ORDER BY age DESC LIMIT 1",
+        "SELECT 'age ' || age, n AS x FROM cells WHERE sex = 'F' ORDER BY age DESC LIMIT 1",
+        "SELECT n AS x FROM cells WHERE sex = 'F' ORDER BY age LIMIT 1",
+        "SELECT n AS x FROM cells WHERE sex = 'F' ORDER BY n DESC LIMIT 1",
+    ],
+)
+def test_a_row_whose_cell_is_shown_or_certain_keeps_its_interval(query):
+    table = combine_counts_by_sex(query, [1000] * 10 + [2] + [0] * 5, [0] * 16)
+    low, high = table.intervals[0]["x"]
+    assert 990 < low < 1000 < high < 1010
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sum of 0 may have rows")

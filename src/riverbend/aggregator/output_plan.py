@@ -37,6 +37,7 @@ from riverbend.aggregator.measures import (
 from riverbend.aggregator.order_bounds import OrderBounds, list_certain_keys
 from riverbend.aggregator.ranges import Flags, Floats, Indexes, sort_rows
 from riverbend.aggregator.totals import ResultColumn, Totals
+from riverbend.aggregator.unidentified_rows import find_identifying_names, widen_unidentified_rows
 from riverbend.aggregator.windows import (
     RANK_FUNCTIONS,
     execute_group,
@@ -103,6 +104,9 @@ class _Executor:
         # The table index and measure of each column that is an unchanged measure.
         self._measures: dict[str, tuple[int, Measure]] = {}
         self._rank_names: set[str] = set()
+        # The ranks whose order has no noise, and whether a filter has read one of them.
+        self._key_rank_names: set[str] = set()
+        self._has_key_rank_filter = False
         value_count = max(totals.release.value_count, expected_pair_count // _PAIRS_PER_VALUE)
         self.width = choose_width(value_count)
         self.max_pair_count = 0
@@ -161,7 +165,7 @@ class _Executor:
                 return self._execute_subquery(relation, join)
             case Group():
                 return execute_group(self.evaluator, relation, *self._mask_rows(relation.input))
-        return _select_rows(*self._mask_rows(relation))
+        return self._select_rows(*self._mask_rows(relation))
 
     def _mask_rows(self, relation: Relation) -> tuple[Table, Flags]:
         """Return the rows that may pass relation's last filters, and the mask of those filters."""
@@ -178,13 +182,35 @@ class _Executor:
         if isinstance(relation, Project):
             return self._project_columns(relation, table), mask
         if isinstance(relation, Window):
-            ranks = (item for item in relation.functions if item.function in RANK_FUNCTIONS)
-            self._rank_names.update(item.output.name for item in ranks)
+            names = [
+                item.output.name for item in relation.functions if item.function in RANK_FUNCTIONS
+            ]
+            self._rank_names.update(names)
+            if not table.select_columns(*(key.expression for key in relation.order_by)).bounds:
+                self._key_rank_names.update(names)
             return execute_window(self.evaluator, relation, table, mask), mask
         mask = mask & self.evaluator.evaluate_mask(relation.condition, table)
+        if self._key_rank_names & get_column_names(relation.condition):
+            self._has_key_rank_filter = True
         table = empty_cells.filter_presences(self.evaluator, table, relation.condition)
         rows = np.flatnonzero(mask.any(axis=1))
         return (table, mask) if len(rows) == len(mask) else (table.take_rows(rows), mask[rows])
+
+    def _select_rows(self, table: Table, mask: Flags) -> Table:
+        """Return the rows of table that the estimates in mask select."""
+        if mask.all():
+            return table
+        if self._has_key_rank_filter:
+            names = find_identifying_names(self._totals.release)
+            if (widened := widen_unidentified_rows(table, mask, names)) is not table:
+                table = widened
+                for name in table.bounds:
+                    self._measures.pop(name, None)
+        return replace(
+            table.take_rows(np.flatnonzero(mask[:, 0])),
+            has_uncertain_rows=table.has_uncertain_rows or bool(find_uncertain_rows(mask).any()),
+            selected_share=table.selected_share * _compute_share(mask),
+        )
 
     def _scan_cells(self, scan: Scan) -> Table:
         totals, table_index = self._totals, scan.table_index
@@ -231,6 +257,8 @@ class _Executor:
             self._measures[name] = self._measures[source]
         if source in self._rank_names:
             self._rank_names.add(name)
+        if source in self._key_rank_names:
+            self._key_rank_names.add(name)
 
     def _concatenate_branches(
         self, outputs: Sequence[Column], branches: Sequence[tuple[Table, Sequence[Expression]]]
@@ -264,7 +292,7 @@ class _Executor:
 
     def _join_tables(self, join: Join, left: Table, is_subquery: bool = False) -> JoinResult:
         possible_right, right_mask = self._mask_rows(join.right)
-        right = _select_rows(possible_right, right_mask)
+        right = self._select_rows(possible_right, right_mask)
         left_rows, right_rows = self._find_candidate_pairs(join.condition, left, right)
         self.max_pair_count = max(self.max_pair_count, len(left_rows))
         mask = right_mask[right_mask[:, 0]][right_rows]
@@ -342,17 +370,6 @@ class _Executor:
         columns = [self.evaluator.evaluate_estimate(item, table) for item in expressions]
         keys = np.column_stack([np.zeros(table.row_count), *columns])
         return [tuple(key) for key in np.where(np.isnan(keys), math.inf, keys).tolist()]
-
-
-def _select_rows(table: Table, mask: Flags) -> Table:
-    """Return the rows of table that the estimates in mask select."""
-    if mask.all():
-        return table
-    return replace(
-        table.take_rows(np.flatnonzero(mask[:, 0])),
-        has_uncertain_rows=table.has_uncertain_rows or bool(find_uncertain_rows(mask).any()),
-        selected_share=table.selected_share * _compute_share(mask),
-    )
 
 
 def _compute_share(mask: Flags, omitted_count: int = 0) -> float:

@@ -202,7 +202,22 @@ def _bind_cast(block: QueryBlock, node: exp.Cast) -> Expression:
         magnitude = 10 ** int(precision) if precision.isdecimal() and len(precision) < 3 else 10**38
     if magnitude and block.checks_overflow:
         block.compilation.checks.overflow.declare_magnitude(result, block.relation, magnitude)
+    if magnitude and magnitude < build.MAX_INTEGER and isinstance(node, exp.TryCast):
+        low = -magnitude if target == INTEGER else 1 - magnitude
+        return _nullify_outside_range(block, result, low, magnitude - 1)
     return result
+
+
+def _nullify_outside_range(block: QueryBlock, value: Expression, low: int, high: int) -> Expression:
+    """Return NULL where the representation of `value` is below `low` or above `high`."""
+    domain = block.compilation.inference.infer_domain(value, block.relation)
+    if low <= domain.low and domain.high <= high:
+        return value
+    is_within_range = build.make_and(
+        build.make_comparison("greater_equal", value, Constant(low, value.type)),
+        build.make_comparison("less_equal", value, Constant(high, value.type)),
+    )
+    return build.make_case(is_within_range, value, build.NULL)
 
 
 def _parse_decimal(text: Expression, target: ValueType) -> Expression:
