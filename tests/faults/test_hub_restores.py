@@ -234,11 +234,10 @@ def test_a_run_that_every_hospital_declined_is_never_charged(network, is_run_in_
     network.restore_hub(backup_paths)
     for name in (A, B):
         network.wait_until_synced(name)
-    if is_run_in_backup:
-        assert rika.wait_for_result(run.id).excluded == expected
-    else:
-        with pytest.raises(ConflictError, match="lost the result"):
-            rika.submit_run(request_id, idempotency_key="key", deadline_seconds=3600)
+    if not is_run_in_backup:
+        options = {"idempotency_key": "key", "deadline_seconds": 3600}
+        assert rika.submit_run(request_id, **options).state == "failed"
+    assert rika.wait_for_result(run.id).excluded == expected
     assert network.get_spent() == spent
 
 
@@ -254,10 +253,23 @@ def test_a_lost_revocation_never_reads_as_an_approval(network):
         network.restore_hub(backup_paths)
         network.wait_until_synced(B)
         assert list_decision_states() == ["unknown", "approved"]
-        summary = rika.list_requests()[0]
-        assert (summary.approval_count, summary.unknown_decision_count) == (1, 1)
+        with (
+            connect(network.cluster.get_profile_path("rika"), timeout_seconds=3) as client,
+            pytest.raises(UnavailableError, match=f"{A} has not connected since"),
+        ):
+            client.list_requests()
     network.wait_until_synced(A)
     assert list_decision_states() == ["revoked", "approved"]
+
+
+def test_a_list_counts_no_approval_of_a_hospital_that_is_absent_since_a_reboot(network):
+    network.integrate_request()
+    with network.pause_hospital(A):
+        network.reboot_hub()
+        network.wait_until_synced(B)
+        summary = network.rika.list_requests()[0]
+        assert (summary.approval_count, summary.unknown_decision_count) == (1, 1)
+    network.wait_until_synced(A)
 
 
 def test_after_a_restore_runs_wait_until_an_absent_hospital_is_abandoned(network):

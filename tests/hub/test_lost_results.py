@@ -171,24 +171,30 @@ def test_the_reason_not_upgraded_survives_the_upgrade_of_the_hospital(backup_age
     assert hub.admit_run().answers == ["delivered", "not_upgraded"]
 
 
-def test_a_removal_that_precedes_every_answer_survives():
+@pytest.mark.parametrize("absent_owners", ["", "cd"])
+def test_a_removal_that_precedes_every_answer_survives(absent_owners):
     hub = HubHarness().integrate()
+    for owner in absent_owners:
+        hub.reconnect(owner)
     backup, run = hub.create_backup(), hub.admit_run()
     hub.set_membership("b", is_removed=True)
     outcomes = hub.record_outcomes("a")
     hub.answer("a", run, partial=b"a")
     hub.restore(backup)
+    for owner in absent_owners:
+        hub.reconnect(owner)
     hub.reconnect("b", answers=build_query(run))
     return_partial(hub, "a", run, outcomes=outcomes)
     assert hub.admit_run().answers == ["delivered", "removed"]
     assert hub.report("b", session=0, answers=build_query(run)) == [Outcome.REFUSED]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the witness records two reasons")
-def test_a_removal_between_an_expiry_and_its_closure_survives():
+@pytest.mark.parametrize("is_run_in_backup", [False, True])
+def test_a_removal_between_an_expiry_and_its_closure_survives(is_run_in_backup):
     hub = HubHarness().integrate()
     backup, run = hub.create_backup(), hub.admit_run()
     hub.answer("a", run, partial=b"a")
+    backup = hub.create_backup() if is_run_in_backup else backup
     hub.apply_batch(expired_run_ids=[run.id])
     hub.set_membership("b", is_removed=True)
     outcomes = hub.record_outcomes("a")
@@ -226,15 +232,45 @@ def test_the_decline_restored_is_rebuilt_unless_an_envelope_may_have_left(may_ha
     assert may_have_left or hub.get_run(run).answers == ["delivered", "restored"]
 
 
-def test_a_run_that_every_hospital_has_missed_is_not_computed_again():
+@pytest.mark.parametrize("absent_owners", ["", "cd"])
+@pytest.mark.parametrize("has_held_debit", [False, True])
+def test_a_run_that_every_hospital_has_missed_is_not_computed_again(absent_owners, has_held_debit):
     hub = HubHarness().integrate()
+    for owner in absent_owners:
+        hub.reconnect(owner)
     backup = hub.create_backup()
-    hub.close_run(hub.admit_run())
+    hub.close_run(run := hub.admit_run())
     outcomes = hub.record_outcomes("b")
     hub.restore(backup)
-    hub.reconnect("a")
+    request_ids = {run.id: hub.request_id} if has_held_debit else {}
+    hub.reconnect("a", answers=build_query(run) * has_held_debit, request_ids=request_ids)
     hub.reconnect("b", outcomes=outcomes)
-    assert isinstance(hub.admit_run(), ConflictError)
+    for owner in absent_owners:
+        hub.reconnect(owner)
+    hub.reopen()
+    for _ in range(2):
+        run = hub.admit_run()
+        assert (run.state, run.answers) == ("failed", ["deadline", "deadline"])
+    assert hub.report("a", answers=build_query(run)) == [Outcome.REFUSED]
+    assert hub.state.requests.load_quota(hub.request_id).run_count == 1
+
+
+@pytest.mark.parametrize("record", ["decline", "none", "held debit", "settled debit"])
+def test_a_lost_run_is_rebuilt_as_failed_only_if_every_hospital_is_known_to_be_excluded(record):
+    hub, run = lose_run("before the run")
+    hub.reconnect("a", answers=[Answer(run.id, "request_cap")])
+    fields = {
+        "decline": {"answers": [Answer(run.id, "budget_exhausted")]},
+        "held debit": {"answers": build_query(run)},
+        "settled debit": {"verdicts": {run.id: True}},
+    }
+    hub.reconnect("b", **fields.get(record, {}))
+    if record.endswith("debit"):
+        assert isinstance(hub.admit_run(datasets=("a/visits",)), ConflictError)
+    if record == "decline":
+        assert hub.admit_run().answers == ["request_cap", "budget_exhausted"]
+    else:
+        assert isinstance(hub.admit_run(), ConflictError)
 
 
 def test_a_result_survives_the_removal_of_a_hospital_whose_strict_debit_is_settled():
@@ -290,3 +326,39 @@ def test_a_request_that_is_submitted_again_regains_an_integration_with_an_outsid
     hub.apply(AddRequest(hub.request, 0))
     hub.record_outcomes("a")
     assert hub.get_request_state() == expected
+
+
+@pytest.mark.parametrize("outcome", ["rejected", "withdrawn"])
+def test_an_outside_integration_does_not_override_another_outcome(outcome):
+    hub = HubHarness()
+    hub.restore(hub.empty_backup)
+    hub.reconnect("c", outcomes=[OutcomeEntry(hub.request_id, "integrated")])
+    hub.reconnect("a", endorsements=hub.endorse("a", "approve"))
+    outcomes = [OutcomeEntry(hub.request_id, outcome)]
+    hub.reconnect("b", endorsements=hub.endorse("b", "approve", "revoke"), outcomes=outcomes)
+    hub.apply(AddRequest(hub.request, 0))
+    assert hub.get_request_state() == outcome
+
+
+@pytest.mark.parametrize("is_request_in_backup", [False, True])
+@pytest.mark.parametrize("owners", ["ab", "ba"])
+@pytest.mark.parametrize("expected", ["approved", "pending"])
+def test_a_restore_keeps_whether_an_approval_preceded_the_rejection(
+    expected, owners, is_request_in_backup
+):
+    hub = HubHarness()
+    backup = hub.create_backup() if is_request_in_backup else hub.empty_backup
+    endorsements = {"a": hub.endorse("a", "reject"), "b": hub.endorse("b", "approve")}
+    for owner in "ba" if expected == "approved" else "ab":
+        hub.report(owner, endorsements=endorsements[owner])
+    outcomes = {owner: hub.record_outcomes(owner) for owner in "ab"}
+    before = Catalog(hub.state).get_request_status(1)
+    assert (before.state, before.decisions["b/visits"].state) == ("rejected", expected)
+    hub.restore(backup)
+    for owner in owners:
+        # In both ledgers, the decision precedes the outcome.
+        hub.reconnect(
+            owner, endorsements=endorsements[owner], outcomes=outcomes[owner], outcome_positions=[2]
+        )
+    hub.apply(AddRequest(hub.request, 0))
+    assert Catalog(hub.state).get_request_status(1) == before

@@ -40,6 +40,18 @@ def test_a_result_survives_although_a_hospital_has_not_committed_its_verdict():
     assert not hub.state.verdicts.is_lost(run.id)
 
 
+@mark_known_issue("no hospital keeps the document of a run to which it gave no partial")
+def test_a_failed_run_since_the_backup_is_readable_without_another_submission():
+    hub = HubHarness().integrate()
+    backup = hub.create_backup()
+    hub.close_run(run := hub.admit_run())
+    outcomes = hub.record_outcomes("b")
+    hub.restore(backup)
+    hub.reconnect("a")
+    hub.reconnect("b", outcomes=outcomes)
+    assert not hub.state.verdicts.is_lost(run.id)
+
+
 @mark_known_issue("an envelope whose exclusion no awaited hospital has may have been released")
 @pytest.mark.parametrize("witness", ["silent", "abandoned", "unknown to every member"])
 def test_an_excluded_hospital_is_not_charged(witness):
@@ -107,7 +119,6 @@ def test_a_revoked_member_reads_no_request_while_the_witnesses_are_absent(synced
         assert hub.state.store.revocations.is_revoked(caller)
 
 
-@mark_known_issue("decisions stay readable during a recovery")
 def test_a_list_omits_no_request_that_an_absent_hospital_will_return():
     hub, caller = HubHarness().integrate(), Identity("admin", "admin", "", b"key", "1", 0)
     hub.restore(hub.empty_backup)

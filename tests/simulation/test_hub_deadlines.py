@@ -69,7 +69,6 @@ def test_the_slow_clock_of_an_absent_replica_closes_no_run_early():
         assert run_id not in deployment.get_leader_state("hub").runs.running
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one clock stamps a run")
 def test_the_correction_of_one_slow_clock_during_an_outage_closes_no_run_early():
     with open_scenario(0) as scenario:
         deployment, simulation = scenario.deployment, scenario.simulation

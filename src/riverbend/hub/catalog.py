@@ -104,8 +104,9 @@ class Catalog:
     def list_requests(
         self, caller: Identity, call: hub_calls.ListRequests
     ) -> list[hub_calls.RequestRow]:
-        """Answer ListRequests."""
-        self._check_revocations_returned(caller)
+        """Answer ListRequests. During a recovery, any list could omit a lost request."""
+        if error := self._state.owners.find_recovery_error():
+            raise error
         before = self.find_request(caller, call.before) if call.before else 2**62
         rows = self._query_known_decisions(
             "SELECT id, title, author, requests.state, epsilon, max_runs, run_count, dataset_count,"

@@ -2,7 +2,8 @@
 
 A replica that has restarted, paused or been cut off commits a request, and every replica answers
 with the time that remains by its own timers. A delay only lengthens such a time, so each adopts the
-shortest. Wall clocks decide only for a run that no replica has timed, and then the slowest does.
+shortest. Wall clocks decide only for a run that no replica has timed. Each is then compared with
+its own machine's last answer, or else with the admission, and the longest remaining time counts.
 If a machine does not answer, its clock may have stamped the run, which then gets a whole deadline.
 Deadlines.track_runs has another rule for the runs that precede a known loss of history.
 """
@@ -66,8 +67,9 @@ class DeadlineExchange:
             self._has_work.set()
         self._clock_offsets[command.store.name] = command.sent_at - self._get_unix_milliseconds()
         if not self._needs_request and len(self._clock_offsets) >= self._count_machines():
-            offset = min(self._clock_offsets.values())
-            self._deadlines.time_by_wall_clock(self._get_unix_milliseconds() + offset)
+            now = self._get_unix_milliseconds()
+            clocks = {name: now + offset for name, offset in self._clock_offsets.items()}
+            self._deadlines.time_by_wall_clocks(clocks)
 
     async def wait_until_timed(self) -> None:
         """Return once this replica knows the deadline of every running run."""

@@ -29,6 +29,11 @@ def _get_duration_seconds(run: Run) -> float:
     return (run.deadline_milliseconds - run.waited_milliseconds) / 1000
 
 
+def _get_admission_stamp(run: Run) -> int:
+    """Return the expiry in Unix milliseconds, by the clock that admitted run."""
+    return run.admitted_at + run.deadline_milliseconds - run.waited_milliseconds
+
+
 class Deadlines:
     """The expiry times of the running runs. on_due is called while list_due_runs returns any."""
 
@@ -86,8 +91,8 @@ class Deadlines:
                 self.track_run(run, is_replayed=True)
         # A lost history may have shown that these runs ended, so the fastest clock closes them.
         for run_id in sorted(self.untimed_run_ids | self._restarted_run_ids):
-            if self._state.verdicts.precedes_loss(running[run_id]):
-                self._time_run(running[run_id], self._get_unix_milliseconds())
+            if self._state.verdicts.precedes_loss(run := running[run_id]):
+                self._time_run(run, _get_admission_stamp(run) - self._get_unix_milliseconds())
 
     def get_age_seconds(self, run: Run) -> float:
         """Return the time since the submission of a tracked run."""
@@ -114,14 +119,20 @@ class Deadlines:
         self._restarted_run_ids |= self.untimed_run_ids
         self.untimed_run_ids.clear()
 
-    def time_by_wall_clock(self, unix_milliseconds: int) -> None:
-        """Derive the expiry times of the untimed runs from their admitted_at."""
-        for run_id in sorted(self.untimed_run_ids | self._restarted_run_ids):
-            self._time_run(self._state.runs.running[run_id], unix_milliseconds)
+    def time_by_wall_clocks(self, clocks: dict[str, int]) -> None:
+        """Give each untimed run the longest time that remains by any machine's clock and stamp."""
+        if not (run_ids := sorted(self.untimed_run_ids | self._restarted_run_ids)):
+            return
+        stamps = {name: self._state.expiry_stamps.load_stamps(name) for name in clocks}
+        for run in map(self._state.runs.running.__getitem__, run_ids):
+            milliseconds = max(
+                stamps[name].get(run.sequence, _get_admission_stamp(run)) - clock
+                for name, clock in clocks.items()
+            )
+            self._time_run(run, milliseconds)
 
-    def _time_run(self, run: Run, unix_milliseconds: int) -> None:
-        age_seconds = (unix_milliseconds - run.admitted_at) / 1000
-        self._shorten_time(run, max(_get_duration_seconds(run) - age_seconds, 0))
+    def _time_run(self, run: Run, remaining_milliseconds: int) -> None:
+        self._shorten_time(run, max(remaining_milliseconds / 1000, 0))
 
     def _shorten_time(self, run: Run, remaining_seconds: float) -> None:
         self.untimed_run_ids.discard(run.id)

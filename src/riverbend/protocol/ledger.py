@@ -245,6 +245,7 @@ class OutcomeEntry(_Entry, frozen=True):
         "hospital_admitted",
     ]
     # The excluded owners that were offered the run. Only their debits are voided.
+    # For a rejected or withdrawn request: the recording hospital, if the hub lacked its decision.
     excluded_owners: tuple[Name, ...] = ()
 
 

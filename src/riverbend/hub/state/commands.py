@@ -116,7 +116,7 @@ class OpenStore(Command, frozen=True):
 
 
 class ShareDeadlines(Command, frozen=True):
-    """Tell the other replicas one's timers; see deadline_exchange.py. It changes no state."""
+    """Tell the other replicas one's timers; see deadline_exchange.py and expiry_stamps.py."""
 
     store: StoreSession
     is_request: bool

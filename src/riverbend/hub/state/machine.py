@@ -18,6 +18,7 @@ from riverbend.hub.state import (
     upgrade,
     verdicts,
 )
+from riverbend.hub.state.expiry_stamps import ExpiryStamps
 from riverbend.hub.state.lost_results import LostResults
 from riverbend.hub.state.rules import Rules
 from riverbend.hub.state.run import DELIVERED, Run, build_loss_error
@@ -93,6 +94,7 @@ class HubState:
             store, self.owners, self.notices, self.rules, self.on_request_change
         )
         self.runs = runs.RunTable(store, self.on_run_change)
+        self.expiry_stamps = ExpiryStamps(store)
         self.lost_results = LostResults(store, self.runs, self.requests, self.owners, self.blobs)
         self.verdicts = verdicts.VerdictRule(
             store, self.runs, self.owners, self.notices, self.blobs, self.rules, self.lost_results
@@ -178,6 +180,8 @@ class HubState:
                 self._open_store(command)
             case commands.ShareDeadlines():
                 self.blobs.check_session(command.store)
+                sequences = {run.sequence for run in self.runs.running.values()}
+                self.expiry_stamps.save_stamps(command, sequences)
                 self.on_deadlines(command)
             case commands.EndGracePeriod():
                 self.blobs.check_session(command.store)
@@ -189,15 +193,7 @@ class HubState:
             case commands.DrawChangeNumber():
                 return self.membership.draw_number(command.started_at)
             case commands.SetOwnerMembership():
-                if command.number:
-                    self.membership.apply_change(
-                        command.owner, command.is_removed, command.number, command.admin
-                    )
-                else:
-                    self.owners.set_removed(command.owner, command.is_removed)
-                if command.is_removed and command.abandons_records:
-                    self._abandon_owner(command.owner)
-                self._exclude_removed_owner(command.owner, command.awaits_deliveries)
+                self._set_membership(command)
             case commands.FinishRemoval():
                 if command.number in (0, self.membership.get_change(command.owner).number):
                     self._exclude_removed_owner(command.owner, awaits_deliveries=False)
@@ -239,10 +235,12 @@ class HubState:
         quotas: dict[str, requests.RunQuota],
         are_all_synced: bool,
     ) -> RunEntry:
+        reasons = None
         if self.verdicts.is_lost(admission.run_id):
             if self.lost_results.may_rebuild(admission.run_id):
                 self._check_recovery(admission)
-            raise build_loss_error(admission.run_id)
+            if not (reasons := self.lost_results.find_failure_reasons(admission)):
+                raise build_loss_error(admission.run_id)
         if entry := self.runs.find_entry(admission.run_id):
             if entry.fingerprint != admission.fingerprint:
                 raise ConflictError(
@@ -260,11 +258,18 @@ class HubState:
             self._check_owners_synced(admission)
         if admission.attempt_id:
             self.requests.check_attempt(admission.attempt_id, quota.state)
-        quota.count_run()
+        is_counted = reasons and self.requests.has_counted_lost_run(
+            admission.request_id, admission.run_id
+        )
+        if not is_counted:
+            quota.count_run()
         run = self.runs.add_run(admission, quota.sequence)
-        self.runs.exclude_owners(run, quota.revoked_owners, self.owners.removed_names)
-        for owner in run.list_owners("removed")[:1] if run.is_final else ():
-            self.verdicts.announce_removal(run, owner)
+        if reasons:
+            self.lost_results.rebuild_failure(run, reasons)
+        else:
+            self.runs.exclude_owners(run, quota.revoked_owners, self.owners.removed_names)
+            for owner in run.list_owners("removed")[:1] if run.is_final else ():
+                self.verdicts.announce_removal(run, owner)
         return RunEntry(run.sequence, run.researcher, admission.fingerprint, run, None, [])
 
     def _check_owners_synced(self, admission: commands.Admission) -> None:
@@ -296,6 +301,7 @@ class HubState:
         has_reported = self.owners.has_reported
         if all(map(has_reported, admission.owners)) and not all(map(has_reported, witnesses)):
             self.verdicts.mark_lost(run_id)
+            self.lost_results.prevent_rebuild(run_id)
             raise build_loss_error(run_id)
         raise error
 
@@ -329,6 +335,19 @@ class HubState:
             undelivered_run_ids=self.verdicts.list_undelivered_run_ids(owner),
             revocation_list=self.store.revocations.encoded or None,
         )
+
+    def _set_membership(self, command: commands.SetOwnerMembership) -> None:
+        owner = command.owner
+        was_member = owner not in self.owners.removed_names
+        if command.number:
+            self.membership.apply_change(owner, command.is_removed, command.number, command.admin)
+        else:
+            self.owners.set_removed(owner, command.is_removed)
+        if command.is_removed and was_member:
+            self.verdicts.exclude_announced_owner(owner)
+        if command.is_removed and command.abandons_records:
+            self._abandon_owner(owner)
+        self._exclude_removed_owner(owner, command.awaits_deliveries)
 
     def _exclude_removed_owner(self, owner: str, awaits_deliveries: bool) -> None:
         if owner not in self.owners.removed_names:
@@ -514,6 +533,7 @@ class HubState:
                 self.verdicts.apply_expiry(owner, entry)
             case "integrated" | "rejected" | "withdrawn" as outcome:
                 self.requests.apply_outcome(owner, entry.subject_id, outcome)
+                self.requests.discard_late_approval(owner, entry)
 
     def _commit_archive(self, command: commands.CommitArchive) -> None:
         self.blobs.check_session(command.store)

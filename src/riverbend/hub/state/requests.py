@@ -359,8 +359,35 @@ class RequestTable:
     def _announce_outcome(self, entry: OutcomeEntry) -> None:
         request_id = entry.subject_id
         self._execute("INSERT INTO tentative_outcomes VALUES (?, ?)", (request_id, entry.outcome))
-        self._notices.add_notices(self._get_decisions(request_id), entry)
+        for owner, state in self._get_decisions(request_id).items():
+            is_late = state == "pending" and entry.outcome != "integrated"
+            names = (owner,) if is_late and not self._rules.is_legacy else ()
+            self._notices.add_notices([owner], OutcomeEntry(request_id, entry.outcome, names))
         self._replace_witnesses(request_id)
+
+    def discard_late_approval(self, owner: str, entry: OutcomeEntry) -> None:
+        """Undo a resent approval of owner that reached a lost history only after entry."""
+        request_id = entry.subject_id
+        is_late = owner in entry.excluded_owners and entry.outcome != "integrated"
+        if not is_late or self._rules.is_legacy:
+            return
+        if self.find_state(request_id) not in (None, entry.outcome):
+            return
+        for sequence, encoded in self._execute(
+            "SELECT sequence, endorsement FROM deferred_reports WHERE request_id = ? AND owner = ?",
+            (request_id, owner),
+        ).fetchall():
+            if encoded and decode_endorsement(decode(encoded, Signed))[1].kind == "approve":
+                self._execute("DELETE FROM deferred_reports WHERE sequence = ?", (sequence,))
+        for (sequence,) in self._execute(
+            "UPDATE decisions SET state = 'pending', data_owner = '', reason = ''"
+            " WHERE request = (SELECT sequence FROM requests WHERE id = ?)"
+            " AND owner = ? AND state = 'approved' RETURNING request",
+            (request_id, owner),
+        ).fetchall():
+            query = "UPDATE requests SET approval_count = approval_count - 1 WHERE sequence = ?"
+            self._execute(query, (sequence,))
+            self._on_change(request_id)
 
     def _replace_witnesses(self, request_id: str) -> None:
         """Announce to all hospitals the outcome of a request whose own have left the network."""
@@ -459,15 +486,13 @@ class RequestTable:
                     self.record_decision(owner, signed)
             elif outcome != "integrated" and not self._rules.is_legacy:
                 informed_owners.add(owner)
-        for owner, _, outcome in rows:
-            is_pending = self.find_state(request_id) == "pending"
+        reported = [(owner, outcome) for owner, _, outcome in rows if outcome]
+        outcomes = [item for owner, item in reported if self._may_witness(owner, request_id, item)]
+        if reported and not outcomes and self._is_endorsed(request_id):
             # The recovery, and the removals for which another hospital witnessed, may have ended.
-            if (
-                outcome
-                and is_pending
-                and (self._may_witness(owner, request_id, outcome) or self._is_endorsed(request_id))
-            ):
-                self._recover_outcome(request_id, outcome)
+            outcomes = ["integrated"]
+        if outcomes and self.find_state(request_id) == "pending":
+            self._recover_outcome(request_id, outcomes[0])
         self._decide_request(request_id)
 
     def _is_endorsed(self, request_id: str) -> bool:
@@ -484,6 +509,11 @@ class RequestTable:
         if self._execute(query, (request_id, run_id)).rowcount:
             query = "UPDATE requests SET run_count = run_count + 1 WHERE id = ?"
             self._execute(query, (request_id,))
+
+    def has_counted_lost_run(self, request_id: str, run_id: str) -> bool:
+        """Return whether count_lost_run has counted the run."""
+        query = "SELECT 1 FROM lost_admissions WHERE request_id = ? AND run_id = ?"
+        return bool(self._store.fetch_value(query, request_id, run_id))
 
     def release_excess_run(self, request_id: str) -> bool:
         """Subtract one run from a count above max_runs, and return whether it was above."""

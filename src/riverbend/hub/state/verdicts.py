@@ -300,6 +300,12 @@ class VerdictRule:
 
     # Removals
 
+    def exclude_announced_owner(self, owner: str) -> None:
+        """Keep the reason that the witnesses are committing for an owner that was just removed."""
+        for run in list(self._runs.inboxes[owner].values()):
+            if run.stage == Stage.ANNOUNCED and not self._rules.is_legacy:
+                self._exclude_late_owner(run, owner)
+
     def exclude_owner(self, owner: str, undelivered_answer: str = "removed") -> None:
         """Stop waiting for a removed owner. An empty undelivered_answer keeps accepted claims."""
         for run in list(self._runs.unfinished.values()):
@@ -419,11 +425,11 @@ class VerdictRule:
         absent_owners = {*run.list_owners(PENDING), *self._owners.removed_names}
         witnesses = [owner for owner in run.owners if owner not in absent_owners]
         witnesses.sort(key=run.is_charged, reverse=True)
-        if len(witnesses) < (1 if self._rules.is_legacy else _WITNESS_COUNT):
-            witnesses += self.list_outside_witnesses(run.owners)
-        if len(witnesses) < _WITNESS_COUNT and not self._rules.is_legacy:
-            return witnesses + self._list_pending_members(run)
-        return witnesses[:_WITNESS_COUNT]
+        if len(witnesses) >= (1 if self._rules.is_legacy else _WITNESS_COUNT):
+            return witnesses[:_WITNESS_COUNT]
+        witnesses = (witnesses + self.list_outside_witnesses(run.owners))[:_WITNESS_COUNT]
+        # The outside witnesses may be down.
+        return witnesses if self._rules.is_legacy else witnesses + self._list_pending_members(run)
 
     def _are_witnesses_synced(self, run: Run) -> bool:
         names = run.owners
