@@ -24,6 +24,8 @@ Each case has two histories with equal reachable disks.
   second would let one paused hospital stall all runs, which the brief forbids.
 - **An exclusion that no witness committed.** The envelope was refused, or was read. The budget needs the charge. Waiting for a witness at the deadline would let paused hospitals stall the run.
 - **A hospital that joined after the backup, while the members that would [record it](bug-new-witness-not-awaited.md) were down.** It exists, or never joined.
+- **A request that no hospital has decided** is not such a case, and is open. Hospitals could commit every submitted request before it is acknowledged. That was not tried:
+  any researcher could then fill their disks with 512 KiB per call, and submitting the same file again gives the same request.
 - **A reason while its witness is absent.** A hospital that is cut off has declined, and only the absent witness knows whether the run showed that, `deadline` or `removed`. So the read waits.
 
 ## Tests

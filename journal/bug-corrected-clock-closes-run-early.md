@@ -1,16 +1,19 @@
-# Correcting a slow hub clock across a restart of the whole hub closes open runs early (open)
+# Correcting a slow hub clock across a restart of the whole hub closed open runs early
 
-An independent model tester of the core found it: a run of 90 s ended within 15 s. The excluded hospitals are not charged.
+An independent model tester of the core found it: a run of 90 s ended within 15 s. The excluded hospitals were not charged.
 
 ## Cause
 
-When every timer is lost, a run's age is the slowest clock minus its admission time, which one machine stamped.
+When every timer was lost, a run's age was the slowest clock minus its admission time, which one machine had stamped.
 
-## Not fixed
+## Fix
 
-The run could keep the latest of all machines' stamps. A fast clock would then [reopen an expired run](bug-restore-reopens-expired-run.md) after a restore, which changes a
-final answer. Keeping two stamps for each run would avoid that, and was not tried.
+A stamp that is far from a replica's clock already made all replicas commit their clocks and timers. The state now keeps those, by machine. After a restart each clock is compared
+with its own stamp, and the longest remaining time counts. One latest stamp for all machines would have let a steadily fast clock close runs late.
+After a known loss of history the admission's stamp and the fastest clock still decide, so that [no expired run reopens](bug-restore-reopens-expired-run.md).
+
+Cost: a replica that applied an admission late has a late stamp. If the whole hub then restarts, the run closes that much later, at most by its deadline.
 
 ## Tests
 
-The expected failure in `tests/simulation/test_hub_deadlines.py`.
+`test_the_correction_of_one_slow_clock_during_an_outage_closes_no_run_early` in `tests/simulation/test_hub_deadlines.py`.

@@ -1,7 +1,14 @@
-# After a hub restore, an approval without effect is shown (open)
+# After a hub restore, an approval without effect was shown
 
-**Found by** an independent model tester of histories, in five requests of one random history. No script repeats it yet.
+**Found by** an independent model tester of histories, in five requests of one random history.
 
 **Symptom.** An approval lost the race with a rejection or withdrawal, and read `pending`. After a restore of the hub it read `approved`, and after another `pending`.
 
-**Cause.** It precedes the outcome in its hospital's ledger, so a recovery keeps it. No fix was tried, and there is no test.
+**Cause.** A recovery inferred the hub's order from the order of the hospital's ledger. An approval can precede the outcome there, and reach the hub after it.
+
+**Fix.** The outcome's entry names the recording hospital if the hub lacked its decision. A recovery discards that hospital's approval.
+
+**What remains.** The hub is lost before that hospital has committed the entry. Naming every undecided hospital in each entry would cover that, but
+a request with 1,000 datasets would write 14 MB of notices, and 256 of them would not fit in a report. The request's outcome never changes.
+
+**Tests.** `test_a_restore_keeps_whether_an_approval_preceded_the_rejection` in `tests/hub/test_lost_results.py`, and an expected failure in `tests/hub/test_restore_limits.py`.

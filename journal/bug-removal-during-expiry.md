@@ -1,9 +1,10 @@
-# A removal just after a deadline gives an exclusion two records (open)
+# A removal just after a deadline gave an exclusion two records
 
 **Found by** an independent model tester of histories. A later restore of the hub lost 12 of 80 results, or changed 14 reasons from `removed` to `deadline`.
 
-**Cause.** `_exclude_removed_owner` announces `removed` for a run whose expiry is already announced. A rebuild gives up at the tie, and an open run adopts the first.
+**Cause.** The hub announced `removed` for a run whose expiry it had already announced. A rebuild gave up at the tie, and an open run adopted the first.
 
-**Fix.** None was tried. The tester suggests excluding such an owner as late, without a second announcement.
+**Fix.** A removal first excludes the hospital as late from the runs whose expiry is announced, so the result has the reason that the witnesses commit.
+The tester's script now keeps 80 of 80 results, with the runs in the backup and without.
 
-**Test.** `test_a_removal_between_an_expiry_and_its_closure_survives` in `tests/hub/test_lost_results.py`, as an expected failure.
+**Test.** `test_a_removal_between_an_expiry_and_its_closure_survives` in `tests/hub/test_lost_results.py`.

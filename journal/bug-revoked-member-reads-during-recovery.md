@@ -9,11 +9,13 @@ The backup lacks the revocation, and the hub served requests before any hospital
 ## Fix
 
 During a recovery, users read no request until one hospital has synced. A hospital publishes its revocation list first.
+Requests are listed only once the recovery has ended, since any list could omit one that an absent hospital will return. Cost: one absent hospital stops the lists, as it does runs.
 
 ## What remains
 
-That hospital may have been absent since the revocation. Waiting for all of them would close the gap, and would also keep lists from omitting a request that an absent
-hospital will return. It was not done, because reads during a recovery are promised to show such a hospital's decision as `unknown`, which a fault test requires.
+That hospital may have been absent since the revocation. The member can then read a request of hers by its id, unless the admin publishes the list as the restore procedure says.
+The reachable disks are the same whether she was revoked or not. If she was not, the read is promised to show the outcome, and an absent hospital's decision as `unknown`.
+Refusing every read would close the gap. It was not done, because it would also keep data owners from confirming a revocation for as long as one hospital is absent.
 
 ## Tests
 

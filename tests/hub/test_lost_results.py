@@ -4,7 +4,7 @@ import pytest
 
 from riverbend import ConflictError, UnavailableError
 from riverbend.hub.catalog import Catalog
-from riverbend.hub.state.commands import AddRequest
+from riverbend.hub.state.commands import AddRequest, StartSession
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import Answer, LostRecords, Outcome, ReturnedPartial
 from riverbend.protocol.ledger import OutcomeEntry
@@ -362,3 +362,13 @@ def test_a_restore_keeps_whether_an_approval_preceded_the_rejection(
         )
     hub.apply(AddRequest(hub.request, 0))
     assert Catalog(hub.state).get_request_status(1) == before
+
+
+def test_the_approval_of_a_removed_hospital_counts_and_gives_it_no_run():
+    hub = HubHarness()
+    hub.set_membership("b", is_removed=True)
+    hub.decide("a", "approve")
+    hub.sessions["b"] = hub.apply(StartSession("b", b"nonce", has_changes=True)).number
+    hub.report("b", endorsements=hub.endorse("b", "approve"))
+    hub.record_outcomes("a")
+    assert hub.admit_run().answers == ["pending", "removed"]

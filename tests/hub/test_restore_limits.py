@@ -52,6 +52,20 @@ def test_a_failed_run_since_the_backup_is_readable_without_another_submission():
     assert not hub.state.verdicts.is_lost(run.id)
 
 
+@mark_known_issue("only the entry of its own hospital tells that an approval came too late")
+def test_a_late_approval_stays_void_although_its_hospital_has_not_recorded_the_rejection():
+    hub = HubHarness()
+    backup = hub.create_backup()
+    hub.report("a", endorsements=hub.endorse("a", "reject"))
+    hub.report("b", endorsements=hub.endorse("b", "approve"))
+    outcomes = hub.record_outcomes("a")
+    expected = Catalog(hub.state).get_request_status(1)
+    hub.restore(backup)
+    hub.reconnect("a", endorsements=hub.endorse("a", "reject"), outcomes=outcomes)
+    hub.reconnect("b", endorsements=hub.endorse("b", "approve"))
+    assert Catalog(hub.state).get_request_status(1) == expected
+
+
 @mark_known_issue("an envelope whose exclusion no awaited hospital has may have been released")
 @pytest.mark.parametrize("witness", ["silent", "abandoned", "unknown to every member"])
 def test_an_excluded_hospital_is_not_charged(witness):
