@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from riverbend.engine import recovery
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.operators.aggregation import Aggregation
 from riverbend.engine.recovery import execute_with_recovery
@@ -75,6 +76,13 @@ def test_duckdb_computes_only_the_patients_who_raise(part_count, statistic, monk
     assert indexes == set(FAILING_PATIENTS)
     assert {record.error_type for record in caplog.records} == {"RecursionError"}
     assert "private" not in caplog.text
+
+
+def test_duckdb_recovers_within_the_memory_of_the_worker(statistic, monkeypatch):
+    monkeypatch.setattr(recovery, "ReferenceStatistic", spy := Mock(wraps=ReferenceStatistic))
+    inject_kernel_error(monkeypatch, statistic.snapshot, ValueError())
+    execute_with_recovery(prepare_statistic(statistic.plan, statistic.snapshot, 2**30), BATCH)
+    assert spy.call_args.args[2:] == (1 / 8,)
 
 
 def test_duckdb_computes_all_patients_if_binding_raises(statistic, monkeypatch):

@@ -12,7 +12,11 @@ from msgspec.structs import replace
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.memory import compute_min_memory_bytes
 from riverbend.owner.compute import supervisor, tasks
-from riverbend.owner.compute.memory_shares import MAX_WORKER_BYTES, divide_memory
+from riverbend.owner.compute.memory_shares import (
+    MAX_WORKER_BYTES,
+    choose_worker_count,
+    divide_memory,
+)
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.system.memory_limits import read_memory_bytes
 from tests.owner.test_queued_runs import start_run
@@ -90,6 +94,16 @@ def test_shares_fit_the_memory_together(gibibytes, worker_count):
     assert len(shares) == worker_count and sum(shares) < gibibytes * GIB
     # 64 workers take 24 GiB for ordinary plans.
     assert (shares[0] == MAX_WORKER_BYTES) == (gibibytes >= (64 if worker_count == 64 else 32))
+
+
+@pytest.mark.parametrize("core_count", [1, 2, 8, 64])
+def test_more_memory_gives_neither_fewer_workers_nor_fewer_plans(core_count):
+    sizes = range(GIB // 2, 80 * GIB, GIB // 20)
+    counts = [choose_worker_count(size, core_count) for size in sizes]
+    shares = [min(divide_memory(*pair)[0], 6 * GIB) for pair in zip(sizes, counts, strict=True)]
+    # The second worker, at 2 GiB, takes its 384 MiB from the first.
+    shares = shares[sizes.index(next(size for size in sizes if size >= 2 * GIB)) :]
+    assert counts == sorted(counts) and shares == sorted(shares) and counts[-1] == core_count
 
 
 def test_plan_runs_only_on_the_workers_that_have_its_memory():

@@ -55,7 +55,7 @@ class PreparedStatistic:
             raise SnapshotError(f"{snapshot.directory} has more than {MAX_PATIENT_COUNT} patients")
         self.plan = plan
         self.snapshot = snapshot
-        self._memory_share = min(memory_bytes / FULL_MEMORY_BYTES, 1)
+        self.memory_share = min(memory_bytes / FULL_MEMORY_BYTES, 1)
         self._storage = get_storage(snapshot)
         self._key_indexes = [create_key_indexes(item.table) for item in plan.aggregations]
         self._static_cache: StaticCache = {}
@@ -75,7 +75,7 @@ class PreparedStatistic:
         """Like execute for each of batch, in one pass. Equal runs get the same array."""
         runs, patients = _list_distinct_runs(batch), self.find_patients(part_index, part_count)
         if self.plan.duckdb_reason:
-            statistic = reference.prepare_statistic(self.plan, self.snapshot, self._memory_share)
+            statistic = reference.prepare_statistic(self.plan, self.snapshot, self.memory_share)
             values = [statistic.execute_patients(item, patients) for item in runs]
         else:
             values = self.execute_kernels(runs, patients)
@@ -99,7 +99,7 @@ class PreparedStatistic:
         values: list[list[NDArray[np.int64]]] = [[] for _ in batch]
         cutoff_counts: list[list[int]] = [[] for _ in batch]
         ranges = self._storage.split_patients(patients.start, patients.stop)
-        max_row_count = max(int(self.plan.max_block_row_count * self._memory_share), 1)
+        max_row_count = max(int(self.plan.max_block_row_count * self.memory_share), 1)
         for index in range(len(self.plan.aggregations)):
             aggregations = self._bind_aggregations(index, batch)
             # Runs that read very different shares of the rows need blocks of different sizes.
@@ -113,7 +113,7 @@ class PreparedStatistic:
             for run_index, aggregation in enumerate(aggregations):
                 values[run_index] += aggregation.collect_values()
                 cutoff_counts[run_index] += aggregation.collect_cutoff_counts()
-        limit_static_cache(self, self._static_cache, self._memory_share)
+        limit_static_cache(self, self._static_cache, self.memory_share)
         return [
             np.concatenate([*arrays, np.array(counts, np.int64)])
             for arrays, counts in zip(values, cutoff_counts, strict=True)

@@ -89,9 +89,8 @@ def _recover_run(
         assert isinstance(indexes, range)
         return statistic.execute_kernels([parameters], indexes)[0]
 
-    execute_duckdb = partial(
-        ReferenceStatistic(plan, statistic.snapshot).execute_patients, parameters
-    )
+    reference = ReferenceStatistic(plan, statistic.snapshot, statistic.memory_share)
+    execute_duckdb = partial(reference.execute_patients, parameters)
     executors: list[_Executor] = [execute_kernels, execute_duckdb]
     if plan.duckdb_reason:
         # An error on no rows occurs on any data, so the caller may see it.

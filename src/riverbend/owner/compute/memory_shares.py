@@ -31,11 +31,10 @@ def divide_memory(memory_bytes: int, worker_count: int) -> tuple[int, ...]:
 
 
 def choose_worker_count(memory_bytes: int, core_count: int) -> int:
-    """Return the default worker_count. If possible, it leaves one worker enough for large plans."""
+    """Return the default worker_count. Beyond two, the first worker keeps enough for any plan."""
     max_count = min(core_count, max(memory_bytes // _DEFAULT_BYTES_PER_WORKER, 1))
-    counts = range(max_count, 0, -1)
-    fitting = (n for n in counts if divide_memory(memory_bytes, n)[0] >= _LARGE_PLAN_BYTES)
-    return next(fitting, max_count)
+    spare_bytes = int(memory_bytes * _WORKERS_SHARE) - _LARGE_PLAN_BYTES
+    return min(max_count, max(1 + spare_bytes // _ORDINARY_PLAN_BYTES, 2))
 
 
 def describe_shortage(min_bytes: int, memory_bytes: int) -> str:
