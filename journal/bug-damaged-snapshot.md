@@ -25,20 +25,25 @@ bound once, so later scans verified none of its partitions. The test that random
 **Cost.** On 16 million rows and a busy machine, the examples' mean scan took 1.8 ms for one run and 5.0 ms for four. Verification
 adds 5.2 ms to either. The checksums take a thousandth of the snapshot's space.
 
-**What remains.** Damage that appears and disappears again within one scan is noticed only if it changes the file's times. No
-check before or after a scan can tell that history from one without damage, so the scan would have to read a private, verified copy. That was measured on 144 MiB: 6 ms to
-verify in place, 180 ms with a private mapping, and 25 ms with a reused buffer, which the engine's fixed addresses do not allow. A burst of 500 runs reads
-up to 3 TB, so with private mappings 32 cores would need about 110 s for a deadline of 30 s. An expected failure shows it.
+**Second fix: damage that vanishes.** The check read the bytes again, so damage that was gone by then passed. With another process that zeroed and restored one page
+through a dirty mapping, 39 of 600 real runs were wrong; now none is. The bytes under a mapping can change in two ways, and each now leaves a trace:
 
-A disk can cause that history only if one page is read wrongly without an error, evicted, and read correctly, all before its scan is verified.
-These ways to exclude it were considered, and not built:
+- A write changes the file's times, unless it goes through a mapping to a page that is dirty already. So a worker flushes each file after it has read those times, and
+  after the clock's tick has passed. If a read lease shows that the file has no writer, it skips that, and so waits for no slow disk.
+- The kernel evicts a page and reads it again. That unmaps it everywhere, also from a second mapping that no scan reads. After the checksums, the worker
+  reads a byte of each page there. Without a page fault, the page has been the same since before the scan. With one, the scan is repeated.
+
+An earlier attempt counted the scan's own page faults, and failed because the allocator's cannot be told from the mapping's. A C function that only reads has no others.
 
 | Option | Why not |
 |---|---|
-| Scan again if a page fault occurred | A worker cannot tell its mapping's minor faults from its allocator's. Major faults alone miss a page that another worker has read in. A second scan also doubles one patient's time, past what padding covers. |
-| Lock the snapshot in memory | It needs a privilege, and memory that the workers' shares assume to be free. Running out of that reveals a patient. |
+| A private, verified copy | On 144 MiB: 6 ms to verify in place, 25 ms with a reused buffer, and 180 ms with a private mapping. A burst of 500 would miss its deadline. |
+| Equal values from two scans | Damage that comes and goes can hit both alike, and it doubles one patient's time and so all padding |
+| Lock the snapshot in memory | It needs a privilege, and memory that the workers' shares assume to be free |
+| Refuse a file that gets no read lease | NFS refuses one with the error that also means "open for writing" |
 
-If memory itself changes and changes back, as in the test, a private copy can do so too. Only computing everything twice detects that.
+On the same 16 million rows, the two passes over the second mapping add about 2 ms to 18 ms for a scan and its checksums. A worker's address space and page tables for a snapshot double.
+Memory that changes and changes back by itself is not detected, nor would it be in a private copy. On tmpfs, which is no durable storage, a write through a mapping need not change the times.
 
 **Tests.** `tests/owner/test_snapshot_damage.py`, whose first case changes neither size nor times, and
 `tests/owner/test_scan_verification.py`.

@@ -1,6 +1,7 @@
 """A scan's values depend only on bytes that are verified after it."""
 
 import contextlib
+import math
 import mmap
 import os
 import random
@@ -15,6 +16,7 @@ from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.synthetic import generate_batches
 from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
+from riverbend.owner.compute import tasks, worker
 from riverbend.owner.compute.scan_verifier import ScanVerifier
 from riverbend.query.compiler import compile_statistic
 from riverbend.storage.checksums import PAGE_BYTES, PageChecksums, verify_segment_hashes
@@ -121,7 +123,6 @@ def test_damage_that_is_overwritten_before_the_verification_fails_the_scan(tmp_p
         verify_mean_age(verifier)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check reads the bytes again")
 def test_damage_that_vanishes_within_a_scan_gives_no_wrong_value(tmp_path):
     verifier = open_verifier(tmp_path)
     plan = compile_statistic(make_statistic("SELECT sum(age) FROM visits"), load_schema("visits"))
@@ -129,16 +130,67 @@ def test_damage_that_vanishes_within_a_scan_gives_no_wrong_value(tmp_path):
     expected, arrays = prepared.execute({}).tolist(), segment.description.arrays
     start = next(array.byte_offset for name, array in arrays.items() if name.startswith("age"))
     with segment.path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-        # Like a faulty read from a disk, later writes to a dirty page leave the file's times.
+        # Later writes to a dirty page leave the file's times.
         mapping[start : start + 64] = content = mapping[start : start + 64]
         verifier = ScanVerifier(verifier.snapshot.directory, tmp_path / "checksums")
         prepared = prepare_statistic(plan, verifier.snapshot)
         mapping[start : start + 64] = bytes(64)
         values = prepared.execute({}).tolist()
         mapping[start : start + 64] = content
-        with contextlib.suppress(SnapshotError):
+        with contextlib.suppress(SnapshotError, UnavailableError):
             verifier.verify_scan(plan, 0, 1)
             assert values == expected
+
+
+@pytest.mark.parametrize("faulty_scan_count", [0, 1, 3, math.inf])
+def test_scan_is_repeated_if_a_misread_page_is_evicted(faulty_scan_count, tmp_path, monkeypatch):
+    verifier = open_verifier(tmp_path)
+    plan = compile_statistic(make_statistic("SELECT sum(age) FROM visits"), load_schema("visits"))
+    prepared, segment = prepare_statistic(plan, verifier.snapshot), verifier.snapshot.segments[0]
+    expected, execute_batch = prepared.execute({}).tolist(), prepared.execute_batch
+    start = segment.description.arrays["age"].byte_offset // mmap.PAGESIZE * mmap.PAGESIZE
+    content, scanned_values = segment.mapping[start : start + mmap.PAGESIZE], []
+
+    def execute_with_faulty_read(*arguments):
+        is_faulty = len(scanned_values) < faulty_scan_count
+        if is_faulty:
+            # This evicts the page, which then reads as zeros.
+            mapping.madvise(mmap.MADV_REMOVE, start, len(content))
+        try:
+            scanned_values.extend(execute_batch(*arguments))
+        finally:
+            os.pwrite(file.fileno(), content, start)
+        return scanned_values[-1:]
+
+    # A disk's fault changes no file time.
+    monkeypatch.setattr(verifier, "has_changed", lambda: False)
+    monkeypatch.setattr(prepared, "execute_batch", execute_with_faulty_read)
+    # The real function would replace the timer of pytest-timeout.
+    monkeypatch.setattr(
+        worker,
+        "_scan_rows",
+        lambda _, task, batch: prepared.execute_batch(batch) if task.max_cpu_seconds > 0 else [],
+    )
+    task = tasks.ComputePartials("hospital/visits", verifier.snapshot.id, [], b"")
+    with segment.path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        values = worker._scan_verified_rows(Mock(plan=plan), task, [{}], verifier)
+    assert (scanned_values[0].tolist() != expected) == bool(faulty_scan_count)
+    if faulty_scan_count == math.inf:
+        assert values == []
+    else:
+        assert [item.tolist() for item in values] == [expected]
+        assert len(scanned_values) == faulty_scan_count + 1
+
+
+def test_page_that_was_evicted_before_a_scan_causes_no_repetition(tmp_path):
+    verifier = open_verifier(tmp_path)
+    plan = compile_statistic(make_statistic("SELECT avg(age) FROM visits"), load_schema("visits"))
+    for loads_pages in (False, True):
+        for view in verifier._sentinels.values():
+            view.obj.madvise(mmap.MADV_DONTNEED)
+        if loads_pages:
+            verifier.load_pages(plan, 0, 1)
+        assert verifier.verify_scan(plan, 0, 1) == loads_pages
 
 
 def test_verified_partitions_follow_from_the_run_and_not_from_earlier_ones(tmp_path, monkeypatch):

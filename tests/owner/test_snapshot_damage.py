@@ -72,11 +72,12 @@ def test_damage_that_leaves_size_and_times_unchanged_is_repaired(cluster, execut
     arrays = open_snapshot(path.parent).segments[0].description.arrays
     offsets = [arrays[name].byte_offset for name in ("age", "age#tree")]
     record_path = cluster.load_node_config(leader).verification_directory / path.parent.name
+    # A scan between the two writes would clean the pages.
+    expected = execute_runs()
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         # Only the first write to a mapped page changes the file's times.
         for offset in offsets:
             mapping[offset : offset + 4096] = mapping[offset : offset + 4096]
-        expected = execute_runs()
         change_time = b"%d" % path.stat().st_ctime_ns
         wait_until(lambda: record_path.exists() and change_time in record_path.read_bytes())
         for offset in offsets:

@@ -119,6 +119,10 @@ class SegmentVectors:
             )
         return count
 
+    def clear_counts(self) -> None:
+        """Discard the results of count_small_patients, which may come from unverified offsets."""
+        self._small_patient_counts.clear()
+
     def find_patient(self, row: int, min_patient: int, max_patient: int) -> int:
         """Return the last patient whose offset is at most row, or else the nearer limit."""
         # The ranks narrow the search to one word's patients, which saves most of its cache misses.

@@ -2,14 +2,24 @@
 
 The bytes follow from the plan, its parameters and the part. Those that a scan really reads depend
 on single patients, whom the time to verify them would reveal.
+
+A checksum after a scan counts only if the scan read the same bytes. A write changes the file's
+times. An eviction, after which the disk may supply other bytes, unmaps a page from every mapping,
+so it shows as a page fault in a second mapping that no scan reads.
 """
 
+import contextlib
+import fcntl
 import itertools
+import os
 import re
-from collections.abc import Collection, Iterator
+import signal
+import time
+from collections.abc import Collection, Iterable, Iterator
 from operator import itemgetter
 from pathlib import Path
 
+from riverbend.engine import _kernels as kernels
 from riverbend.engine.operators.storage import get_storage
 from riverbend.model.relations import list_scans
 from riverbend.query.plan import Plan
@@ -26,6 +36,8 @@ _TABLE_ARRAYS = ("offsets", "seeds", "ranks", "starts", "#patients", "#patient_n
 _ENTRY_ARRAYS = ("rows", "starts")
 # The rank of a bit is counted from the start of the previous bit's word.
 _WORD_BYTES = 8
+# Writes within one tick of the kernel's clock can give a file the same change time.
+_CLOCK_TICK_SECONDS = 0.02
 _ByteRange = tuple[MappedSegment, int, int]
 # By table: the prefix of a projection's arrays, and the index of one of its partitions.
 _Partitions = list[set[tuple[str, int]]]
@@ -39,28 +51,71 @@ class ScanVerifier:
         self._versions = list_file_versions(directory, manifest)
         self._checksums = PageChecksums(manifest, checksum_path.read_bytes())
         self.snapshot = Snapshot(directory, snapshot_id, manifest)
+        self._flush_files()
+        sentinel = Snapshot(directory, snapshot_id, manifest)
+        self._sentinels = {
+            item.description.file_name: memoryview(item.mapping) for item in sentinel.segments
+        }
+        self.mapped_bytes = 2 * sum(segment.size for segment in manifest.segments)
         # Page faults during a scan would count as its CPU time, and raise its slot.
         self.snapshot.prefault()
-        self._storage = get_storage(self.snapshot)
+        sentinel.prefault()
         self._tables = [self.snapshot.get_table(t.table) for t in manifest.schema.list_tables()]
-        self._verify_ranges(self._list_cached_ranges())
+        ranges = list(self._list_cached_ranges())
+        self._touch_ranges(ranges)
+        self._storage = get_storage(self.snapshot)
+        self._verify_ranges(ranges)
+        if self._touch_ranges(ranges):
+            raise UnavailableError("a page was evicted while the snapshot was opened")
+
+    def _flush_files(self) -> None:
+        """Clean any dirty page, since a write to it through a mapping would change no file time."""
+        age_seconds = time.time() - max(change_time for *_, change_time in self._versions) / 1e9
+        if abs(age_seconds) < _CLOCK_TICK_SECONDS:
+            time.sleep(_CLOCK_TICK_SECONDS)
+        for segment in self.snapshot.segments:
+            # A read-only file system refuses, and a failed write also leaves the page clean.
+            with segment.path.open("rb") as file, contextlib.suppress(OSError):
+                if _may_have_writer(file.fileno()):
+                    os.fsync(file.fileno())
 
     def has_changed(self) -> bool:
         """Tell whether a file has been written, linked or replaced since it was mapped."""
         return list_file_versions(self.snapshot.directory, self.snapshot.manifest) != self._versions
 
-    def verify_scan(self, plan: Plan, part_index: int, part_count: int) -> None:
-        """Raise SnapshotError if the scan that has just ended may have read damaged bytes."""
+    def load_pages(self, plan: Plan, part_index: int, part_count: int) -> None:
+        """Read a scan's evicted pages before it, apart from an index's, to spare a repetition."""
+        partitions: _Partitions = [set() for _ in self._tables]
+        self._touch_ranges(self._list_scanned_ranges(plan, partitions, part_index, part_count))
+
+    def verify_scan(self, plan: Plan, part_index: int, part_count: int) -> bool:
+        """Raise SnapshotError if the scan that has just ended may have read damaged bytes.
+
+        Return False if a page was not resident throughout. The scan must then be repeated.
+        """
         partitions = []
         for storage in self._storage.tables or [self._storage]:
             partitions.append(storage.selected_partitions)
             storage.selected_partitions = set()
-        self._verify_ranges(self._list_scanned_ranges(plan, partitions, part_index, part_count))
+        for storage in (self._storage, *self._storage.tables):
+            for segment in storage.segments:
+                segment.clear_counts()
+        ranges = list(self._list_scanned_ranges(plan, partitions, part_index, part_count))
+        self._verify_ranges(ranges)
+        fault_count = self._touch_ranges(ranges)
         if self.has_changed():
             # The write may have undone damage that the scan had already read.
             raise UnavailableError("a snapshot file changed during the scan")
+        return not fault_count
 
-    def _verify_ranges(self, ranges: Iterator[_ByteRange]) -> None:
+    def _touch_ranges(self, ranges: Iterable[_ByteRange]) -> int:
+        """Map ranges in the second mapping, and return the number of page faults."""
+        return sum(
+            kernels.touch_pages(self._sentinels[segment.description.file_name][start:end])
+            for segment, start, end in ranges
+        )
+
+    def _verify_ranges(self, ranges: Iterable[_ByteRange]) -> None:
         for segment, start, end in ranges:
             self._checksums.verify_range(segment.description, segment.mapping, start, end)
 
@@ -115,9 +170,22 @@ class ScanVerifier:
             start, stop, first, end = start - size, stop - size, first - count, end - count
 
 
+def _may_have_writer(descriptor: int) -> bool:
+    """Tell whether a file may be open or mapped for writing. Close descriptor soon afterwards."""
+    try:
+        # The default signal for a new writer, SIGIO, would end the process.
+        fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    except OSError:
+        return True
+    return False
+
+
 def _locate_elements(
     segment: MappedSegment, array: StoredArray, first: int, end: int
 ) -> _ByteRange:
+    # Damaged offsets can give any numbers.
+    first, end = min(first, array.length), min(end, array.length)
     start = array.byte_offset + max(first * array.bit_width // 8 - _WORD_BYTES, 0)
     return segment, start, array.byte_offset + -(-end * array.bit_width // 64) * _WORD_BYTES
 

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from typing import NoReturn
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from riverbend.engine.recovery import execute_with_recovery
@@ -103,6 +104,29 @@ def _scan_rows(
         return []
 
 
+def _scan_verified_rows(
+    statistic: PlannedStatistic,
+    task: tasks.ComputePartials,
+    batch: list[Parameters],
+    verifier: ScanVerifier,
+) -> _ExactValues:
+    """Repeat _scan_rows, within the task's limits, until its very bytes have been verified."""
+    part = statistic.plan, task.part_index, task.part_count
+    cpu_limit = time.thread_time() + task.max_cpu_seconds
+    deadline = time.monotonic() + task.timeout_seconds
+    verifier.load_pages(*part)
+    while True:
+        cpu_seconds, timeout_seconds = cpu_limit - time.thread_time(), deadline - time.monotonic()
+        remainder = replace(task, max_cpu_seconds=cpu_seconds, timeout_seconds=timeout_seconds)
+        try:
+            exact_values = _scan_rows(statistic, remainder, batch)
+        finally:
+            # Damage can also be the cause of an exception or an interrupt.
+            is_verified = verifier.verify_scan(*part)
+        if is_verified or not exact_values:
+            return exact_values
+
+
 def _add_parts(task: tasks.ComputePartials, value_count: int) -> _ExactValues:
     first_index, following_count = task.skipped_run_counts
     run_count = first_index + len(task.runs) + following_count
@@ -170,8 +194,7 @@ class _Worker:
             directory = self._config.verification_directory
             checksum_path = get_checksum_path(directory, snapshot_id)
             verifier = ScanVerifier(self._config.snapshot_directory / snapshot_id, checksum_path)
-            mapped_bytes = sum(segment.size for segment in verifier.snapshot.manifest.segments)
-            memory_bytes = self._memory.limit_share(memory_bytes, mapped_bytes)
+            memory_bytes = self._memory.limit_share(memory_bytes, verifier.mapped_bytes)
             plans = PlanCache(verifier.snapshot, directory, memory_bytes)
             self._snapshots[dataset] = verifier, plans
         return self._snapshots[dataset]
@@ -190,11 +213,8 @@ class _Worker:
             exact_values = _add_parts(task, release.value_count + 1)
         else:
             wall_time, cpu_time = time.monotonic(), time.thread_time()
-            try:
-                exact_values = _scan_rows(statistic, task, [run.parameters for run in runs])
-            finally:
-                # Damage can also be the cause of an exception or an interrupt.
-                verifier.verify_scan(statistic.plan, task.part_index, task.part_count)
+            batch = [run.parameters for run in runs]
+            exact_values = _scan_verified_rows(statistic, task, batch, verifier)
             cpu_seconds, wall_seconds = time.thread_time() - cpu_time, time.monotonic() - wall_time
         wait_seconds = max(read_core_wait_seconds() - self._core_wait_seconds, 0)
         times = cpu_seconds, wall_seconds, wait_seconds
