@@ -17,8 +17,13 @@ A further model tester found that `--keep-newest-key` wrote no limit, and that a
 kept key's first issue time, and any other limit is a day ahead. Cost: if the authority is restored from before a revocation and signs a new key for that
 member within that day, the key is refused; revoke and sign again.
 
-**What remains.** A clock that is over a day behind, or for a rotation behind the lost signature at all. A rotation must spare what follows the kept key,
-and only time orders a key that the authority has never seen. Both are expected failures.
+That still spared the key if the clock was over a day behind, or for a rotation behind the lost signature at all, and a restored authority could renew such a key
+a day later. So a limit is now 20 years ahead and above every known one, and a rotation's limit names the one key that it spares. A renewal keeps at least its
+certificate's issue time. Cost: the refusal above no longer ends after a day, and follows a lost rotation too. It admits nobody, and copying the published list
+into the restored directory, as the procedure now says, prevents it.
+
+If that step is skipped, the lost history has both revoked and signed again, and the clock is behind that revocation, the key is still spared. The authority then has
+no byte that tells how high the lost limit was.
 
 **Test.** `tests/deploy/test_revocation_finality.py`:
-`test_a_restored_authority_revokes_a_key_that_it_signed_after_its_backup` and the two after it.
+`test_a_restored_authority_revokes_a_key_that_it_signed_after_its_backup` and those after it.

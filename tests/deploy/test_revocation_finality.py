@@ -1,5 +1,6 @@
 """A confirmed certificate revocation applies to the chosen keys, and is never lost."""
 
+import itertools
 import shutil
 import subprocess
 import sys
@@ -169,16 +170,9 @@ def test_a_restored_authority_revokes_a_key_that_it_signed_after_its_backup(
 
 @pytest.mark.parametrize(
     ("is_rotation", "skew_seconds"),
-    [
-        (True, 0),
-        (False, 600),
-        *(
-            pytest.param(*case, marks=pytest.mark.xfail(strict=True, raises=AssertionError))
-            for case in ((True, 600), (False, 2 * 86_400))
-        ),
-    ],
+    list(itertools.product([True, False], [0, 600, 2 * 86_400, 3650 * 86_400])),
 )
-def test_a_restored_authority_covers_an_unrecorded_key_unless_its_clock_is_behind(
+def test_a_restored_authority_covers_an_unrecorded_key_whatever_its_clock(
     authority, tmp_path, monkeypatch, is_rotation, skew_seconds
 ):
     authority.sign_request(create_request(tmp_path / "old"))
@@ -215,3 +209,56 @@ def test_a_clock_that_was_ahead_at_a_revocation_spares_the_next_key(
     certificate = authority.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
     revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
     assert not revocations.is_revoked(read_identity(certificate))
+
+
+@pytest.mark.parametrize("is_rotation", [False, True])
+def test_a_restored_authority_renews_only_the_current_key(
+    authority, tmp_path, monkeypatch, is_rotation
+):
+    authority.sign_request(create_request(tmp_path / "first"))
+    restored = copy_authority(authority, tmp_path / "restored")
+    unrecorded = restored.sign_request(create_request(tmp_path / "second"), allow_new_key=True)
+    if not is_rotation:
+        authority.revoke_certificates("rika")
+    current = authority.sign_request(create_request(tmp_path / "third"), allow_new_key=True)
+    if is_rotation:
+        authority.revoke_certificates("rika", keep_newest_key=True)
+    revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
+    renewal_time = time.time_ns() + 365 * 86_400 * 10**9
+    monkeypatch.setattr(time, "time_ns", lambda: renewal_time)
+    assert revocations.is_revoked(read_identity(restored.renew_certificate(unrecorded)))
+    assert not revocations.is_revoked(read_identity(restored.renew_certificate(current)))
+
+
+def test_each_rotation_spares_only_its_own_key(authority, tmp_path):
+    certificates = []
+    for index in range(3):
+        request = create_request(tmp_path / str(index))
+        certificates.append(authority.sign_request(request, allow_new_key=True))
+        authority.revoke_certificates("rika", keep_newest_key=True)
+    certificates.append(authority.renew_certificate(certificates[-1]))
+    revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
+    limits = RevocationList(issue_limits=revocations.issue_limits)
+    outcomes = [limits.is_revoked(read_identity(item)) for item in certificates]
+    assert outcomes == [True, True, False, False]
+
+
+def test_a_restored_authority_with_the_published_list_signs_valid_keys(authority, tmp_path):
+    authority.sign_request(create_request(tmp_path / "old"))
+    restored = copy_authority(authority, tmp_path / "restored")
+    authority.revoke_certificates("rika")
+    shutil.copy(authority.revocation_list_path, restored.revocation_list_path)
+    certificate = restored.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
+    revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
+    assert not revocations.is_revoked(read_identity(certificate))
+
+
+def test_a_list_that_release_0_2_stored_is_enforced_with_its_issue_limits(authority, tmp_path):
+    credentials = Credentials(authority.issue_identity("hub-1", "hub", "", tmp_path))
+    authority.sign_request(create_request(tmp_path / "old"))
+    lost = copy_authority(authority, tmp_path / "lost")
+    unrecorded = lost.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
+    authority.revoke_certificates("rika")
+    published = merge_lists(authority, authority.revocation_list_path.read_bytes())
+    credentials.adopt_revocations(RevocationList(1, published.serial_numbers, published.encoded))
+    assert credentials.revocations.is_revoked(read_identity(unrecorded))

@@ -1,19 +1,24 @@
 """No clock decides whether a revoked node's partial is accepted."""
 
+import asyncio
 import subprocess
 import sys
 import time
+from pathlib import Path
 from unittest import mock
 
 import msgspec
 import pytest
 
-from riverbend.deploy.authority import CertificateAuthority
+from riverbend.client.revoked_signers import check_partial_signers, generate_idempotency_key
+from riverbend.deploy.authority import CertificateAuthority, write_certificate
 from riverbend.protocol import hub_calls
+from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.errors import PermissionDeniedError
-from riverbend.transport.identity import Credentials
+from riverbend.transport.identity import Credentials, load_certificate
 from tests.console.studies import approve_study, run_study, submit_study
+from tests.deploy.test_revocation_finality import copy_authority
 
 SLOW_CLOCK_COMMAND = """
 import time
@@ -123,3 +128,40 @@ def test_concurrent_confirmations_use_few_descriptors(create_cluster):
     publish_list(cluster)
     profile = cluster.get_profile_path("rika")
     assert subprocess.call([sys.executable, "-c", CONCURRENT_READS, profile, run_id]) == 0
+
+
+@pytest.mark.parametrize("is_renewal", [False, True], ids=["by-issue-limit", "by-key"])
+def test_generated_key_covers_a_signer_without_a_listed_serial_number(tmp_path, is_renewal):
+    authority = CertificateAuthority.create(tmp_path / "authority")
+    researcher = Credentials(authority.issue_identity("rika", "researcher", "", tmp_path))
+    files = authority.issue_identity("node", "owner", "hospital-01", tmp_path)
+    lost = copy_authority(authority, tmp_path / "lost")
+    if is_renewal:
+        path = Path(files.certificate)
+        write_certificate(path, lost.renew_certificate(load_certificate(path)))
+    else:
+        files = lost.issue_identity("node", "owner", "hospital-01", tmp_path / "new")
+    earlier_key = generate_idempotency_key(researcher.revocations)
+    authority.revoke_certificates("node")
+    pem = authority.revocation_list_path.read_bytes()
+    researcher.adopt_revocations(researcher.verifier.load_revocation_list(pem))
+
+    def check_signers(key):
+        run = RunDocument(
+            researcher="rika",
+            request_id="request",
+            idempotency_key=key,
+            parameters={},
+            datasets=(),
+            epsilon=1,
+            deadline_milliseconds=1,
+            partial_key=bytes(32),
+        )
+        partials = [encode(Credentials(files).sign("partial", b""))]
+        status = mock.Mock(run=researcher.sign("run", encode(run)), partials=partials)
+        fetch_status = mock.AsyncMock(return_value=status)
+        asyncio.run(check_partial_signers(researcher, status, ["a", "b"], fetch_status))
+
+    check_signers(earlier_key)
+    with pytest.raises(PermissionDeniedError, match="revoked before the run started"):
+        check_signers(generate_idempotency_key(researcher.revocations))

@@ -12,7 +12,7 @@ from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import RunStatus
 from riverbend.system.errors import PermissionDeniedError, UnavailableError
 from riverbend.system.futures import discard_outcome
-from riverbend.transport.identity import Credentials, Identity, RevocationList
+from riverbend.transport.identity import Credentials, Identity, RevocationList, read_revocations
 
 _GENERATED_KEY_PATTERN = re.compile(r"generated-([0-9]{1,9})-([0-9a-f]{16})-[0-9a-f]{32}")
 _CONFIRMATION_COUNT = 2
@@ -43,9 +43,10 @@ async def check_partial_signers(
             signers[encoded] = signer
     if not signers:
         return
-    known_serial_numbers = _list_known_revocations(revocations, status)
+    known_serials = set(_list_known_revocations(revocations, status))
+    known_revocations = read_revocations(revocations.encoded, known_serials)
     for signer in signers.values():
-        if signer.serial_number in known_serial_numbers:
+        if known_revocations.is_revoked(signer):
             raise _build_refusal(signer)
     fetches = [asyncio.ensure_future(fetch_status(address)) for address in set(hub_addresses)]
     try:

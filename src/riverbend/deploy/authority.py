@@ -36,10 +36,11 @@ from riverbend.transport.identity import (
     ROLES,
     SERIAL_RANDOM_BIT_COUNT,
     RevocationList,
+    format_rotation_subject,
     load_certificate,
     read_identity,
     read_issue_time,
-    read_revocation_block,
+    read_revocations,
 )
 
 CONSORTIUM_GROUP = "consortium"
@@ -52,8 +53,8 @@ _CERTIFICATE_PATTERN = re.compile(
     rb"(?m)-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----\r?$"
 )
 _ROOT_VALIDITY = datetime.timedelta(days=20 * 365)
-# A revocation also covers what an authority whose clock was this far ahead has signed.
-_CLOCK_MARGIN_NANOSECONDS = 86_400 * 10**9
+# An issue limit is this far ahead, so that it covers unrecorded certificates whatever the clock.
+_CLOCK_MARGIN_NANOSECONDS = _ROOT_VALIDITY.days * 86_400 * 10**9
 # Certificates are backdated, so that a machine with a slow clock accepts a new one at once.
 _BACKDATING = datetime.timedelta(days=1)
 _PEM = serialization.Encoding.PEM
@@ -268,7 +269,9 @@ class CertificateAuthority:
         if self._read_revocations().is_revoked(read_identity(certificate)):
             raise _build_revoked_key_error(subject.name)
         self._check_key_is_not_revoked(subject.name, public_key)
-        return self._issue_certificate(subject, public_key, validity_days)
+        # A restored directory can lack the issue limit that certificate was signed above.
+        min_issue_time = read_issue_time(certificate.serial_number)
+        return self._issue_certificate(subject, public_key, validity_days, min_issue_time)
 
     @_hold_lock
     def revoke_certificates(
@@ -286,18 +289,19 @@ class CertificateAuthority:
             if not (member_names := [item.name for item in members if item.group == group]):
                 raise NotFoundError(f"no certificate was issued to a member of {group!r}")
             names, subjects = (*names, *member_names), [*subjects, f"O={group}"]
-        additions, issue_limit = [], time.time_ns() + _CLOCK_MARGIN_NANOSECONDS
-        revocations, limit_by_subject = self._read_revocations(), {}
+        additions, revocations, limit_by_subject = [], self._read_revocations(), {}
+        # An unrecorded certificate may have been issued at an earlier limit.
+        earlier_limit = max(revocations.issue_limits.values(), default=0)
+        issue_limit = max(time.time_ns() + _CLOCK_MARGIN_NANOSECONDS, earlier_limit + 1)
         for name in dict.fromkeys(names):
             issued = self.list_certificates(name)
             if not issued:
                 raise NotFoundError(f"no certificate was issued to {name!r}")
             issue_limit = max(issue_limit, *(read_issue_time(c.serial_number) + 1 for c in issued))
             kept_key = _get_newest_key(name, issued) if keep_newest_key else None
-            kept = [item for item in issued if read_identity(item).public_key == kept_key]
-            first_time = min((read_issue_time(item.serial_number) for item in kept), default=0)
-            if first_time > revocations.issue_limits.get(f"CN={name}", 0):
-                limit_by_subject[f"CN={name}"] = first_time
+            if kept_key:
+                limit_by_subject[f"CN={name}"] = 0
+                limit_by_subject[format_rotation_subject(name, kept_key)] = issue_limit
             for certificate in issued:
                 if (key := read_identity(certificate).public_key) == kept_key:
                     continue
@@ -348,7 +352,11 @@ class CertificateAuthority:
                 raise _build_revoked_key_error(name)
 
     def _issue_certificate(
-        self, subject: Subject, public_key: Ed25519PublicKey, validity_days: int
+        self,
+        subject: Subject,
+        public_key: Ed25519PublicKey,
+        validity_days: int,
+        min_issue_time: int = 0,
     ) -> x509.Certificate:
         if not 0 < validity_days <= _ROOT_VALIDITY.days:
             raise InvalidRequestError(
@@ -359,8 +367,9 @@ class CertificateAuthority:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         validity = datetime.timedelta(days=validity_days)
         # A clock that was set back must not issue a certificate that is already revoked.
-        revocations = self._read_revocations()
-        issue_time = max(time.time_ns(), revocations.get_issue_limit(subject.name, subject.group))
+        revocations, key = self._read_revocations(), public_key.public_bytes_raw()
+        issue_limit = revocations.get_issue_limit(subject.name, subject.group, key)
+        issue_time = max(time.time_ns(), issue_limit, min_issue_time)
         certificate = (
             _start_certificate(
                 _encode_subject(subject), self._certificate.subject, public_key, validity
@@ -382,7 +391,7 @@ class CertificateAuthority:
         return certificate
 
     def _read_revocations(self) -> RevocationList:
-        return read_revocation_block(read_file(self.revocation_list_path))
+        return read_revocations(read_file(self.revocation_list_path))
 
     def _load_revocation_list(self) -> x509.CertificateRevocationList:
         return x509.load_pem_x509_crl(read_file(self.revocation_list_path))

@@ -8,9 +8,11 @@ keeps a signature for one kind of document from being valid for another, or for 
 import fcntl
 import functools
 import hashlib
+import itertools
 import logging
 import re
 import time
+from collections.abc import Container
 from pathlib import Path
 from typing import Literal, get_args
 
@@ -112,19 +114,25 @@ class RevocationList(msgspec.Struct, frozen=True):
     # The keys of the revoked certificates. Release 0.2 recorded none.
     public_keys: frozenset[bytes] = frozenset()
     # For "CN=name" and "O=group", the time before which all their certificates are revoked.
+    # "CN=name,except=KEY" spares one hexadecimal key, and is accompanied by "CN=name".
     issue_limits: dict[str, int] = {}
 
     def is_revoked(self, identity: Identity) -> bool:
         """Tell whether the identity's certificate, its key, its member or its group is revoked."""
-        limit = self.get_issue_limit(identity.name, identity.group)
+        limit = self.get_issue_limit(identity.name, identity.group, identity.public_key)
         if limit and read_issue_time(int(identity.serial_number, 16)) < limit:
             return True
         has_revoked_key = identity.public_key in self.public_keys
         return has_revoked_key or identity.serial_number in self.serial_numbers
 
-    def get_issue_limit(self, name: str, group: str) -> int:
-        """Return the earliest issue time that is not revoked for a member."""
-        return max(self.issue_limits.get(f"CN={name}", 0), self.issue_limits.get(f"O={group}", 0))
+    def get_issue_limit(self, name: str, group: str, public_key: bytes) -> int:
+        """Return the earliest issue time that is not revoked for a member's key."""
+        subjects = {f"CN={name}", f"O={group}"}
+        if f"CN={name}" in self.issue_limits:
+            prefix = format_rotation_subject(name, b"")
+            subjects.update(subject for subject in self.issue_limits if subject.startswith(prefix))
+            subjects.discard(format_rotation_subject(name, public_key))
+        return max(self.issue_limits.get(subject, 0) for subject in subjects)
 
     def compute_digest(self) -> int:
         """Return a hash of the serial numbers. Lists of a restored authority can share a number."""
@@ -162,25 +170,37 @@ class RevocationList(msgspec.Struct, frozen=True):
         return list(dict.fromkeys(item for block in blocks for item in _read_serial_numbers(block)))
 
 
+def format_rotation_subject(name: str, kept_key: bytes) -> str:
+    """Return the subject in issue_limits for all keys of name except kept_key."""
+    return f"CN={name},except={kept_key.hex()}"
+
+
 def read_issue_time(serial_number: int) -> int:
     """Return the time in a serial number, or 0 for the 159 random bits of release 0.1 or 0.2."""
     issue_time = serial_number >> SERIAL_RANDOM_BIT_COUNT
     return 0 if issue_time >> 64 else issue_time
 
 
-def read_revocation_block(pem: bytes) -> RevocationList:
-    """Return the revocations in one PEM list whose signature the caller trusts."""
-    public_keys, issue_limits = set(), []
-    for entry in x509.load_pem_x509_crl(pem):
+def read_revocations(pem: bytes, selected_serials: Container[str] | None = None) -> RevocationList:
+    """Return the revocations in PEM lists whose signatures the caller trusts.
+
+    With selected_serials, only those entries count, although encoded still has all.
+    """
+    serial_numbers, public_keys, issue_limits = set(), set(), []
+    blocks = _LIST_PATTERN.findall(pem)
+    for entry in itertools.chain.from_iterable(map(x509.load_pem_x509_crl, blocks)):
+        serial_number = f"{entry.serial_number:x}"
+        if selected_serials is not None and serial_number not in selected_serials:
+            continue
+        serial_numbers.add(serial_number)
         for extension in entry.extensions:
             if extension.oid == x509.SubjectKeyIdentifier.oid:
                 public_keys.add(asn1.decode_der(bytes, extension.value.public_bytes()))
             elif extension.oid == ISSUE_LIMITS_OID:
                 text = asn1.decode_der(str, extension.value.public_bytes())
                 issue_limits.append(msgspec.json.decode(text, type=dict[str, int]))
-    serial_numbers, keys = frozenset(_read_serial_numbers(pem)), frozenset(public_keys)
-    limits = _merge_issue_limits(issue_limits)
-    return RevocationList(len(serial_numbers), serial_numbers, pem + b"\n", 2, keys, limits)
+    keys, limits = frozenset(public_keys), _merge_issue_limits(issue_limits)
+    return RevocationList(len(serial_numbers), frozenset(serial_numbers), pem, 2, keys, limits)
 
 
 def _merge_issue_limits(issue_limits: list[dict[str, int]]) -> dict[str, int]:
@@ -248,7 +268,7 @@ class Verifier:
             raise InvalidRequestError(f"malformed revocation list: {error}") from None
         if not isinstance(ca_key, Ed25519PublicKey) or not crl.is_signature_valid(ca_key):
             raise PermissionDeniedError("the consortium CA did not sign the revocation list")
-        return read_revocation_block(pem)
+        return read_revocations(pem + b"\n")
 
 
 class Credentials:
@@ -277,6 +297,8 @@ class Credentials:
         """Enforce and store a verified list in addition to the current one."""
         if revocations.serial_numbers <= self._revocations.serial_numbers:
             return
+        # A list that release 0.2 stored has its keys and issue limits only in encoded.
+        revocations = revocations.merge(read_revocations(revocations.encoded))
         self._revocations = self._revocations.merge(revocations)
         try:
             with open(self._files.certificate, "rb") as lock_file:
