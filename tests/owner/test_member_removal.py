@@ -10,6 +10,8 @@ import pytest
 import riverbend
 from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.node import OwnerNode
+from riverbend.protocol.calls import AddMember
+from riverbend.system.configuration import Member
 from tests.deploy.waiting import wait_until
 from tests.owner.state_harness import OwnerHarness
 
@@ -56,6 +58,32 @@ def test_an_addition_ignores_a_snapshot_only_if_every_member_reports_its_absence
     api._list_copies = mock.AsyncMock(return_value={"own": frozenset(), "other": other_ids})
     with expectation:
         asyncio.run(api.check_addition("own"))
+
+
+HELD, ABSENT = frozenset(["id"]), frozenset()
+
+
+@pytest.mark.parametrize(
+    ("copies", "is_refused"),
+    [
+        ([HELD, HELD, ABSENT], True),
+        ([HELD, HELD, HELD], False),
+        ([HELD, HELD, None], False),
+        ([HELD, ABSENT, None], True),
+        ([ABSENT, None, None], True),
+        ([ABSENT, ABSENT, None], False),
+        ([HELD, HELD, HELD, ABSENT], False),
+    ],
+)
+def test_a_voter_is_added_only_once_the_running_members_have_the_rows(copies, is_refused):
+    governance = mock.Mock(datasets={"visits": mock.Mock(snapshot_id="id")}, outdated_datasets={})
+    node = OwnerNode.__new__(OwnerNode)
+    node.replica, node._check_operator = mock.AsyncMock(), mock.Mock()
+    api = node._dataset_api = DatasetApi("own", mock.Mock(governance=governance), *[None] * 5)
+    api._list_copies = mock.AsyncMock(return_value=dict(enumerate(copies)))
+    with contextlib.suppress(riverbend.UnavailableError):
+        asyncio.run(node._add_member(None, AddMember(Member("new", "new:1", "new:2"))))
+    assert node.replica.add_member.called != is_refused
 
 
 def test_a_fetch_asks_a_silent_peer_last():

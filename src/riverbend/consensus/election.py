@@ -10,6 +10,14 @@ def get_majority(member_count: int) -> int:
     return member_count // 2 + 1
 
 
+def count_copies_before_addition(voter_count: int, answering_count: int) -> int:
+    """Return how many of voter_count voters must hold the group's files before one is added.
+
+    That is a majority of the larger group, or fewer so that a dead voter can be replaced.
+    """
+    return max(get_majority(voter_count), min(get_majority(voter_count + 1), answering_count))
+
+
 @dataclass(slots=True)
 class Election:
     """A pre-vote or a vote among voter_names, including the candidate."""

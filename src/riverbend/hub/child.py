@@ -6,7 +6,7 @@ import socket
 
 from riverbend.hub import messages
 from riverbend.hub.blobs.files import BlobFiles
-from riverbend.hub.blobs.maintenance import StoreMaintenance, check_removal
+from riverbend.hub.blobs.maintenance import StoreMaintenance, check_removal, check_store
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.gateway.server import Gateway
 from riverbend.hub.link import ReplicaLink
@@ -37,6 +37,7 @@ class HubChild:
         self._service.register(
             messages.CheckRemoval, ["hub"], lambda _, call: check_removal(link, store, call)
         )
+        self._service.register(messages.CheckStore, ["hub"], lambda *_: check_store(link, store))
         node.on_message = self._handle_node_message
         self._has_settings = asyncio.Event()
         link.handlers[messages.StoreMap].append(lambda _: self._has_settings.set())

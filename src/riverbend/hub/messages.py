@@ -269,4 +269,9 @@ class CheckRemoval(Call[None], frozen=True):
     """The replica's call to its maintenance process, when it adds a voter or removes a member."""
 
     store_names: list[str]
-    copy_count: int
+    # None before a voter's addition, when the count depends on which stores answer.
+    copy_count: int | None
+
+
+class CheckStore(Call[None], frozen=True):
+    """The replica's call to its maintenance process, which fails while the store lacks a blob."""

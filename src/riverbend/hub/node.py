@@ -247,6 +247,9 @@ class HubNode(Node):
 
     async def _add_member(self, caller: Identity, call: calls.AddMember) -> None:
         """A new voter lets the group lose more disks only once its majority has the blobs."""
+        self._check_operator(caller)
+        if not call.member.is_learner:
+            await self._prepare_addition(call.member.name)
         await super()._add_member(caller, call)
         if not call.member.is_learner:
             await self.replica.read_barrier()
@@ -254,6 +257,19 @@ class HubNode(Node):
                 await self._check_blob_copies(removed_name="")
             except UnavailableError as error:
                 raise UnavailableError(f"{call.member.name} is added, but {error}") from None
+
+    async def _prepare_addition(self, name: str) -> None:
+        await self.replica.read_barrier()
+        names = [member.name for member in self.replica.members if not member.is_learner]
+        if name not in names:
+            try:
+                await self._call_maintenance(messages.CheckRemoval(names, None))
+            except UnavailableError as error:
+                raise UnavailableError(f"{name} cannot be added yet: {error}") from None
+
+    async def _check_progress(self, caller: Identity, call: calls.CheckProgress) -> None:
+        await super()._check_progress(caller, call)
+        await self._call_maintenance(messages.CheckStore())
 
     async def _remove_member(self, caller: Identity, call: calls.RemoveMember) -> None:
         self._check_operator(caller)
@@ -263,10 +279,12 @@ class HubNode(Node):
     async def _check_blob_copies(self, removed_name: str) -> None:
         voters = [member for member in self.replica.members if not member.is_learner]
         names = [member.name for member in voters if member.name != removed_name]
+        await self._call_maintenance(messages.CheckRemoval(names, len(names) // 2 + 1))
+
+    async def _call_maintenance(self, call: calls.Call[None]) -> None:
         if self._maintenance_child is None:
             raise UnavailableError(f"{self.config.name} is starting")
-        check = messages.CheckRemoval(names, len(names) // 2 + 1)
-        await self._maintenance_child.call(encode(check))
+        await self._maintenance_child.call(encode(call))
 
     async def _supervise_child(self, listeners: list[socket.socket]) -> None:
         while True:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from riverbend.consensus.election import count_copies_before_addition
 from riverbend.consensus.replica import Replica
 from riverbend.model.epsilon import validate_epsilon
 from riverbend.model.request_file import check_dataset_name
@@ -55,6 +56,25 @@ class DatasetApi:
         ids_by_name = await self._list_copies()
         removed_ids = ids_by_name.pop(name, frozenset())
         self._check_copies(ids_by_name, removed_ids, f"{name} cannot be removed yet: without it,")
+
+    async def prepare_addition(self, name: str) -> None:
+        """Raise UnavailableError until the running members have the copies that name calls for."""
+        ids_by_name = await self._list_copies()
+        if name in ids_by_name:
+            return
+        copies = [ids for ids in ids_by_name.values() if ids is not None]
+        required_count = count_copies_before_addition(len(ids_by_name), len(copies))
+        governance = self._state.governance
+        for dataset, entry in governance.datasets.items():
+            copy_count = sum(entry.snapshot_id in ids for ids in copies)
+            is_obtainable = copy_count or len(copies) < required_count
+            is_needed = dataset not in governance.outdated_datasets
+            if is_needed and is_obtainable and copy_count < required_count:
+                raise UnavailableError(
+                    f"{name} cannot be added yet: {required_count} replicas must have the rows of "
+                    f"{dataset}, and {copy_count} have them; repeat the command when `group "
+                    "status` shows that they have fetched them, or stop one that cannot"
+                )
 
     async def check_addition(self, name: str) -> None:
         """Raise UnavailableError while a majority of the members lack rows that they can fetch."""

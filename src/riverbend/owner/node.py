@@ -208,6 +208,8 @@ class OwnerNode(Node):
         ]
 
     async def _add_member(self, caller: Identity, call: AddMember) -> None:
+        self._check_operator(caller)
+        await self._dataset_api.prepare_addition(call.member.name)
         await super()._add_member(caller, call)
         await self._dataset_api.check_addition(call.member.name)
 

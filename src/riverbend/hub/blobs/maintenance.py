@@ -11,6 +11,7 @@ import logging
 from collections.abc import Callable
 from typing import TypeVar
 
+from riverbend.consensus.election import count_copies_before_addition
 from riverbend.hub import messages
 from riverbend.hub.blobs import calls
 from riverbend.hub.blobs.archives import write_archive
@@ -31,6 +32,7 @@ PASS_INTERVAL_SECONDS = 1.0
 ORPHAN_PASS_COUNT = 3
 _RETRY_SECONDS = 0.1
 _CONCURRENT_FETCH_COUNT = 4
+_CHECK_ATTEMPT_COUNT = 5
 _VERIFIED_BYTES_PER_PASS = 16 * 2**20
 _VERIFICATION_INTERVAL_SECONDS = 86_400
 _Argument = TypeVar("_Argument")
@@ -85,6 +87,8 @@ class StoreMaintenance:
         await self._erase_items(stored_sizes)
         await self._verify_blobs(stored_sizes)
         missing_ids = (missing_ids | self._damaged_ids) & self._sizes.keys()
+        if missing_ids:
+            await self._link.call(messages.ReportStoreHealth(len(missing_ids)))
         missing_count = await self._repair_blobs(sorted(missing_ids))
         self._is_repaired |= not missing_count
         await self._link.call(messages.ReportStoreHealth(missing_count))
@@ -237,12 +241,27 @@ class StoreMaintenance:
         await self._erase_items({blob_id: len(content)})
 
 
+async def check_store(link: ReplicaLink, store: BlobStore) -> None:
+    """Raise UnavailableError if the store lacks a blob. A pass notices that only seconds later."""
+    listing = await link.call(messages.ListBlobs())
+    sizes = {blob_id: size for blob_id, size in listing.sizes if blob_id in listing.expected_ids}
+    # A new chunk's write may still be on its way here.
+    for _ in range(_CHECK_ATTEMPT_COUNT):
+        stored_sizes = await asyncio.to_thread(store.files.list_sizes)
+        sizes = {key: size for key, size in sizes.items() if stored_sizes.get(key, 0) < size}
+        if not sizes:
+            return
+        await asyncio.sleep(_RETRY_SECONDS)
+    raise UnavailableError(f"the blob store lacks {len(sizes)} blobs")
+
+
 async def check_removal(link: ReplicaLink, store: BlobStore, call: messages.CheckRemoval) -> None:
     """Raise UnavailableError unless every blob is intact on call.copy_count of store_names."""
     listing = await link.call(messages.ListBlobs())
     query = calls.ListMissingBlobs(listing.sizes, listing.erasures)
     blob_ids = {blob_id for blob_id, _ in listing.sizes}
     copy_counts = collections.Counter(dict.fromkeys(blob_ids, 0))
+    answering_names = []
 
     async def count_copies(name: str) -> None:
         if peer := store.peers.get(name):
@@ -250,13 +269,17 @@ async def check_removal(link: ReplicaLink, store: BlobStore, call: messages.Chec
         else:
             missing_ids = await store.list_missing_blobs(query)
         copy_counts.update(blob_ids.difference(missing_ids))
+        answering_names.append(name)
 
     # The verifications continue after the timeout, for a repetition of the call.
     checks = asyncio.gather(*map(count_copies, call.store_names), return_exceptions=True)
     await asyncio.wait([checks], timeout=2.0)
-    if count := sum(copy_count < call.copy_count for copy_count in copy_counts.values()):
+    required_count = call.copy_count or count_copies_before_addition(
+        len(call.store_names), len(answering_names)
+    )
+    if count := sum(copy_count < required_count for copy_count in copy_counts.values()):
         raise UnavailableError(
-            f"{count} blobs have fewer than {call.copy_count} verified copies on "
+            f"{count} blobs have fewer than {required_count} verified copies on "
             f"{', '.join(call.store_names)}; repeat the command when `group status` shows those as "
             "healthy, and they have had time to read their blobs"
         )
