@@ -41,9 +41,15 @@ That tester found the argument sound for a replaced voter, given that the group 
 whose missing voter merely returns: two lost disks then break the promised "2 of 4". The learner design would avoid that only by not being a group of four, and
 loses data with the same two disks. So the promise is one disk while the addition is provisional, and `group add` says so.
 
-`NAME.membership` stays, since it covers this case whenever only the data disks are old.
+The two histories for that case: (1) the three lose power while no addition was ever made; (2) a fourth is added while the third is down, entries commit, and the two machines
+return to images from the moment of (1), with the fourth unreachable. The three have the same bytes and get the same messages. They must resume in (1), and must not in (2).
+Only never having a fourth voter while one is down avoids (2), and then a dead voter could not be replaced by `group add`. We weighed the learner design again, and
+it loses data in every history that this one does, and also in the tester's original one with two empty disks. A growth under release 0.2 is never provisional, but the
+upgrade's `group wait` passes only once the missing voter has caught up or is removed, which is the same condition.
+
+`NAME.membership` stays, since it covers this case whenever only the data disks are old. It is [written before the addition](bug-membership-write-not-retried.md).
 
 **Tests.** `tests/simulation/test_provisional_growth.py`, whose random histories return two machines to images of any age;
 `test_growing_groups.py`; `test_rebooted_disks_from_before_a_growth_do_not_refound_the_group`; and
-`tests/simulation/test_lost_histories.py` and `tests/consensus/test_membership_witness.py`, with expected failures for
+`tests/consensus/test_membership_witness.py`. `tests/simulation/test_lost_histories.py` has expected failures for
 the remainder.

@@ -24,3 +24,8 @@ def test_only_a_group_with_a_leader_omits_an_address_of_the_profile(leader, expe
     )
     rows = describe_group({"a": status, "b": None})
     assert [row["address"] for row in rows] == expected_addresses
+
+
+def test_advice_for_an_unreachable_member_covers_a_removal_that_a_restore_undid():
+    [row] = describe_group({"a": None})
+    assert "restore has undone its removal, leave it stopped" in row["problems"][0]

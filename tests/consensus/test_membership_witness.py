@@ -1,9 +1,11 @@
 """NAME.membership on real processes: a group grows while one founder is down."""
 
+import contextlib
 from pathlib import Path
 
 import pytest
 
+from riverbend.system.errors import ConflictError
 from tests.consensus.process_group import wait_until
 from tests.consensus.test_replica_processes import check_agreement, group  # noqa: F401
 
@@ -30,6 +32,13 @@ def grow_group(process_group, founders):
     founders[0].call("add_member", member)
     founders[0].call("put_value", "key", 1)
     return joiner
+
+
+def try_addition(replica, member):
+    """The leader learns of a repair only with a later heartbeat."""
+    with contextlib.suppress(ConflictError):
+        replica.call("add_member", member)
+        return True
 
 
 def check_no_leader_after_rollback(process_group, founders, backup_directory):
@@ -64,30 +73,26 @@ def test_uncommitted_entries_do_not_hide_an_old_disk(group):  # noqa: F811
     check_agreement(group, 2)
 
 
-@pytest.mark.parametrize(
-    "is_repaired",
-    [
-        pytest.param(True, id="repaired"),
-        pytest.param(
-            False,
-            id="unwritable",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a growth commits before the earlier voters have stored NAME.membership",
-            ),
-        ),
-    ],
-)
-def test_failed_membership_write_does_not_hide_an_old_disk(group, is_repaired):  # noqa: F811
-    first, second, _ = founders = group.sort_by_role()
+@pytest.mark.parametrize("blocked_index", [0, 1])
+def test_failed_membership_write_does_not_hide_an_old_disk(group, blocked_index):  # noqa: F811
+    founders = group.sort_by_role()
     group.stop()
-    backup_directory = first.back_up_disk()
-    blocking_directory = block_membership_writes(first)
-    grow_group(group, [first, second])
-    wait_until(lambda: "cannot store" in first.log_path.read_text())
-    if is_repaired:
-        assert str(get_membership_path(first)) in first.call("get_membership_problem")
-        blocking_directory.rmdir()
-        wait_until(lambda: not first.call("get_membership_problem"))
-    check_no_leader_after_rollback(group, founders, backup_directory)
+    backup_directories = {replica.name: replica.back_up_disk() for replica in founders}
+    for replica in founders[:2]:
+        replica.start()
+    wait_until(lambda: any(replica.get_role() == "leader" for replica in founders[:2]))
+    running = sorted(founders[:2], key=lambda replica: replica.get_role() != "leader")
+    blocked, other = running[blocked_index], running[1 - blocked_index]
+    blocking_directory = block_membership_writes(blocked)
+    joiner, member = group.start_joining_replica()
+    assert joiner.get_role() == "joining"
+    with pytest.raises(ConflictError, match=f"{blocked.name} cannot store NAME.membership"):
+        other.call("add_member", member)
+    assert joiner.name not in other.get_addresses()
+    assert str(get_membership_path(blocked)) in blocked.call("get_membership_problem")
+    blocking_directory.rmdir()
+    wait_until(lambda: not blocked.call("get_membership_problem"))
+    wait_until(lambda: try_addition(other, member))
+    other.call("put_value", "key", 1)
+    replicas = [blocked, other, founders[2]]
+    check_no_leader_after_rollback(group, replicas, backup_directories[blocked.name])

@@ -1,17 +1,25 @@
 """A database with a sector that the disk can no longer read."""
 
+import asyncio
 import contextlib
 import errno
 import itertools
 import os
 from unittest import mock
 
+import apsw
 import pytest
 
 from riverbend.consensus import state_storage
+from riverbend.consensus.files import DamagedStorageError
 from riverbend.consensus.records import DiskStatus, Entry, HardState, WriteBatch
+from riverbend.consensus.replica import Replica
+from riverbend.consensus.state_storage import StateStorage
 from riverbend.consensus.storage import RESTORE_MARKER_NAME
-from tests.consensus import test_consensus_storage
+from riverbend.system.errors import RiverbendError
+from riverbend.transport.identity import Credentials
+from tests.consensus import test_consensus_storage, test_replica_processes
+from tests.consensus.key_value import KeyValueStore
 from tests.consensus.test_consensus_storage import (
     get_disk_status,
     load_state,
@@ -20,6 +28,7 @@ from tests.consensus.test_consensus_storage import (
 )
 
 root = test_consensus_storage.root
+group = test_replica_processes.group
 
 
 def fail_reads(root, failure_count=1000, error_number=errno.EIO):
@@ -47,6 +56,18 @@ def test_unreadable_database_is_set_aside(root):
 def test_single_read_error_sets_nothing_aside(root):
     with fail_reads(root, failure_count=1):
         assert load_state(root).log.last_index == 4
+
+
+def test_single_read_error_hides_no_old_disk(root):
+    with open_storage(root) as (storage, _):
+        storage.witness.write_digest(b"a record that the disk lacks")
+    with fail_reads(root, failure_count=1):
+        assert get_disk_status(load_state(root)) is DiskStatus.STALE
+
+
+def test_single_read_error_proves_no_disk_current(root):
+    with fail_reads(root, failure_count=1):
+        assert get_disk_status(load_state(root)) is DiskStatus.RECOVERING
 
 
 def test_other_errors_set_nothing_aside(root):
@@ -97,3 +118,15 @@ def test_crash_at_any_step_keeps_the_unreadable_files(root, name):
             break
         assert load_state(root).log.last_index == 4
     assert crash_index > 2
+
+
+@pytest.mark.parametrize("error_type", [apsw.IOError, apsw.FullError, DamagedStorageError])
+def test_storage_error_at_a_start_is_one_log_line(group, error_type):
+    config = group.replicas[0].config
+    group.stop()
+    replica = Replica(config, Credentials(config), KeyValueStore())
+    with (
+        mock.patch.object(StateStorage, "open_database", side_effect=error_type("injected")),
+        pytest.raises(RiverbendError, match=r"cannot open the database in .*injected"),
+    ):
+        asyncio.run(replica.start())

@@ -464,8 +464,10 @@ class RaftCore(RaftState):
     def _handle_heartbeat(self, leader: str, message: messages.Heartbeat) -> None:
         # The leader may not yet know of a restarted replica's nonce.
         if message.expects_response or leader != self.leader:
-            self.send(leader, messages.HeartbeatResponse(message.read_round))
+            response = messages.HeartbeatResponse(message.read_round, self.recorded_index or 0)
+            self.send(leader, response)
         self._follow_leader(leader)
+        self.required_record_index = message.required_record_index
         position = message.commit_position
         self.leader_commit_index = position.index
         if position.index > self.commit_index and self.log.has_position(position):

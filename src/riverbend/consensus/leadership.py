@@ -54,6 +54,7 @@ class Progress:
     is_active: bool = False
     match_index: int = 0
     read_round: int = 0
+    recorded_index: int = 0
     # An entry that was appended after the leader had learned the nonce, or 0.
     rejoin_index: int = 0
 
@@ -88,6 +89,7 @@ class Leadership:
         self._transfer_deadline: float | None = None
         self._transfer_name: str | None = None
         self._has_sent_timeout_now = False
+        core.required_record_index = 0
         self._update_followers()
         self._append_entry()
 
@@ -166,6 +168,7 @@ class Leadership:
                 self._handle_rejection(sender, progress, message)
             elif isinstance(message, messages.HeartbeatResponse):
                 progress.read_round = max(progress.read_round, message.read_round)
+                progress.recorded_index = message.recorded_index
             elif isinstance(message, messages.Subscribe):
                 progress.subscription_deadline = self._core.clock.now + SUBSCRIPTION_SECONDS
 
@@ -183,6 +186,7 @@ class Leadership:
             progress.nonce = message.nonce
             progress.is_active = progress.is_spare = False
             progress.match_index = progress.read_round = progress.rejoin_index = 0
+            progress.recorded_index = 0
         if message.disk_status is DiskStatus.ACTIVE:
             progress.is_active = True
         elif not progress.is_active and not progress.rejoin_index:
@@ -299,15 +303,16 @@ class Leadership:
         # Followers are asked in the same round, so that their responses share a wake-up.
         contact_limit = core.clock.now - RESPONSE_INTERVAL_SECONDS
         expects_response = bool(self._reads) or not all(
-            progress.is_active and progress.contact_time > contact_limit
+            progress.is_active
+            and progress.contact_time > contact_limit
+            and progress.recorded_index >= core.required_record_index
             for progress in self.followers.values()
         )
+        fields = self._read_round, commit_position, expects_response, core.required_record_index
         for name, progress in self.followers.items():
             if includes_learners or name in core.voter_names:
                 progress.sent_time = core.clock.now
-                core.send(
-                    name, messages.Heartbeat(self._read_round, commit_position, expects_response)
-                )
+                core.send(name, messages.Heartbeat(*fields))
 
     def _send_keepalives(self) -> None:
         core, now = self._core, self._core.clock.now
@@ -515,11 +520,13 @@ class Leadership:
                 del self._membership_requests[key]
             elif request.new_member is None:
                 self._remove_member(request.name)
-            elif self._has_joined(request.new_member):
+            elif self._has_joined(request.new_member) and self._prepare_growth(request.new_member):
                 self._change_members((*core.members, request.new_member))
             else:
                 joiners[request.name] = request.new_member
         self.joiners = tuple(joiners.values())
+        if not joiners:
+            core.required_record_index = 0
         self._update_followers()
 
     def _get_membership_outcome(self, request: messages.MembershipRequest) -> str | None:
@@ -550,8 +557,21 @@ class Leadership:
         elif len(core.voter_names) >= MAX_VOTER_COUNT and not request.new_member.is_learner:
             return f"a group has at most {MAX_VOTER_COUNT} voting members"
         elif not request.new_member.is_learner:
-            return self.describe_incomplete_growth() or None
+            return self.describe_incomplete_growth() or self._describe_failed_records()
         return None
+
+    def _list_recorded_indexes(self) -> dict[str, int]:
+        """Return recorded_index by running voter, if the group has three voters."""
+        core = self._core
+        if core.recorded_index is None or len(core.voter_names) != MIN_VOTER_COUNT:
+            return {}
+        indexes = {name: self.followers[name].recorded_index for name in self.get_successors()}
+        return indexes | {core.name: core.recorded_index}
+
+    def _describe_failed_records(self) -> str | None:
+        names = ", ".join(key for key, index in self._list_recorded_indexes().items() if index < 0)
+        reason = f"{names} cannot store NAME.membership; see `riverbend group status`"
+        return reason if names else None
 
     def describe_incomplete_growth(self) -> str:
         """Return why the membership is provisional and what an operator can do, or else ""."""
@@ -588,6 +608,17 @@ class Leadership:
         if voter_count != previous_count:
             is_provisional = previous_count == MIN_VOTER_COUNT < voter_count
         self._append_membership(members, is_provisional)
+
+    def _prepare_growth(self, member: Member) -> bool:
+        """Return whether member can be added. For a fourth voter, request NAME.membership first.
+
+        If one of three misses the addition, only that file shows that the others' backups are old.
+        """
+        core = self._core
+        if member.is_learner or not (indexes := self._list_recorded_indexes()):
+            return True
+        core.required_record_index = core.required_record_index or core.commit_index
+        return min(indexes.values()) >= core.required_record_index
 
     def _has_joined(self, member: Member) -> bool:
         """Return whether a joiner has become active, and so can be added.

@@ -34,6 +34,10 @@ class MembershipWitness:
         except (FileNotFoundError, DamagedStorageError, struct.error):
             self._position = Position()
 
+    def get_recorded_index(self) -> int:
+        """Return the index of the recorded position, or -1 if the last write has failed."""
+        return -1 if self.problem else self._position.index
+
     def is_disk_stale(self, stored: StoredState) -> bool:
         """Return whether stored lacks the recorded entry, even if it has another at that index."""
         if self._position.index <= stored.snapshot.position.index:
@@ -46,7 +50,7 @@ class MembershipWitness:
         If the change's entry is compacted, its term is unknown, and the log's base is used.
         """
         log = state.log
-        index = log.memberships[-1].index
+        index = max(log.memberships[-1].index, min(state.required_record_index, log.last_index))
         is_recorded = index <= self._position.index and not log.lacks_position(self._position)
         if (is_recorded and not self.problem) or state.disk_status is not DiskStatus.ACTIVE:
             return None

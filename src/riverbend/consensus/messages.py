@@ -72,12 +72,16 @@ class Heartbeat(Message, tag=6):
     commit_position: Position
     # False if the leader has just heard from every follower, and has no read to confirm.
     expects_response: bool = True
+    # See RaftState.
+    required_record_index: int = 0
 
 
 class HeartbeatResponse(Message, tag=7):
     """Confirms the leader for the reads of read_round and earlier rounds."""
 
     read_round: int
+    # The index that the sender's NAME.membership covers, or -1 if it cannot be written.
+    recorded_index: int = 0
 
 
 class Activate(Message, tag=8):

@@ -94,6 +94,10 @@ class RaftState:
         self.is_member = False
         self.members: tuple[Member, ...] = ()
         self.voter_names: tuple[str, ...] = ()
+        # The index that NAME.membership must cover before a fourth voter is added, or 0.
+        self.required_record_index = 0
+        # The driver keeps it current. See HeartbeatResponse. None if it has no NAME.membership.
+        self.recorded_index: int | None = None
         self.outbox: list[tuple[str, messages.Message]] = []
         # The requests of a leader's own replica, and the responses to them.
         self.local_messages: deque[messages.Message] = deque()

@@ -15,6 +15,7 @@ from typing import Any, NoReturn
 import apsw
 
 from riverbend.consensus import messages
+from riverbend.consensus.files import DamagedStorageError
 from riverbend.consensus.log_writer import LogWriter
 from riverbend.consensus.membership_witness import MembershipWitness
 from riverbend.consensus.node import ConsensusNode
@@ -131,6 +132,9 @@ class Replica:
         except BaseException as error:
             self._discard_witness(error)
             self._storage.close()
+            if isinstance(error, apsw.Error | DamagedStorageError):
+                message = f"cannot open the database in {config.consensus_directory}: {error}"
+                raise UnavailableError(message) from error
             raise
         on_synced = partial(self._handle_event, self._node.core.handle_synced)
         self._log_writer = LogWriter(self._storage, on_synced, self._exit_process)
@@ -442,6 +446,7 @@ class Replica:
 
     def _record_membership_if_due(self) -> None:
         witness = self._membership_witness
+        self._node.core.recorded_index = witness.get_recorded_index()
         is_idle = not self._membership_task or self._membership_task.done()
         if is_idle and (position := witness.get_due_position(self._node.core)) is not None:
             self._membership_task = self._start_task(witness.write_position(position))

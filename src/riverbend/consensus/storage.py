@@ -51,6 +51,8 @@ class Storage:
         # Exists while the files in "damaged" were only unreadable, until the replica is active.
         self._unreadable_marker_path = directory / "unreadable"
         self._is_restored = self._is_unreadable = False
+        # After the witness's deletion its digest can still prove the disk old, but not current.
+        self._required_digest: bytes | None = None
 
     def load(self) -> StoredState:
         """Lock, verify and read the directory. Damaged files are set aside, leaving it empty."""
@@ -79,6 +81,8 @@ class Storage:
     def _read_files(self, is_damaged: bool) -> StoredState:
         self.log.close()
         self.log, self.state = LogStorage(self._directory), StateStorage(self._directory)
+        witness_digest = self.witness.read_digest()
+        self._required_digest = witness_digest or self._required_digest
         if self.state.has_manifest():
             self.state.recover_database()
         elif any(self._directory.glob("log-*.segment")):
@@ -88,15 +92,14 @@ class Storage:
             sync_path(self._directory.parent.parent)
             self.state.create_database()
         snapshot = self.state.snapshot
-        witness_digest = self.witness.read_digest()
-        matches_witness = None if witness_digest is None else False
+        matches_witness = None if self._required_digest is None else False
         hard_state = None
         log = RaftLog(self.log.read_entry)
         for digest, batch in self.log.load_batches(witness_digest):
             log.replay_batch(batch, snapshot)
             hard_state = batch.hard_state
-            if digest == witness_digest:
-                matches_witness = True
+            if digest == self._required_digest:
+                matches_witness = True if witness_digest else None
         if log.base.index > snapshot.position.index:
             raise DamagedStorageError(f"entries before index {log.base.index} are missing")
         if hard_state is None and snapshot.position != Position():
