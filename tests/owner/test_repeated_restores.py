@@ -9,6 +9,7 @@ import pytest
 
 from riverbend import ConflictError, UnavailableError
 from riverbend.client.models import build_budget
+from riverbend.owner.leader.hub_copies import list_fetch_problems, list_fetch_warnings
 from riverbend.owner.state import commands
 from riverbend.protocol.encoding import Signed, encode
 from riverbend.protocol.hub_calls import Outcome, ReturnedPartial
@@ -426,13 +427,27 @@ def test_an_image_from_before_a_recovery_undoes_no_acknowledged_change(harness):
     assert harness.owner.get_budget().policy.budget == UNIT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2 kept no delivered partial")
-def test_the_partial_of_a_debit_that_was_settled_before_the_upgrade_is_kept():
+@pytest.mark.parametrize("is_strict", [False, True])
+def test_the_partial_of_a_debit_that_was_settled_before_the_upgrade_is_kept(is_strict):
     owner = RestoreHarness(is_upgraded=False).owner
+    owner.set_policy(escrow_allowance=0 if is_strict else None)
     owner.hold("run")
-    owner.answer_claims()
+    position, released = owner.state.ledger.position, owner.state.debits.released_partials
+    while owner.state.debits.outbox:
+        owner.answer_claims()
+    owner.hold("voided")
+    later_position = owner.state.ledger.position
+    owner.answer_claims(Outcome.REFUSED)
     owner.apply(commands.UpgradeRules)
-    assert owner.state.debits.released_partials.list_missing(0, 10)
+    assert released.list_missing(10) == [(position, "run")]
+    assert list_fetch_warnings(owner.state)
+    assert not list_fetch_problems(owner.state, epoch=0)
+    partial = ReturnedPartial(Signed(b"run", b"", b""), 1, b"partial")
+    owner.state.apply(0, encode(commands.KeepPartials(((position, partial),))))
+    assert not list_fetch_warnings(owner.state)
+    assert released.list_positions(position) == [position]
+    # No record has the time of a strict delivery.
+    assert released.list_positions(later_position) == [position] * is_strict
 
 
 def test_the_partial_of_a_debit_that_is_open_at_the_upgrade_is_kept():
@@ -441,7 +456,7 @@ def test_the_partial_of_a_debit_that_is_open_at_the_upgrade_is_kept():
     position, released = owner.state.ledger.position, owner.state.debits.released_partials
     owner.apply(commands.UpgradeRules)
     owner.answer_claims()
-    assert released.list_missing(0, 10) == [(position, "run")]
+    assert released.list_missing(10) == [(position, "run")]
     partial = ReturnedPartial(Signed(b"run", b"", b""), 1, b"partial")
     owner.state.apply(0, encode(commands.KeepPartials(((position, partial),))))
     assert released.list_positions(position) == [position]

@@ -1,12 +1,19 @@
 """A hospital and then the hub are restored to before a result or a request."""
 
+import asyncio
+import functools
+
 import pytest
+from msgspec.structs import replace
 
 from riverbend import ConflictError
+from riverbend.owner.leader.hub_link import FRESHNESS_SECONDS
 from riverbend.protocol import hub_calls
+from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.encoding import encode
 from tests.simulation.fakes import SNAPSHOT_IDS, FakeCredentials
 from tests.simulation.hub_loss_campaign import HubLossChecker, HubLossWorkload
+from tests.simulation.network_campaign import wait_until
 from tests.simulation.test_envelope_scenarios import DATASET, OWNER, open_scenario
 
 
@@ -72,6 +79,79 @@ def test_a_hospital_is_unhealthy_until_it_has_fetched_its_partials(scenario, mon
         assert any("partials" in text for n in nodes for text in n.get_problems()) == expected
 
 
+@pytest.mark.parametrize("fault", [None, "failover", "removal"])
+def test_no_replica_is_healthy_before_the_fetch_has_ended(scenario, monkeypatch, fault):
+    monkeypatch.setattr("riverbend.node.base.Node.get_problems", lambda _: [])
+    deployment, workload = scenario.deployment, scenario.workload
+    backup = deployment.create_backup(OWNER)
+    _, read = execute_run(scenario, (DATASET,))
+    request_id = scenario.run_task(workload._submit_request((DATASET,), 10))
+    scenario.run_task(workload._decide(request_id, DATASET, "reject"))
+    if fault == "removal":
+        scenario.run_task(workload.set_membership(OWNER, is_removed=True))
+        scenario.simulation.run_for(10)
+    backup_epoch = deployment.list_nodes(OWNER)[0].replica.epoch
+    deployment.restore_backup(OWNER, backup)
+
+    def has_copies(state):
+        position = state.debits.find_position(read.run_id)
+        requests = (request.payload for request, _ in state.decided_requests.iterate_requests(0))
+        has_request = request_id in map(compute_request_id, requests)
+        return has_request and position in state.debits.released_partials.list_positions(0)
+
+    def check_replicas(seconds):
+        for _ in range(seconds * 100):
+            scenario.simulation.run_for(0.01)
+            for node in deployment.list_nodes(OWNER):
+                # Node.get_problems covers a replica until it has applied the restore's election.
+                if node.replica.epoch > backup_epoch and not has_copies(node.state):
+                    assert any("recovered" in p or "compared" in p for p in node.get_problems())
+
+    for name in ("GetRequestDocument", "GetDeliveredPartial"):
+        scenario.is_lost = lambda body, name=name: body.startswith(encode(name), 1)
+        check_replicas(6)
+    if fault == "failover":
+        leader = deployment.groups[OWNER].find_leader()
+        leader.pause()
+        check_replicas(3)
+        leader.resume()
+    scenario.is_lost = lambda _: False
+    check_replicas(15)
+    for node in deployment.list_nodes(OWNER):
+        assert has_copies(node.state)
+        assert node.get_problems() == [] or fault == "removal"
+
+
+def test_a_fetch_keeps_a_slow_link_free_for_runs(scenario):
+    """Each partial is replaced by one of 750 kB, on a link of 1 Mbit/s."""
+    deployment, content, pending_seconds = scenario.deployment, bytes(range(250)) * 3000, []
+    backup = deployment.create_backup(OWNER)
+    for _ in range(2):
+        assert call_hub(scenario, *execute_run(scenario, (DATASET,))).state == "complete"
+    link_lock, queue_seconds = asyncio.Lock(), []
+
+    async def call_slowly(call_hub, call, *arguments):
+        reply = await call_hub(call, *arguments)
+        if isinstance(call, hub_calls.GetDeliveredPartial):
+            reply = replace(reply, partial=content[call.offset :][: call.max_byte_count])
+            pending_seconds.append(len(reply.partial) / 125_000)
+            queue_seconds.append(sum(pending_seconds))
+            async with link_lock:
+                await asyncio.sleep(pending_seconds[0])
+                del pending_seconds[0]
+        return reply
+
+    deployment.restore_backup(OWNER, backup)
+    wait_until(scenario.simulation, lambda: len(deployment.list_nodes(OWNER)) >= 3, "the start")
+    for node in deployment.list_nodes(OWNER):
+        node.hub.call = functools.partial(call_slowly, node.hub.call)
+    scenario.simulation.run_for(30)
+    released = deployment.get_leader_state(OWNER).debits.released_partials
+    partials = [released.read_partial(key).partial for key in released.list_positions(0)]
+    assert partials == [content] * 2
+    assert max(queue_seconds) < FRESHNESS_SECONDS
+
+
 def test_a_request_survives_a_restore_of_its_hospital_and_then_of_the_hub(scenario):
     deployment, workload = scenario.deployment, scenario.workload
     backups = {group: deployment.create_backup(group) for group in (OWNER, "hub")}
@@ -92,3 +172,6 @@ def test_a_hospital_gets_no_partial_of_another(scenario):
     )
     assert [own.partial] == call_hub(scenario, researcher, read).partials
     assert other is None
+    credentials = FakeCredentials(f"{OWNER}-node", "owner", OWNER)
+    piece = call_hub(scenario, credentials, hub_calls.GetDeliveredPartial(read.run_id, 2, 3))
+    assert piece.partial == own.partial[2:5]

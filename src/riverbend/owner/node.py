@@ -19,6 +19,7 @@ from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
+from riverbend.owner.leader.hub_copies import CopyFetcher, list_fetch_problems, list_fetch_warnings
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.runs import RUN_RESULTS
 from riverbend.owner.leader.session import HubSession
@@ -160,10 +161,9 @@ class OwnerNode(Node):
             problems.append("no worker is running")
         if (silence_seconds := self.get_hub_silence_seconds() or 0) > _MAX_HUB_SILENCE_SECONDS:
             problems.append(f"the hub has not answered for {silence_seconds:.0f} s")
-        if self._leader_tasks and self._session.is_syncing():
-            problems.append("the hub may have lost receipts, which are being sent again")
-        if self._leader_tasks and self._session.is_fetching_partials():
-            problems.append("the partials of recovered debits are being fetched from the hub")
+        elif self._leader_tasks:
+            problems += self._session.list_problems()
+        problems += list_fetch_problems(self.state, self.replica.epoch)
         if (stall_seconds := self.compute.get_stall_seconds()) > _MAX_STALL_SECONDS:
             problems.append(f"runs have made no progress for {stall_seconds:.0f} s")
         if (age_seconds := self.compute.get_queue_age_seconds()) > _MAX_QUEUE_AGE_SECONDS:
@@ -173,6 +173,7 @@ class OwnerNode(Node):
     def get_warnings(self) -> list[str]:
         """Add the datasets whose escrow allowance is low, and those that release 0.1 imported."""
         warnings = super().get_warnings() + list_escrow_warnings(self._list_current_budgets())
+        warnings += list_fetch_warnings(self.state)
         clock_year, year = self.debit_queue.clock_year, self.state.budgets.year
         if self._leader_tasks and 0 < clock_year < year:
             warnings.append(
@@ -241,7 +242,9 @@ class OwnerNode(Node):
             transfer = self.peers.transfer_when_cut_off(
                 lambda: (self.get_hub_silence_seconds() or 0) > _MAX_HUB_SILENCE_SECONDS
             )
-            coroutines = (self._serve_sessions(), watch, transfer, self.compute.plan_statistics())
+            fetch = CopyFetcher(self.state, self.replica, HubLink(self.hub)).fetch_copies()
+            planning = self.compute.plan_statistics()
+            coroutines = (self._serve_sessions(), watch, transfer, planning, fetch)
             self._leader_tasks = list(map(self.start_task, coroutines))
         elif not self.replica.is_leader:
             for task in self._leader_tasks:

@@ -404,6 +404,9 @@ class GetDeliveredPartial(Call[ReturnedPartial | None], frozen=True):
     """Return the caller's own partial of a run, or None if the run has none."""
 
     run_id: Name
+    # The reply has only this slice of the partial.
+    offset: Count = 0
+    max_byte_count: Count = 2**31
 
 
 class LostRecords(msgspec.Struct, frozen=True, array_like=True):

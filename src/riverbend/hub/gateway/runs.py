@@ -167,6 +167,7 @@ class RunApi:
             (name, reason) for reason in _EXCLUSION_REASONS for name in run.list_owners(reason)
         )
         signed = decode(run.signed, Signed)
+        partial = partial[call.offset : call.offset + call.max_byte_count]
         return hub_calls.ReturnedPartial(signed, run.admitted_at, partial, exclusions)
 
     async def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> LargeReply:

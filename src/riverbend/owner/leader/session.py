@@ -12,7 +12,6 @@ from riverbend.node.base import commit_command, record_command
 from riverbend.node.store import StoreRevocations
 from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.leader.debit_queue import DebitQueue
-from riverbend.owner.leader.hub_copies import fetch_decided_requests, fetch_delivered_partials
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.integrations import Integrator
 from riverbend.owner.leader.lost_records import return_records
@@ -56,18 +55,18 @@ class HubSession:
     _run_results: dict[str, int]
     # When the hub last answered a pull of this leader, on the event loop's clock.
     answered_at: float
-    _is_opening_year = _needs_sync = False
+    _is_opening_year = False
+    # None until the hub has opened the session.
+    _needs_sync: bool | None = None
     _reports: ReportStream | None = None
 
-    def is_syncing(self) -> bool:
-        """Tell whether the hub may have lost receipts that this session has yet to send again."""
-        return self._needs_sync and not (self._reports and self._reports.is_complete)
-
-    def is_fetching_partials(self) -> bool:
-        """Tell whether this session has yet to fetch the partial of a debit with a verdict."""
-        debits = self._state.debits
-        missing = debits.released_partials.list_missing(0, len(debits.outbox) + 1)
-        return bool(self._reports) and any(key not in debits.outbox for key, _ in missing)
+    def list_problems(self) -> list[str]:
+        """Return why the hub may lack receipts of this hospital."""
+        if self._needs_sync is None:
+            return ["the leader has no session with the hub"]
+        if self._needs_sync and not (self._reports and self._reports.is_complete):
+            return ["the hub may have lost receipts, which are being sent again"]
+        return []
 
     async def run_until_error(self) -> None:
         """Open the session and serve it. It starts from state, not from a cursor."""
@@ -130,8 +129,6 @@ class HubSession:
         if positions := state.restoration.list_recomputable_debits():
             runs = await link.call_hub(hub_calls.ListUndeliveredRuns())
             await asyncio.gather(*(self._restore_partial(run, positions) for run in runs))
-        for fetch_copies in (fetch_decided_requests, fetch_delivered_partials):
-            link.tasks.create_task(fetch_copies(state, self._replica, link))
         PullStream(state, link, session.number, self._handle_work).start_pulls()
         self._reports = ReportStream(state, link, session.number, queue, receipts)
         await self._reports.send_reports()

@@ -230,6 +230,12 @@ class KeepRequest(RecordedCommand, frozen=True):
     request: Signed
 
 
+class FinishRequestFetch(Command, frozen=True):
+    """Note that the hub was asked for the request of each decision up to position."""
+
+    position: Count
+
+
 class RepublishDatasets(RecordedCommand, frozen=True):
     """Record the imports, refunds and charges of 0.1 and 0.2 again, for their receipts."""
 
@@ -262,4 +268,5 @@ OwnerCommand = (
     | RepublishDatasets
     | KeepPartials
     | KeepRequest
+    | FinishRequestFetch
 )

@@ -18,7 +18,7 @@ from riverbend.owner.state.released_partials import ReleasedPartials
 from riverbend.privacy import charges
 from riverbend.privacy.charges import Charge
 from riverbend.protocol.encoding import decode
-from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
+from riverbend.protocol.hub_calls import MAX_PAGE_SIZE, ReturnedPartial
 from riverbend.protocol.ledger import HoldEntry, LedgerRecord, SupersessionEntry, UnsentEntry
 from riverbend.protocol.owner_calls import DebitRow, ListDebits
 from riverbend.system.errors import ConflictError
@@ -198,6 +198,16 @@ class Debits:
             budget = self._budgets.get_budget(entry.dataset, entry.year)
             budget = replace(budget, debit_count=budget.debit_count + increment)
             self._budgets.statuses[entry.dataset, entry.year] = budget
+
+    def keep_partial(self, position: int, partial: ReturnedPartial | None) -> None:
+        """Apply one item of KeepPartials."""
+        verdict_position = self._ledger.position
+        if partial and position < self._ledger.upgrade_position:
+            # Otherwise a hub that is restored to the upgrade would get every earlier partial.
+            entry = self.read_debit(position).entry
+            if entry.is_escrow:
+                verdict_position = self._ledger.find_settlement(entry.run_id, position)
+        self.released_partials.keep_partial(position, partial, verdict_position)
 
     def settle_debit(self, debit: Debit) -> None:
         """Keep a held debit."""

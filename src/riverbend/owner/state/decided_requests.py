@@ -29,6 +29,19 @@ class DecidedRequests:
             (compute_request_id(request.payload), position, decided_at, encode(request)),
         )
 
+    def schedule_fetch(self, position: int) -> None:
+        """Note that recovered decisions up to position may lack their request."""
+        self._store.set_setting("request_fetch_position", position)
+
+    def is_fetch_due(self) -> bool:
+        """Tell whether the last schedule_fetch awaits its finish_fetch."""
+        return bool(self._store.get_setting("request_fetch_position"))
+
+    def finish_fetch(self, position: int) -> None:
+        """Apply FinishRequestFetch."""
+        if self._store.get_setting("request_fetch_position") <= position:
+            self._store.set_setting("request_fetch_position", 0)
+
     def list_missing_ids(self, after_position: int) -> list[str]:
         """Return the requests with a later decision that are neither stored nor integrated."""
         self._store.flush_tables()

@@ -11,6 +11,7 @@ from riverbend.protocol.ledger import (
     LedgerEntry,
     LedgerRecord,
     PolicyEntry,
+    SettlementEntry,
     UnsentEntry,
     UpgradeEntry,
     compute_record_hash,
@@ -86,6 +87,15 @@ class Ledger:
         entries = (decode(record, LedgerRecord).entry for (record,) in rows)
         policies = (entry for entry in entries if isinstance(entry, PolicyEntry))
         return next((entry for entry in policies if entry.dataset == dataset), None)
+
+    def find_settlement(self, run_id: str, debit_position: int) -> int:
+        """Return the position of the SettlementEntry of a debit, or else the last position."""
+        query = (
+            "SELECT position FROM ledger WHERE position > ? AND instr(record, ?)"
+            " AND instr(record, ?) ORDER BY position LIMIT 1"
+        )
+        patterns = (encode(run_id), encode(SettlementEntry.__name__))
+        return self._store.fetch_value(query, debit_position, *patterns) or self.position
 
     def list_records(
         self, entry_types: tuple[type, ...], after_position: int

@@ -133,6 +133,8 @@ class OwnerState:
                 self.budgets.open_year(command.year)
             case commands.RecoverRecords():
                 self.restoration.recover_records(command)
+                if self.ledger.is_upgraded:
+                    self.decided_requests.schedule_fetch(self.ledger.position)
             case commands.FinishRecovery():
                 self.restoration.finish_recovery(command)
             case commands.UndoRevokedChanges():
@@ -149,10 +151,12 @@ class OwnerState:
                 self.restoration.restore_partial(command)
             case commands.KeepPartials():
                 for key, partial in command.partials:
-                    self.debits.released_partials.keep_partial(key, partial, self.ledger.position)
+                    self.debits.keep_partial(key, partial)
             case commands.KeepRequest():
                 position = self.ledger.position
                 self.decided_requests.add_request(command.request, position, command.recorded_at)
+            case commands.FinishRequestFetch():
+                self.decided_requests.finish_fetch(command.position)
             case commands.ConfirmLedger():
                 self.restoration.confirm_ledger(command)
             case StoreRevocations():

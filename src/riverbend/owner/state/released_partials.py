@@ -5,7 +5,7 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import ReturnedPartial
 
 # position is that of the debit. verdict_position is the ledger's when the delivery was confirmed.
-# missing_partials has the debits of mark_missing whose partial has not been fetched from the hub.
+# missing_partials has the marked debits whose partial has not been fetched from the hub.
 _TABLES = (
     "CREATE TABLE IF NOT EXISTS sealed_partials (position INTEGER PRIMARY KEY,"
     " verdict_position INTEGER, record BLOB)",
@@ -40,22 +40,29 @@ class ReleasedPartials:
         self._store.execute("DELETE FROM sealed_partials WHERE position = ?", (position,))
 
     def mark_missing(self, position: int, run_id: str) -> None:
-        """Note a debit that is recovered or from 0.1 or 0.2, whose partial is not kept here."""
+        """Note a recovered debit, whose partial is not kept here."""
         self._store.execute("INSERT INTO missing_partials VALUES (?, ?)", (position, run_id))
 
-    def list_missing(self, after_position: int, limit: int) -> list[tuple[int, str]]:
-        """Return the position and run id of the next debits of mark_missing."""
-        query = "SELECT position, run_id FROM missing_partials WHERE position > ? ORDER BY 1"
-        return self._store.execute(f"{query} LIMIT ?", (after_position, limit)).fetchall()
+    def mark_all_missing(self) -> None:
+        """Note the debits of releases 0.1 and 0.2, which kept no delivered partial."""
+        self._store.execute(
+            "INSERT INTO missing_partials"
+            " SELECT position, run_id FROM debits WHERE state != 'voided'"
+        )
+
+    def list_missing(self, limit: int, before_position: int = 2**62) -> list[tuple[int, str]]:
+        """Return the position and run id of the last debits that are marked, newest first."""
+        query = "SELECT position, run_id FROM missing_partials WHERE position < ? ORDER BY 1 DESC"
+        return self._store.execute(f"{query} LIMIT ?", (before_position, limit)).fetchall()
 
     def keep_partial(
-        self, position: int, partial: ReturnedPartial | None, ledger_position: int
+        self, position: int, partial: ReturnedPartial | None, verdict_position: int
     ) -> None:
         """Store what the hub has for one of list_missing."""
         query = "DELETE FROM missing_partials WHERE position = ?"
         if self._store.execute(query, (position,)).rowcount and partial:
             self.add_partial(position, partial)
-            self.record_verdict(position, True, ledger_position)
+            self.record_verdict(position, True, verdict_position)
 
     def list_positions(self, receipt_position: int) -> list[int]:
         """Return the debits whose delivery a hub with receipts through that position may lack."""

@@ -132,10 +132,9 @@ class Restoration:
             self._store.set_setting("has_unfinished_recovery", 1)
 
     def upgrade_recoveries(self) -> None:
-        """Add what releases 0.1 and 0.2 did not store of their recoveries and open debits."""
+        """Add what releases 0.1 and 0.2 did not store of their recoveries and debits."""
         self._receipted.upgrade_copies()
-        for debit in self._debits.outbox.values():
-            self._debits.released_partials.mark_missing(debit.position, debit.entry.run_id)
+        self._debits.released_partials.mark_all_missing()
         for record in self._ledger.iterate_backward():
             is_later = isinstance(record.entry, entries.RecoveryEntry | entries.HoldEntry)
             if record.is_recovered or is_later:
