@@ -21,12 +21,14 @@ patients can be noised with one component's epsilon for free, under both account
 beyond what noise gives once in 10^8. Every form of the result then names the hospital and says "biased". Failing the run instead would be uncharged,
 and so could be repeated.
 
-**What remains.** Fewer than about 18 noise scales of such patients at one hospital raise no flag: 184 for a count at epsilon 0.1. Up to a few noise scales that is unavoidable, since
-datasets with and without one of them must give any output with probabilities within exp(epsilon) of each other. The rest is not, as an independent model tester pointed out:
-the noised number costs the same epsilon as the bit, and summed over 40 hospitals it would show about 10 patients each. It would lengthen every partial, also
-of approved requests, and was not built. An expected failure shows the gap. No SQL is known on which both executors raise.
+**Third fix.** With one bit per hospital, 100 such patients at each of 40 hospitals passed unnoticed, as an independent model tester pointed out. The noised number costs the
+same epsilon as the bit, so a partial now carries that, and the reader tests each number and their total. For a count at epsilon 0.1, that shows 14 patients at each of 40.
+
+**What remains.** Fewer such patients than the noise are not reported, and no release can do so. Take a dataset without one, and the same dataset with one added.
+The first needs no notice and the second needs one, but the probabilities of any output may differ only by exp(epsilon). A notice that the second gets 95% of the time
+at epsilon 0.1 would be on 86% of all results. An expected failure shows the gap. The operator's log has every case. No SQL is known on which both executors raise.
 Recovery also takes time that padding does not cover.
 
-**Cost.** One more noise sample per partial. The depth limit [spares earlier requests](bug-limits-stop-approved-requests.md).
+**Cost.** One more noise sample and 8 bytes per partial, in value format 2. The depth limit [spares earlier requests](bug-limits-stop-approved-requests.md).
 
 **Tests.** `tests/engine/test_error_recovery.py` and `tests/privacy/test_omissions.py`.

@@ -1,15 +1,15 @@
 """A result says so if both executors have raised for many patients."""
 
-import math
 import os
 import random
 
 import pytest
 
+from riverbend.aggregator.cutoffs import list_omission_notices
 from riverbend.audit.export import export_ledger, export_result
 from riverbend.audit.verify import verify_export
 from riverbend.model.epsilon import UNITS_PER_EPSILON
-from riverbend.privacy.omissions import detect_omissions
+from riverbend.privacy.omissions import noise_omitted_count
 from tests.console.studies import approve_study, run_study, submit_study
 from tests.query.harness import compile_sql
 
@@ -32,32 +32,53 @@ if "riverbend.owner.compute.worker" in sys.orig_argv:
 """
 
 
-def measure_detection_rate(release, omitted_count):
-    generator = random.Random(omitted_count)
-    keys = (generator.randbytes(32) for _ in range(2000))
-    epsilon = UNITS_PER_EPSILON // 10
-    return sum(detect_omissions(release, omitted_count, epsilon, key) for key in keys) / 2000
+EPSILON = UNITS_PER_EPSILON // 10
+COUNT_SQL = "SELECT count(DISTINCT patient_id) FROM visits"
+
+
+def measure_detection_rate(omitted_counts):
+    release, generator = compile_sql(COUNT_SQL).release, random.Random(sum(omitted_counts))
+
+    def list_notices():
+        counts = {
+            str(index): noise_omitted_count(release, count, EPSILON, generator.randbytes(32))
+            for index, count in enumerate(omitted_counts)
+        }
+        return list_omission_notices(release, counts, EPSILON)
+
+    return sum(bool(list_notices()) for _ in range(200)) / 200
 
 
 @pytest.mark.parametrize(
-    ("sql", "scale"),
-    [
-        ("SELECT count(DISTINCT patient_id) FROM visits", 10),
-        ("SELECT avg(age) FROM visits", 10 * 2 / 0.9),
-    ],
+    ("sql", "scale"), [(COUNT_SQL, 10), ("SELECT avg(age) FROM visits", 10 * 2 / 0.9)]
 )
-def test_flag_has_the_noise_of_one_component(sql, scale):
-    release = compile_sql(sql, 3).release
-    rates = [measure_detection_rate(release, round(scale * n)) for n in (0, 17.42, 18.42, 40)]
-    assert rates[0] == 0 and rates[3] == 1
-    assert rates[1:3] == pytest.approx([0.5 / math.e, 0.5], abs=0.05)
+def test_count_has_the_noise_of_one_component(sql, scale):
+    release, generator = compile_sql(sql, 3).release, random.Random(0)
+    keys = (generator.randbytes(32) for _ in range(5000))
+    errors = [abs(noise_omitted_count(release, 7, EPSILON, key) - 7) for key in keys]
+    assert sum(errors) / len(errors) == pytest.approx(scale, rel=0.04)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each hospital releases only a flag")
-@pytest.mark.parametrize("omitted_count", [1, 100])
+BELOW_NOISE = pytest.param(
+    1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise must hide her")
+)
+
+
+@pytest.mark.parametrize("omitted_count", [BELOW_NOISE, 20, 100])
 def test_result_of_forty_hospitals_reports_their_omitted_patients(omitted_count):
-    release = compile_sql("SELECT count(DISTINCT patient_id) FROM visits").release
-    assert 1 - (1 - measure_detection_rate(release, omitted_count)) ** 40 > 0.95
+    assert measure_detection_rate([omitted_count] * 40) > 0.95
+
+
+def test_result_of_forty_hospitals_reports_one_that_omits_patients():
+    assert measure_detection_rate([0] * 40) == 0
+    assert measure_detection_rate([250] + [0] * 39) > 0.95
+
+
+def test_partials_of_earlier_releases_count_as_omitting_nobody():
+    release = compile_sql(COUNT_SQL).release
+    assert list_omission_notices(release, {"a": None}, EPSILON) == []
+    [notice] = list_omission_notices(release, {"a": None, "b": 1000}, EPSILON)
+    assert "about 1,000 patients, above all of b." in notice
 
 
 def test_result_and_its_export_name_the_hospitals(create_cluster, monkeypatch, tmp_path):
@@ -72,13 +93,13 @@ def test_result_and_its_export_name_the_hospitals(create_cluster, monkeypatch, t
         )
     ]
     assert [result.state for result in results] == ["complete"] * 2
-    notice = "left out many patients of hospital-01, hospital-02, hospital-03."
+    notice = "patients, above all of hospital-01, hospital-02, hospital-03."
     assert notice in results[0].to_csv() and results[0].caveats.is_cutoff_detected
-    assert "left out many" not in results[1].to_csv()
+    assert "error in Riverbend" not in results[1].to_csv()
     ca_path = cluster.directory / "authority/ca.pem"
     export_result(results[0], tmp_path / "result.jsonl")
     assert notice in " ".join(verify_export(tmp_path / "result.jsonl", ca_path).notes)
     with cluster.connect("hospital-01-owner-1") as owner:
         export_ledger(owner, tmp_path / "ledger.jsonl")
     verify_export(tmp_path / "ledger.jsonl", ca_path)
-    assert (tmp_path / "ledger.jsonl").read_text().count("omits_patients") == 1
+    assert (tmp_path / "ledger.jsonl").read_text().count("noised_omitted_count") == 2

@@ -133,12 +133,14 @@ def test_csv_cell_is_never_a_formula(value, expected):
 
 def test_packed_values_have_fixed_bytes_and_a_length_independent_of_magnitude():
     assert pack_values([1, -2]).hex() == "01" + "0100000000000000" + "feffffffffffffff"
+    assert pack_values([1], -2).hex() == "02" + "0100000000000000" + "feffffffffffffff"
+    assert unpack_values(pack_values([1], -2)) == [1]
     extremes = [-(2**63), 2**63 - 1]
     assert unpack_values(pack_values(extremes)) == extremes
     assert len(pack_values(extremes)) == len(pack_values([0, 0]))
 
 
-@pytest.mark.parametrize("data", [b"", b"\x02" + bytes(8), b"\x01" + bytes(7)])
+@pytest.mark.parametrize("data", [b"", b"\x03" + bytes(8), b"\x01" + bytes(7), b"\x02"])
 def test_malformed_packed_values_are_refused(data):
     with pytest.raises(InvalidRequestError, match="value format"):
         unpack_values(data)

@@ -1,13 +1,13 @@
 """The noised counts of the patients whom a statistic's limits affected, and their notices."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from riverbend.aggregator.margins import compute_margin
+from riverbend.aggregator.margins import compute_margin, compute_unit_margin
 from riverbend.model.release import CutoffCause, ReleaseSpec
 from riverbend.model.statistic import Statistic
-from riverbend.privacy.sensitivity import compute_noise_scales
+from riverbend.privacy.sensitivity import compute_noise_scales, compute_omission_scale
 
 VERSION_1_NOTICE = (
     "This request was written for Riverbend 0.1, which does not count the patients whom "
@@ -21,6 +21,8 @@ VERSION_2_NOTICE = (
 )
 # The probability that noise alone makes a result state that it is biased.
 _FALSE_DETECTION_RATE = 1e-4
+# The same for each test of the omitted patients, whose notice asks for a report to the operators.
+_FALSE_OMISSION_RATE = 1e-8
 # The effect of each cause on a patient, and its remedy.
 _EXPLANATIONS: dict[CutoffCause, tuple[str, str]] = {
     "rows": ("their other rows were cut off", "Raise max_rows_per_patient"),
@@ -102,13 +104,26 @@ def list_version_notices(statistic: Statistic) -> list[str]:
     return [VERSION_2_NOTICE] if statistic.is_before_version_3 else []
 
 
-def list_omission_notices(owners: Sequence[str]) -> list[str]:
-    """Return the notice for the owners whose partials say that they omit many patients."""
-    notice = (
-        "Any value may be biased: an error in Riverbend left out many patients of "
-        f"{', '.join(owners)}. Report this SQL to the operators, whose logs name the error."
-    )
-    return [notice] if owners else []
+def list_omission_notices(
+    release: ReleaseSpec, omitted_counts: Mapping[str, int | None], epsilon: int
+) -> list[str]:
+    """Return a notice if noise cannot explain the total of omitted_counts, or one owner's."""
+    counts = {owner: count for owner, count in omitted_counts.items() if count is not None}
+    if not counts:
+        return []
+    scale, total = compute_omission_scale(release, epsilon), sum(counts.values())
+    # Below a scale of 1, compute_margin is too narrow this far into the tail.
+    own_margin = scale * compute_unit_margin(1, _FALSE_OMISSION_RATE)
+    owners = [owner for owner, count in counts.items() if count > own_margin]
+    if total <= scale * compute_unit_margin(len(counts), _FALSE_OMISSION_RATE):
+        if not owners:
+            return []
+        total = sum(counts[owner] for owner in owners)
+    subject = f", above all of {', '.join(owners)}" if owners else ""
+    return [
+        f"Any value may be biased: an error in Riverbend left out about {total:,} patients"
+        f"{subject}. Report this SQL to the operators, whose logs name the error."
+    ]
 
 
 def list_cutoff_notices(counts: Sequence[CutoffCount]) -> list[str]:

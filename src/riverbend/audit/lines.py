@@ -19,7 +19,7 @@ from riverbend.model.epsilon import format_epsilon, parse_epsilon
 from riverbend.model.request_file import RequestDraft
 from riverbend.protocol import documents
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.envelope import SALT_BYTES, has_omissions
+from riverbend.protocol.envelope import SALT_BYTES, read_omitted_count
 from riverbend.protocol.ledger import Policy, ReceiptDocument
 from riverbend.protocol.owner_calls import LedgerHeadDocument
 from riverbend.protocol.values import pack_values, unpack_values
@@ -133,14 +133,17 @@ _decode_json = json.JSONDecoder(object_pairs_hook=_build_object).decode
 def write_plaintext(plaintext: bytes) -> Line:
     """Return the values of a partial, and the salt of their commitment."""
     line = {"values": unpack_values(plaintext[SALT_BYTES:]), "salt": plaintext[:SALT_BYTES].hex()}
-    return line | {"omits_patients": True} if has_omissions(plaintext) else line
+    omitted_count = read_omitted_count(plaintext)
+    return line if omitted_count is None else line | {"noised_omitted_count": omitted_count}
 
 
 def read_plaintext(line: Line) -> bytes:
     """Invert write_plaintext."""
     values = msgspec.convert(line["values"], list[int])
-    require_condition(all(-(2**63) <= value < 2**63 for value in values), "a value exceeds 64 bits")
-    return bytes.fromhex(line["salt"]) + pack_values(values, "omits_patients" in line)
+    omitted_count: int | None = msgspec.convert(line.get("noised_omitted_count"), int | None)
+    numbers = (*values, omitted_count or 0)
+    require_condition(all(-(2**63) <= item < 2**63 for item in numbers), "a value exceeds 64 bits")
+    return bytes.fromhex(line["salt"]) + pack_values(values, omitted_count)
 
 
 class Codec:

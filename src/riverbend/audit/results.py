@@ -43,7 +43,7 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.envelope import has_omissions, read_values
+from riverbend.protocol.envelope import read_omitted_count, read_values
 from riverbend.system.errors import RiverbendError
 from riverbend.system.text import format_count
 
@@ -123,7 +123,7 @@ class ResultVerification:
         self._codec = codec
         self._lines = lines
         self._line_number = 1
-        self._omitting_owners: list[str] = []
+        self._omitted_counts: dict[str, int | None] = {}
 
     def verify_result(self) -> ResultReport:
         """Return the report, or raise VerificationError for the first line at fault."""
@@ -171,7 +171,8 @@ class ResultVerification:
             check_rendering(self._read_line("a cut-off count", "cutoff"), _write_cutoff(count))
         interval_notes = self._verify_rows(table, request)
         notices = list_version_notices(request.draft.statistic) + list_cutoff_notices(counts)
-        notices = [*list_omission_notices(self._omitting_owners), *notices, *interval_notes]
+        omissions = list_omission_notices(request.release, self._omitted_counts, run.epsilon)
+        notices = [*omissions, *notices, *interval_notes]
         note = "Exclusions are not signed: only a hospital's own ledger shows that it sent nothing."
         return ResultReport(
             run_id=run.compute_id(),
@@ -203,7 +204,7 @@ class ResultVerification:
             partial = verify_partial(self._codec.verifier, signed, owner, signed_run)
             plaintext = read_plaintext(line)
             partials[owner] = read_values(plaintext, partial.commitment)
-            self._omitting_owners += [owner] * has_omissions(plaintext)
+            self._omitted_counts[owner] = read_omitted_count(plaintext)
             check_rendering(line, _write_partial(self._codec, signed, plaintext))
         return partials, excluded
 

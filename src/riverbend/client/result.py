@@ -16,7 +16,7 @@ from riverbend.aggregator.verification import verify_partial
 from riverbend.client.models import Run
 from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.envelope import has_omissions, open_envelope, read_values
+from riverbend.protocol.envelope import open_envelope, read_omitted_count, read_values
 from riverbend.protocol.hub_calls import RunStatus
 from riverbend.system.errors import PermissionDeniedError
 from riverbend.transport.identity import Verifier
@@ -91,8 +91,8 @@ class Result:
             self.rows, self.intervals = table.rows, table.intervals
         self.cutoff_counts = combine_cutoff_counts(request.release, partials, self._epsilon)
         self._version_notices = list(version_notices) if partials else []
-        owners = [name for name, (_, text) in self.openings.items() if has_omissions(text)]
-        self._omission_notices = list_omission_notices(owners)
+        counts = {name: read_omitted_count(text) for name, (_, text) in self.openings.items()}
+        self._omission_notices = list_omission_notices(request.release, counts, self._epsilon)
         notices = self._omission_notices + self._version_notices
         self.cutoff_notices = notices + list_cutoff_notices(self.cutoff_counts)
 

@@ -55,3 +55,10 @@ def _divide_rounding_up(dividend: int, divisor: int) -> float:
     if numerator * divisor < dividend * denominator:
         return math.nextafter(quotient, math.inf)
     return quotient
+
+
+def compute_omission_scale(release: ReleaseSpec, epsilon: int) -> float:
+    """Return the noise scale of the number of omitted patients. See privacy/omissions.py."""
+    sensitivity = compute_sensitivity(release.tables[0].components[0])
+    # The rounding of the quotient must not narrow the noise.
+    return compute_noise_scales(release, epsilon)[0][0] / sensitivity * (1 + 1e-9)

@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from riverbend.protocol.documents import PartialDocument
-from riverbend.protocol.values import OMISSION_FLAG, pack_values, unpack_values
+from riverbend.protocol.values import pack_values, unpack_omitted_count, unpack_values
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
@@ -25,10 +25,10 @@ def seal_values(
     run_payload: bytes,
     partial_key: bytes,
     owner: str,
-    omits_patients: bool = False,
+    omitted_count: int | None = None,
 ) -> tuple[PartialDocument, bytes]:
     """Return the unsigned partial of noised values, and its plaintext."""
-    plaintext = salt + pack_values(values, omits_patients)
+    plaintext = salt + pack_values(values, omitted_count)
     run_digest = hashlib.sha256(run_payload).digest()
     try:
         public_key = X25519PublicKey.from_public_bytes(partial_key)
@@ -60,6 +60,6 @@ def read_values(plaintext: bytes, commitment: bytes) -> list[int]:
     return unpack_values(plaintext[SALT_BYTES:])
 
 
-def has_omissions(plaintext: bytes) -> bool:
-    """Tell whether a valid plaintext says that engine errors have left out many patients."""
-    return bool(plaintext[SALT_BYTES] & OMISSION_FLAG)
+def read_omitted_count(plaintext: bytes) -> int | None:
+    """Return the noised number of patients whom engine errors left out, or None before 0.3."""
+    return unpack_omitted_count(plaintext[SALT_BYTES:])

@@ -9,23 +9,30 @@ from collections.abc import Sequence
 
 from riverbend.system.errors import InvalidRequestError
 
-_FORMAT_VERSION = 1
-# Set in the version byte if engine errors have left out many patients. See privacy/omissions.py.
-OMISSION_FLAG = 0x80
+# Version 2 ends with the noised number of omitted patients. See privacy/omissions.py.
+_VERSION_1, _VERSION_2 = 1, 2
 _VALUE_BYTES = 8
 
 
-def pack_values(values: Sequence[int], omits_patients: bool = False) -> bytes:
-    """Return a version byte followed by each value as a little-endian signed 64-bit integer."""
-    return struct.pack(
-        f"<B{len(values)}q", _FORMAT_VERSION | OMISSION_FLAG * omits_patients, *values
-    )
+def pack_values(values: Sequence[int], omitted_count: int | None = None) -> bytes:
+    """Return a version byte followed by each number as a little-endian signed 64-bit integer."""
+    if omitted_count is None:
+        return struct.pack(f"<B{len(values)}q", _VERSION_1, *values)
+    return struct.pack(f"<B{len(values) + 1}q", _VERSION_2, *values, omitted_count)
 
 
 def unpack_values(data: bytes) -> list[int]:
     """Return the values that pack_values encoded."""
-    if len(data) % _VALUE_BYTES != 1 or data[0] & ~OMISSION_FLAG != _FORMAT_VERSION:
-        raise InvalidRequestError(
-            f"a partial of {len(data)} bytes is not in value format {_FORMAT_VERSION}"
-        )
-    return list(struct.unpack_from(f"<{len(data) // _VALUE_BYTES}q", data, 1))
+    has_count = unpack_omitted_count(data) is not None
+    return list(struct.unpack_from(f"<{len(data) // _VALUE_BYTES - has_count}q", data, 1))
+
+
+def unpack_omitted_count(data: bytes) -> int | None:
+    """Return the omitted_count that pack_values encoded."""
+    if len(data) % _VALUE_BYTES == 1 and data[0] == _VERSION_1:
+        return None
+    if len(data) % _VALUE_BYTES == 1 and data[0] == _VERSION_2 and len(data) > 1:
+        return int.from_bytes(data[-_VALUE_BYTES:], "little", signed=True)
+    raise InvalidRequestError(
+        f"a partial of {len(data)} bytes is not in value format {_VERSION_1} or {_VERSION_2}"
+    )

@@ -30,7 +30,7 @@ from riverbend.owner.compute.plan_cache import PlanCache, PlannedStatistic, comp
 from riverbend.owner.compute.scan_verifier import ScanVerifier
 from riverbend.owner.state.commands import Candidate
 from riverbend.privacy.noise import add_noise, derive_randomness
-from riverbend.privacy.omissions import detect_omissions
+from riverbend.privacy.omissions import noise_omitted_count
 from riverbend.protocol.documents import RunDocument, extract_signed_part
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import seal_values
@@ -235,9 +235,9 @@ class _Worker:
                 task.noise_secret, plans.snapshot.row_digest, engine_version, run.payload
             )
             noised_values = add_noise(release, values[:-1], run.document.epsilon, key)
-            omits_patients = detect_omissions(release, int(values[-1]), run.document.epsilon, key)
+            omitted_count = noise_omitted_count(release, int(values[-1]), run.document.epsilon, key)
             candidates.append(
-                self._seal_candidate(run, noised_values, omits_patients, salt, engine_version)
+                self._seal_candidate(run, noised_values, omitted_count, salt, engine_version)
             )
         return tasks.Computed(candidates, exact_part, *times, ENGINE_VERSION)
 
@@ -255,7 +255,7 @@ class _Worker:
         self,
         run: _CheckedRun,
         noised_values: list[int],
-        omits_patients: bool,
+        omitted_count: int,
         salt: bytes,
         engine_version: bytes,
     ) -> Candidate:
@@ -265,7 +265,7 @@ class _Worker:
             run.payload,
             run.document.partial_key,
             self._config.group,
-            omits_patients,
+            omitted_count,
         )
         partial = encode(self._credentials.sign("partial", encode(document)))
         fields = (plaintext, document.commitment, partial, engine_version)
