@@ -18,6 +18,8 @@ from riverbend.system.errors import ConflictError, InvalidRequestError, Permissi
 from riverbend.transport.identity import Verifier
 from tests.console.studies import approve_study, restore_hospital_afterward, run_study, submit_study
 
+PLAINTEXT_FIELDS = ("values", "salt", "noised_omitted_count")
+
 
 def read_lines(path):
     return [json.loads(text) for text in path.read_text().splitlines()]
@@ -135,7 +137,7 @@ def test_hidden_values_and_added_fields_are_named(history, find_failure):
     lines = read_lines(history.ledger_path)
     index, debit = next(item for item in enumerate(lines) if item[1].get("type") == "debit")
     for replacement, cause in (
-        ({k: v for k, v in debit.items() if k not in ("values", "salt")}, "values of run"),
+        ({k: v for k, v in debit.items() if k not in PLAINTEXT_FIELDS}, "values of run"),
         (debit | {"comment": "approved by the board"}, "'comment'"),
         ('{"epsilon": "0.001", ' + json.dumps(debit)[1:], "repeats a field"),
         ("[" * 100_000, "malformed"),

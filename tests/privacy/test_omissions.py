@@ -74,6 +74,12 @@ def test_result_of_forty_hospitals_reports_one_that_omits_patients():
     assert measure_detection_rate([250] + [0] * 39) > 0.95
 
 
+def test_noise_of_a_large_epsilon_gives_no_notice():
+    # At epsilon 7, one partial in a thousand has a noise of 1.
+    release, epsilon = compile_sql(COUNT_SQL).release, 7 * UNITS_PER_EPSILON
+    assert list_omission_notices(release, {"a": 1}, epsilon) == []
+
+
 def test_partials_of_earlier_releases_count_as_omitting_nobody():
     release = compile_sql(COUNT_SQL).release
     assert list_omission_notices(release, {"a": None}, EPSILON) == []
