@@ -12,12 +12,15 @@ The call succeeds only once a majority of the larger group has verified every bl
 `UnavailableError`, which says that the voter is added, and can be repeated.
 
 At first that was the only check, since 3 of 3 copies before the addition would keep a dead member from being replaced. The tester showed that a refused call
-then left a group of four with two copies. Now the present voters are checked first too, at the hub and at a hospital: the larger group's majority must have the
-files, or all that answer if those are fewer. Cost: a running replica that cannot store them must be stopped before its replacement, and a paused one delays the call by 2 s.
+then left a group of four with two copies. Now the present voters are checked first too: the larger group's majority must have the
+blobs, or all that answer if those are fewer. Cost: a paused voter delays the call by 2 s.
 
-If a voter is down, the new one is still added before it has fetched, and the call fails until it has. Fetching before the addition was considered and not built: a
-hub machine that is no member cannot list the blobs, and files that are written during the fetch would again have two copies. The addition removes no copy, so it loses nothing
-that the three would have kept.
+The same rule failed at a hospital, in the tester's script: the voter without the rows was still starting, so it counted as dead. There the new replica now fetches the
+rows first, and is added only once the larger group's majority has them. Cost: with a dead member, a dataset that no running replica has must be imported first. That refusal,
+and the same one at a removal, stay on purpose: the silent member may be cut off with the only copy, and the procedure erases it.
+
+At the hub, if a voter is down, the new one is still added before it has fetched, and the call fails until it has. Fetching first was considered and not built: under load
+the blobs that are written during the fetch again have two copies, so the check would never pass. The addition removes no copy, so it loses nothing that the three would have kept.
 
 ## Tests
 

@@ -10,8 +10,7 @@ import pytest
 import riverbend
 from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.node import OwnerNode
-from riverbend.protocol.calls import AddMember
-from riverbend.system.configuration import Member
+from tests.deploy.joiners import provision_joiner
 from tests.deploy.waiting import wait_until
 from tests.owner.state_harness import OwnerHarness
 
@@ -60,30 +59,27 @@ def test_an_addition_ignores_a_snapshot_only_if_every_member_reports_its_absence
         asyncio.run(api.check_addition("own"))
 
 
-HELD, ABSENT = frozenset(["id"]), frozenset()
-
-
-@pytest.mark.parametrize(
-    ("copies", "is_refused"),
-    [
-        ([HELD, HELD, ABSENT], True),
-        ([HELD, HELD, HELD], False),
-        ([HELD, HELD, None], False),
-        ([HELD, ABSENT, None], True),
-        ([ABSENT, None, None], True),
-        ([ABSENT, ABSENT, None], False),
-        ([HELD, HELD, HELD, ABSENT], False),
-    ],
-)
-def test_a_voter_is_added_only_once_the_running_members_have_the_rows(copies, is_refused):
-    governance = mock.Mock(datasets={"visits": mock.Mock(snapshot_id="id")}, outdated_datasets={})
-    node = OwnerNode.__new__(OwnerNode)
-    node.replica, node._check_operator = mock.AsyncMock(), mock.Mock()
-    api = node._dataset_api = DatasetApi("own", mock.Mock(governance=governance), *[None] * 5)
-    api._list_copies = mock.AsyncMock(return_value=dict(enumerate(copies)))
-    with contextlib.suppress(riverbend.UnavailableError):
-        asyncio.run(node._add_member(None, AddMember(Member("new", "new:1", "new:2"))))
-    assert node.replica.add_member.called != is_refused
+def test_a_voter_is_added_only_once_it_has_the_rows_that_a_dead_member_lacks(create_cluster):
+    cluster = create_cluster(hospital_count=1)
+    first_name, _, dead_name = cluster.get_node_names(HOSPITAL)
+    [path] = cluster.load_node_config(first_name).snapshot_directory.iterdir()
+    cluster.stop(dead_name, force=True)
+    config = provision_joiner(cluster, HOSPITAL, f"{HOSPITAL}-4")
+    profile_path = cluster.get_profile_path(f"{HOSPITAL}-operator")
+    cluster.start(config.name)
+    cluster.wait_until_reachable(config.name)
+    staging_path = config.snapshot_directory / f"staging-{path.name}"
+    staging_path.touch()
+    with riverbend.connect(profile_path, timeout_seconds=5) as operator:
+        with pytest.raises(riverbend.UnavailableError):
+            operator.add_member(config.get_own_member())
+        statuses = filter(None, operator.get_group_status().values())
+        assert {len(status.replica.members) for status in statuses} == {3}
+    staging_path.unlink()
+    with riverbend.connect(profile_path) as operator:
+        operator.add_member(config.get_own_member())
+        operator.remove_member(dead_name)
+    assert (config.snapshot_directory / path.name).exists()
 
 
 def test_a_fetch_asks_a_silent_peer_last():

@@ -249,10 +249,8 @@ class Replica:
 
     async def add_member(self, member: Member, known_index: int | None = None) -> None:
         """Bring a running replica that has joining = true up to date, then make it a member."""
-        split_address(member.address)
-        split_address(member.peer_address)
         if all(item.name != member.name for item in self.members):
-            await self._check_reachable(member)
+            await self.check_reachable(member)
         change_membership = self._node.change_membership
         await self._submit(
             partial(
@@ -264,8 +262,10 @@ class Replica:
             )
         )
 
-    async def _check_reachable(self, member: Member) -> None:
+    async def check_reachable(self, member: Member) -> None:
         """Raise InvalidRequestError unless member answers. It may have only just been started."""
+        split_address(member.address)
+        split_address(member.peer_address)
         reason = f"{member.peer_address} does not answer"
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_JOINER_TIMEOUT_SECONDS):

@@ -1,12 +1,12 @@
 """The calls that upload, publish, copy and compute on a hospital's snapshots."""
 
+import contextlib
 import os
 import time
 from dataclasses import dataclass
 
 import msgspec
 
-from riverbend.consensus.election import count_copies_before_addition
 from riverbend.consensus.replica import Replica
 from riverbend.model.epsilon import validate_epsilon
 from riverbend.model.request_file import check_dataset_name
@@ -24,8 +24,11 @@ from riverbend.owner.state.publications import WITHDRAWN_SCHEMA_ID
 from riverbend.protocol import owner_calls
 from riverbend.protocol.ledger import SaltedDatasetEntry
 from riverbend.protocol.schema import load_default_schema
+from riverbend.system.configuration import Member
 from riverbend.system.errors import ConflictError, UnavailableError
 from riverbend.transport.identity import Identity
+
+_JOINER_TIMEOUT_SECONDS = 5.0
 
 
 @dataclass
@@ -57,32 +60,33 @@ class DatasetApi:
         removed_ids = ids_by_name.pop(name, frozenset())
         self._check_copies(ids_by_name, removed_ids, f"{name} cannot be removed yet: without it,")
 
-    async def prepare_addition(self, name: str) -> None:
-        """Raise UnavailableError until the running members have the copies that name calls for."""
+    async def prepare_addition(self, member: Member) -> None:
+        """Raise UnavailableError until a majority of the members with member have the rows."""
         ids_by_name = await self._list_copies()
-        if name in ids_by_name:
+        if member.name in ids_by_name:
             return
-        copies = [ids for ids in ids_by_name.values() if ids is not None]
-        required_count = count_copies_before_addition(len(ids_by_name), len(copies))
-        governance = self._state.governance
-        for dataset, entry in governance.datasets.items():
-            copy_count = sum(entry.snapshot_id in ids for ids in copies)
-            is_obtainable = copy_count or len(copies) < required_count
-            is_needed = dataset not in governance.outdated_datasets
-            if is_needed and is_obtainable and copy_count < required_count:
-                raise UnavailableError(
-                    f"{name} cannot be added yet: {required_count} replicas must have the rows of "
-                    f"{dataset}, and {copy_count} have them; repeat the command when `group "
-                    "status` shows that they have fetched them, or stop one that cannot"
-                )
+        await self._replica.check_reachable(member)
+        holders = [(m.address, ids_by_name.get(m.name) or ()) for m in self._replica.members]
+        addresses_by_id = {
+            entry.snapshot_id: [address for address, ids in holders if entry.snapshot_id in ids]
+            for entry in self._state.governance.datasets.values()
+        }
+        with contextlib.closing(self._peers.create_endpoint(member.address)) as endpoint:
+            call = tasks.FetchSnapshots(addresses_by_id)
+            ids_by_name[member.name] = await endpoint.call(call, _JOINER_TIMEOUT_SECONDS)
+        self._check_obtainable_copies(ids_by_name, f"{member.name} cannot be added yet: with it,")
 
     async def check_addition(self, name: str) -> None:
         """Raise UnavailableError while a majority of the members lack rows that they can fetch."""
-        ids_by_name = await self._list_copies()
+        self._check_obtainable_copies(await self._list_copies(), f"{name} is added, but")
+
+    def _check_obtainable_copies(
+        self, ids_by_name: dict[str, frozenset[str] | None], message_prefix: str
+    ) -> None:
         held_ids = frozenset(key for ids in ids_by_name.values() for key in ids or ())
         # A member that does not answer may hold any snapshot.
         checked_ids = None if None in ids_by_name.values() else held_ids
-        self._check_copies(ids_by_name, checked_ids, f"{name} is added, but")
+        self._check_copies(ids_by_name, checked_ids, message_prefix)
 
     async def _list_copies(self) -> dict[str, frozenset[str] | None]:
         """Return each member's verified snapshots, or None if it does not answer."""

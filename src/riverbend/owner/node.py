@@ -16,6 +16,7 @@ from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.compute.memory_shares import choose_worker_count
 from riverbend.owner.compute.supervisor import WorkerSupervisor
+from riverbend.owner.compute.tasks import FetchSnapshots
 from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
@@ -88,6 +89,9 @@ class OwnerNode(Node):
         self._run_results = dict.fromkeys(RUN_RESULTS, 0)
         self._leader_tasks: list[asyncio.Task[None]] = []
         self._lacks_snapshot = asyncio.Event()
+        # The holders' addresses by snapshot id, from the last FetchSnapshots.
+        self._requested_snapshots: dict[str, list[str]] = {}
+        self.service.register(FetchSnapshots, ["owner"], self._request_snapshots)
         self.replica.on_role_change = self._handle_role_change
         self.replica.on_restored = self.handle_applied
         self.workers.on_change = self.peers.on_status = self.compute.update_workers
@@ -210,7 +214,7 @@ class OwnerNode(Node):
 
     async def _add_member(self, caller: Identity, call: AddMember) -> None:
         self._check_operator(caller)
-        await self._dataset_api.prepare_addition(call.member.name)
+        await self._dataset_api.prepare_addition(call.member)
         await super()._add_member(caller, call)
         await self._dataset_api.check_addition(call.member.name)
 
@@ -300,6 +304,8 @@ class OwnerNode(Node):
         """Verify or fetch each published snapshot."""
         while True:
             self._lacks_snapshot.clear()
+            while self._requested_snapshots:
+                await self._prefetch_snapshot(*self._requested_snapshots.popitem())
             for snapshot_id in self._list_missing_snapshots():
                 if await self._obtain_snapshot(snapshot_id):
                     self.compute.update_workers()
@@ -307,6 +313,20 @@ class OwnerNode(Node):
                 await asyncio.sleep(_SNAPSHOT_RETRY_SECONDS)
             else:
                 await self._lacks_snapshot.wait()
+
+    async def _request_snapshots(self, _caller: Identity, call: FetchSnapshots) -> frozenset[str]:
+        self._requested_snapshots = dict(call.addresses_by_id)
+        self._lacks_snapshot.set()
+        return self.snapshots.list_snapshot_ids()
+
+    async def _prefetch_snapshot(self, snapshot_id: str, addresses: list[str]) -> None:
+        """A joining replica has neither the datasets nor the members in its state yet."""
+        for address in addresses:
+            with contextlib.suppress(RiverbendError):
+                if not await self.snapshots.install_snapshot(snapshot_id):
+                    with contextlib.closing(self.peers.create_endpoint(address)) as endpoint:
+                        await self.snapshots.fetch_snapshot(snapshot_id, endpoint)
+        self.compute.update_workers()
 
     async def _remove_replaced_snapshots(self) -> None:
         while True:

@@ -67,9 +67,12 @@ class Peers:
         for address in self._peers.keys() - set(addresses):
             self._peers.pop(address).endpoint.close()
         for address in set(addresses) - self._peers.keys():
-            endpoint = Endpoint(address, self._credentials, config.group, config.peer_proxy)
-            self._peers[address] = Peer(endpoint)
+            self._peers[address] = Peer(self.create_endpoint(address))
         return list(self._peers.values())
+
+    def create_endpoint(self, address: str) -> Endpoint:
+        """Return an endpoint for a node of this hospital, which need not be a member."""
+        return Endpoint(address, self._credentials, self._config.group, self._config.peer_proxy)
 
     def send_call(self, address: str, body: bytes) -> "asyncio.Future[bytes]":
         """Return the future of a peer's encoded reply."""

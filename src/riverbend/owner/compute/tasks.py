@@ -158,6 +158,12 @@ class GetPeerStatus(Call[PeerStatus], frozen=True):
     """Also serves as the check that the peer is alive."""
 
 
+class FetchSnapshots(Call[frozenset[str]], frozen=True):
+    """Have a joining replica fetch snapshots from their holders. It returns those that it has."""
+
+    addresses_by_id: dict[SnapshotId, list[str]]
+
+
 class ReadSnapshotChunk(Call[bytes], frozen=True):
     """Read part of a file of a verified snapshot."""
 
