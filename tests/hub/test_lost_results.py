@@ -51,6 +51,47 @@ def test_a_result_since_the_backup_survives(owners, expected, backup_age):
     assert hub.state.requests.load_quota(hub.request_id).run_count == 1
 
 
+@pytest.mark.parametrize("backup_age", ["before the run", "during the run"])
+@pytest.mark.parametrize(
+    ("outcome", "is_removed", "expected"),
+    [
+        (None, False, "delivered"),
+        ("owner_excluded", False, "removed"),
+        ("owner_excluded", True, "removed"),
+        ("owner_lost", False, "lost"),
+        (None, True, None),
+    ],
+)
+def test_an_unconfirmed_strict_partial_counts_unless_its_owner_may_have_been_excluded(
+    backup_age, outcome, is_removed, expected
+):
+    hub, run = lose_run(backup_age)
+    if is_removed:
+        hub.set_membership("b", is_removed=True)
+    outcomes = [OutcomeEntry(f"{run.id}/b", outcome)] * bool(outcome)
+    return_partial(hub, "a", run, outcomes=outcomes)
+    returned = ReturnedPartial(decode(run.signed, Signed), 0, b"b")
+    hub.open_session("b")
+    hub.report("b", number=0, lost_records=LostRecords(partials=(returned,), is_unconfirmed=True))
+    hub.report("b", answers=build_query(run), is_complete=True)
+    if expected:
+        assert hub.get_run(run).answers == ["delivered", expected]
+        assert hub.get_run(run).partials == [b"a", b"b" if expected == "delivered" else None]
+    else:
+        assert hub.state.verdicts.is_lost(run.id)
+
+
+def test_an_unconfirmed_strict_partial_refutes_no_exclusion():
+    hub = HubHarness().integrate()
+    hub.answer("b", run := hub.admit_run(datasets=("b/visits",)))
+    hub.set_membership("b", is_removed=True)
+    hub.restore(hub.create_backup())
+    returned = ReturnedPartial(decode(run.signed, Signed), 0, b"b")
+    hub.reconnect("b", lost_records=LostRecords(partials=(returned,), is_unconfirmed=True))
+    hub.reconnect("a")
+    assert hub.get_run(run).answers == ["removed"]
+
+
 def test_a_partial_in_the_backup_joins_a_returned_one():
     hub = HubHarness().integrate()
     hub.answer("a", run := hub.admit_run(), partial=b"stored")

@@ -6,7 +6,7 @@ import functools
 import pytest
 from msgspec.structs import replace
 
-from riverbend import ConflictError
+from riverbend import ConflictError, UnavailableError
 from riverbend.owner.leader.hub_link import FRESHNESS_SECONDS
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import compute_request_id
@@ -14,7 +14,13 @@ from riverbend.protocol.encoding import encode
 from tests.simulation.fakes import SNAPSHOT_IDS, FakeCredentials
 from tests.simulation.hub_loss_campaign import HubLossChecker, HubLossWorkload
 from tests.simulation.network_campaign import wait_until
-from tests.simulation.test_envelope_scenarios import DATASET, OWNER, open_scenario
+from tests.simulation.test_envelope_scenarios import (
+    DATASET,
+    OWNER,
+    has_answer,
+    has_envelope,
+    open_scenario,
+)
 
 
 @pytest.fixture
@@ -64,6 +70,45 @@ def test_a_result_survives_a_restore_of_the_hub_during_the_fetch(scenario):
         deployment.restore_backup(group, backup)
         scenario.simulation.run_for(15)
     assert call_hub(scenario, *read).state == "complete"
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+@pytest.mark.parametrize("is_run_in_backup", [False, True])
+def test_a_strict_result_survives_a_restore_before_its_delivery_is_confirmed(
+    scenario, is_run_in_backup, changes_leader
+):
+    deployment, workload = scenario.deployment, scenario.workload
+    scenario.run_task(workload.set_policy(OWNER, {"escrow_allowance": 0}))
+    backup = deployment.create_backup("hub")
+
+    async def lose_confirmation(call_hub, call, *arguments):
+        reply = await call_hub(call, *arguments)
+        if has_envelope(encode(call)) or is_delivered.is_set():
+            is_delivered.set()
+            raise UnavailableError("no reply")
+        return reply
+
+    is_delivered, nodes = asyncio.Event(), deployment.list_nodes(OWNER)
+    for node in nodes:
+        node.hub.call = functools.partial(lose_confirmation, node.hub.call)
+    scenario.is_lost = has_answer
+    read = execute_run(scenario, tuple(f"{owner}/visits" for owner in deployment.owners[:2]))
+    backup = deployment.create_backup("hub") if is_run_in_backup else backup
+    scenario.is_lost = lambda _: False
+    scenario.simulation.run_for(12)
+    expected = call_hub(scenario, *read)
+    assert expected.state == "complete"
+    assert [debit.is_settled for debit in nodes[0].state.debits.outbox.values()] == [True]
+    if changes_leader:
+        deployment.groups[OWNER].find_leader().crash()
+    deployment.restore_backup("hub", backup)
+    scenario.simulation.run_for(5)
+    for node in nodes:
+        del node.hub.call
+    scenario.simulation.run_for(20)
+    status = call_hub(scenario, *read)
+    assert (status.answers, status.partials) == (expected.answers, expected.partials)
+    assert not deployment.get_leader_state(OWNER).debits.outbox
 
 
 def test_a_hospital_is_unhealthy_until_it_has_fetched_its_partials(scenario, monkeypatch):

@@ -294,6 +294,8 @@ class Session(msgspec.Struct, frozen=True):
     undelivered_run_ids: list[Name] = []
     # The hub's revocation list, if it has one.
     revocation_list: bytes | None = None
+    # Whether the hub knows that it has lost part of its history, and is collecting it.
+    is_recovering: bool = False
 
 
 class OpenSession(Call[Session], frozen=True):
@@ -392,7 +394,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ReturnedPartial(msgspec.Struct, frozen=True, array_like=True):
-    """An encoded, signed partial whose delivery the hub has confirmed, with its signed run."""
+    """An encoded, signed partial whose claim the hub has accepted, with its signed run."""
 
     run: Signed
     held_at: Count
@@ -419,6 +421,8 @@ class LostRecords(msgspec.Struct, frozen=True, array_like=True):
     partials: tuple[ReturnedPartial, ...] = ()
     # Every hospital's endorsed approval of the integrated requests.
     endorsements: tuple[Signed, ...] = ()
+    # True if partials are of settled strict debits, whose delivery the hub has not confirmed.
+    is_unconfirmed: bool = False
 
 
 class Outcome(enum.IntEnum):

@@ -100,7 +100,9 @@ class LostResults:
         """Keep a run lost whose submission has been refused for good during this recovery."""
         self._store.execute("INSERT OR IGNORE INTO returned_runs VALUES (?, 0, NULL)", (run_id,))
 
-    def add_partial(self, owner: str, returned: ReturnedPartial, item: Item | None) -> bool:
+    def add_partial(
+        self, owner: str, returned: ReturnedPartial, item: Item | None, answer: str
+    ) -> bool:
         """Note a partial that a lost history may have served. Return whether item was adopted."""
         document = decode(returned.run.payload, RunDocument)
         admission = Admission.from_document(returned.run, document, returned.held_at, 0)
@@ -113,7 +115,7 @@ class LostResults:
             return False
         for name, reason in returned.exclusions:
             self._add_answer(run_id, name, _Certainty.COMMITTED, reason)
-        answer = DELIVERED if first_admission.signed == admission.signed else _UNKNOWN
+        answer = answer if first_admission.signed == admission.signed else _UNKNOWN
         return self._add_answer(run_id, owner, _Certainty.COMMITTED, answer, item)
 
     def add_report(self, owner: str, report: Report) -> None:
@@ -166,6 +168,7 @@ class LostResults:
 
     def rebuild_runs(self) -> None:
         """End the collection, and make each lost run final whose answers are all known."""
+        self._resolve_acceptances()
         execute = self._store.execute
         query = "SELECT id FROM returned_runs WHERE id IN lost_runs ORDER BY admitted_at, id"
         for (run_id,) in execute(query).fetchall():
@@ -178,6 +181,24 @@ class LostResults:
         self._blobs.advance_generation()
         execute("DELETE FROM returned_answers")
         execute("DELETE FROM returned_runs")
+
+    def _resolve_acceptances(self) -> None:
+        """A run awaits an accepted strict claim until it arrives, or its owner is excluded."""
+        query = "SELECT run_id, owner, item FROM returned_answers WHERE answer = ? ORDER BY rowid"
+        rows = self._store.execute(query, (ACCEPTED,)).fetchall()
+        self._store.execute("DELETE FROM returned_answers WHERE answer = ?", (ACCEPTED,))
+        for run_id, owner, encoded in rows:
+            item = encoded and decode_union(encoded, Item)
+            # A removal may have excluded the owner before a witness had committed that.
+            is_excluded = owner in self._owners.removed_names or self._store.fetch_value(
+                "SELECT 1 FROM returned_answers"
+                " WHERE run_id = ? AND owner = ? AND certainty = ? AND answer != ?",
+                *(run_id, owner, int(_Certainty.COMMITTED), DELIVERED),
+            )
+            if is_excluded or not self._add_answer(
+                run_id, owner, _Certainty.COMMITTED, DELIVERED, item
+            ):
+                self._blobs.release_items([item])
 
     def _save_failure(self, run_id: str) -> None:
         """Keep the exclusions of a run that this recovery found, unless it may have a partial."""

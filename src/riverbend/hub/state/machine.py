@@ -21,7 +21,7 @@ from riverbend.hub.state import (
 from riverbend.hub.state.expiry_stamps import ExpiryStamps
 from riverbend.hub.state.lost_results import LostResults
 from riverbend.hub.state.rules import Rules
-from riverbend.hub.state.run import DELIVERED, Run, build_loss_error
+from riverbend.hub.state.run import ACCEPTED, DELIVERED, Run, build_loss_error
 from riverbend.hub.state.runs import RunEntry
 from riverbend.node.store import Store, StoreRevocations
 from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
@@ -334,6 +334,7 @@ class HubState:
             needs_sync=needs_sync,
             undelivered_run_ids=self.verdicts.list_undelivered_run_ids(owner),
             revocation_list=self.store.revocations.encoded or None,
+            is_recovering=self.owners.is_recovering,
         )
 
     def _set_membership(self, command: commands.SetOwnerMembership) -> None:
@@ -487,8 +488,10 @@ class HubState:
             report.lost_records.partials, logged.returned_partials, strict=False
         ):
             run_id = decode(returned.run.payload, RunDocument).compute_id()
-            self.verdicts.reconcile_delivery(owner, run_id)
-            if self.lost_results.add_partial(owner, returned, item):
+            answer = ACCEPTED if report.lost_records.is_unconfirmed else DELIVERED
+            if answer == DELIVERED:
+                self.verdicts.reconcile_delivery(owner, run_id)
+            if self.lost_results.add_partial(owner, returned, item, answer):
                 adopted_items.append(item)
         for endorsement in report.lost_records.endorsements:
             self.requests.add_returned_endorsement(endorsement)

@@ -4,10 +4,15 @@ import itertools
 from collections.abc import Iterable, Iterator
 from typing import TypeVar
 
+from riverbend.consensus.replica import Replica
+from riverbend.node.base import record_command
+from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.leader.hub_link import HubLink
+from riverbend.owner.state.commands import Settle
+from riverbend.owner.state.debits import ANY_SENDER
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.hub_calls import LostRecords, Report, Session
+from riverbend.protocol.hub_calls import LostRecords, Outcome, Report, Session
 from riverbend.protocol.ledger import IntegrationEntry, LedgerRecord
 
 _BATCH_BYTES = 2**20
@@ -40,8 +45,11 @@ def _iterate_integrations(
 
 async def return_records(
     state: OwnerState, link: HubLink, session: Session, receipt_position: int
-) -> None:
-    """Send what follows receipt_position. A session that sent receipts first could not resume."""
+) -> bool:
+    """Send what follows receipt_position. A session that sent receipts first could not resume.
+
+    Return whether the hub is known to have lost part of its history.
+    """
     has_lost_verdict = any(
         state.debits.find_state(run_id) == "settled" for run_id in session.open_run_ids
     )
@@ -49,7 +57,7 @@ async def return_records(
     async def send_records(records: LostRecords) -> None:
         await link.call_hub(Report(session.number, lost_records=records))
 
-    if has_lost_verdict or state.reported_position > receipt_position:
+    if is_history_lost := has_lost_verdict or state.reported_position > receipt_position:
         await send_records(LostRecords(is_history_lost=True))
     decided = state.decided_requests.iterate_requests(receipt_position)
     integrations = _iterate_integrations(state, receipt_position)
@@ -64,3 +72,28 @@ async def return_records(
     positions = released.list_positions(receipt_position)
     for partials in split_into_batches(map(released.read_partial, positions)):
         await send_records(LostRecords(partials=partials))
+    return is_history_lost or session.is_recovering
+
+
+async def return_unconfirmed_partials(
+    state: OwnerState, replica: Replica, link: HubLink, session: Session, sender: Sender
+) -> None:
+    """Send the strict envelopes that a lost history may have put in a result, without a reply."""
+    outbox, released = state.debits.outbox, state.debits.released_partials
+    verdicts = [
+        (position, Outcome.OPEN, True)
+        for position, debit in outbox.items()
+        if debit.is_settled and sender.may_have_left(debit) and released.has_partial(position)
+    ]
+    if not verdicts:
+        return
+    # The envelopes then count as sent, so no process can have their debits refunded.
+    await record_command(replica, Settle, verdicts, 0, [], state.outcome_fence)
+    stored = [
+        released.read_partial(position)
+        for position, _, _ in verdicts
+        if position in outbox and outbox[position].sender == ANY_SENDER
+    ]
+    for partials in split_into_batches(stored):
+        records = LostRecords(partials=partials, is_unconfirmed=True)
+        await link.call_hub(Report(session.number, lost_records=records))

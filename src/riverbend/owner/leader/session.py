@@ -14,7 +14,7 @@ from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.integrations import Integrator
-from riverbend.owner.leader.lost_records import return_records
+from riverbend.owner.leader.lost_records import return_records, return_unconfirmed_partials
 from riverbend.owner.leader.pulls import PullStream
 from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.leader.recovery import Recovery
@@ -112,7 +112,8 @@ class HubSession:
             claimed_ids = [debit.entry.run_id for debit in state.debits.outbox.values()]
             receipts.watched_run_ids = session.open_run_ids + run_ids + claimed_ids
             receipts.needs_sync = True
-            await return_records(state, link, session, position)
+            if await return_records(state, link, session, position):
+                await return_unconfirmed_partials(state, self._replica, link, session, queue.sender)
             if (revocations := state.store.revocations).number:
                 with contextlib.suppress(RiverbendError):
                     await link.call_hub(hub_calls.PublishRevocations(revocations.encoded))

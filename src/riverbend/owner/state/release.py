@@ -1,4 +1,4 @@
-"""The release rule. No value leaves a hospital except through build_claim.
+"""The release rule. No value first leaves a hospital except through build_claim.
 
     hold_debit     one log entry checks the run, debits it and stores its only partial
     build_claim    the stored bytes go to the hub while the run is open, until the hub answers
@@ -6,7 +6,7 @@
 
 In escrow release the sealed partial travels with the claim, once the hub has the debit's receipt.
 In strict release it travels only after the hub has the settlement's receipt. Everything here
-reads or changes committed state alone.
+reads or changes committed state alone. lost_records.py returns charged partials to a restored hub.
 """
 
 import functools

@@ -15,7 +15,7 @@ _TABLES = (
 
 
 class ReleasedPartials:
-    """A partial is returned only after the hub has once confirmed its delivery."""
+    """A partial is returned only after the hub has once accepted its claim."""
 
     def __init__(self, store: Store) -> None:
         self._store = store
@@ -69,7 +69,12 @@ class ReleasedPartials:
         query = "SELECT position FROM sealed_partials WHERE verdict_position >= ?"
         return sorted(position for (position,) in self._store.execute(query, (receipt_position,)))
 
+    def has_partial(self, position: int) -> bool:
+        """Tell whether the partial of a debit is stored."""
+        query = "SELECT 1 FROM sealed_partials WHERE position = ?"
+        return bool(self._store.fetch_value(query, position))
+
     def read_partial(self, position: int) -> ReturnedPartial:
-        """Return one of list_positions."""
+        """Return a stored partial."""
         query = "SELECT record FROM sealed_partials WHERE position = ?"
         return decode(self._store.fetch_value(query, position), ReturnedPartial)
