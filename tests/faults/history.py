@@ -245,6 +245,14 @@ class Hold(LedgerEntry, kw_only=True):
     cost: int
     researcher: str = ""
     parameters: str = ""
+    # Under zcdp: the stated charge, and the rho that the recorder derives from the request.
+    zcdp_charge: int = 0
+    rho: float = 0.0
+
+    @property
+    def charge(self):
+        """The amount that counts toward the budget, the caps and the escrow allowance."""
+        return self.zcdp_charge if self.rho else self.epsilon
 
 
 class Settlement(LedgerEntry, kw_only=True):
@@ -299,8 +307,10 @@ class Ledger(Record, kw_only=True):
     heads: dict[str, tuple[int, str]]
     # get_spending's totals of the open year, by researcher and by request id.
     spending: dict[str, int] | None = None
-    # The subject_id of each OutcomeEntry.
-    witnessed_ids: set[str] = set()
+    # When the first OutcomeEntry with each subject_id was proposed, by its hospital's clock.
+    witnessed_times: dict[str, float] = {}
+    # The UTC year on the recorder's clock.
+    true_year: int | None = None
 
 
 Event = (

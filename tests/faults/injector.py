@@ -57,6 +57,8 @@ class FaultyCluster(LocalCluster):
         library_path = compile_library(self.directory)
         # The nodes whose files were damaged while they ran.
         self.damaged_names = set()
+        # Seconds by node, from its next start. They need patches/ in PYTHONPATH.
+        self.clock_offsets = {}
         self.disks = {
             name: FaultyDisk(
                 library_path,
@@ -68,6 +70,9 @@ class FaultyCluster(LocalCluster):
 
     def start(self, name):
         self.environment = self.disks[name].environment
+        if name in self.clock_offsets:
+            offset = {"FAULTS_CLOCK_OFFSET_SECONDS": str(self.clock_offsets[name])}
+            self.environment = self.environment | offset
         return super().start(name)
 
     def list_crashes(self):

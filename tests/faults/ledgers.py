@@ -1,24 +1,36 @@
 """Reads a dataset's final ledger into the history."""
 
 import asyncio
+import datetime
 import hashlib
 import tempfile
+import time
 
 from riverbend import UnavailableError
 from riverbend.audit.export import stream_ledger
 from riverbend.audit.lines import VerificationError
 from riverbend.audit.verify import verify_export
 from riverbend.model.epsilon import parse_epsilon
+from riverbend.privacy.sensitivity import compute_epsilon_shares
 from riverbend.protocol import ledger, owner_calls
-from riverbend.protocol.documents import DecisionDocument
+from riverbend.protocol.documents import DecisionDocument, RequestDocument
 from riverbend.protocol.encoding import decode
 from tests.faults import history
 
 _POLL_SECONDS = 0.2
 
 
-def _convert_entry(record, dataset):
-    """Return the history's form of a record, or None if no rule reads it."""
+def _compute_rho(entry, request):
+    release = decode(request.payload, RequestDocument).release
+    shares = [share for table_shares in compute_epsilon_shares(release) for share in table_shares]
+    return sum((entry.epsilon / 10**9 * share / sum(shares)) ** 2 for share in shares) / 2
+
+
+def _convert_entry(record, dataset, requests):
+    """Return the history's form of a record, or None if no rule reads it.
+
+    requests collects the integrated requests by id.
+    """
     entry = record.entry
     common = {"position": record.position, "is_recovered": record.is_recovered}
     match entry:
@@ -26,6 +38,9 @@ def _convert_entry(record, dataset):
             names = ("run_id", "request_id", "researcher", "year", "epsilon", "cost", "is_escrow")
             fields = {name: getattr(entry, name) for name in names}
             fields["parameters"] = history.format_parameters(entry.parameters)
+            if isinstance(entry, ledger.ChargedZcdpHoldEntry):
+                fields["zcdp_charge"] = entry.charge
+                fields["rho"] = _compute_rho(entry, requests[entry.request_id])
             return history.Hold(commitment=entry.commitment.hex(), **fields, **common)
         case ledger.SettlementEntry():
             return history.Settlement(settled=entry.settled, voided=entry.voided, **common)
@@ -40,6 +55,7 @@ def _convert_entry(record, dataset):
             )
         case ledger.IntegrationEntry():
             request_id = hashlib.sha256(entry.request.payload).hexdigest()
+            requests[request_id] = entry.request
             return history.Integration(request_id=request_id, **common)
         case ledger.PolicyEntry() if entry.dataset == dataset:
             allowance = entry.policy.escrow_allowance
@@ -63,15 +79,18 @@ async def _read_head(client):
 async def _read_ledger(client, dataset):
     last_position, _ = await _read_head(client)
     result = history.Ledger(dataset=dataset, entries=[], debits=[], chain=[], heads={})
+    result.true_year = datetime.datetime.now(datetime.UTC).year
+    requests, clock_offset = {}, time.monotonic() - time.time()
     while len(result.chain) < last_position:
         call = owner_calls.ReadLedger(len(result.chain) + 1, last_position)
         for encoded, _ in await client.call_hospital(call):
             record = decode(encoded, ledger.LedgerRecord)
             result.chain.append((record.previous_hash.hex(), hashlib.sha256(encoded).hexdigest()))
-            if entry := _convert_entry(record, dataset):
+            if entry := _convert_entry(record, dataset, requests):
                 result.entries.append(entry)
             elif isinstance(record.entry, ledger.OutcomeEntry):
-                result.witnessed_ids.add(record.entry.subject_id)
+                recorded_at = record.recorded_at / 1000 + clock_offset
+                result.witnessed_times.setdefault(record.entry.subject_id, recorded_at)
     result.debits = [
         history.DebitView(debit.run_id, debit.state, history.summarize_partial(debit.partial))
         for debit in await client.list_debits(dataset)

@@ -36,7 +36,7 @@ def test_a_restore_excuses_nothing_about_later_requests_and_runs(rule, mutate):
 @pytest.mark.parametrize("is_witnessed", [False, True])
 def test_a_restore_may_lose_an_incomplete_result_only_if_its_exclusion_has_no_witness(is_witnessed):
     history = build_history()
-    history.ledger.witnessed_ids = {"run"} if is_witnessed else set()
+    history.ledger.witnessed_times = {"run": 16.1} if is_witnessed else {}
     history.final_result.view, history.final_result.error = None, "NotFoundError"
     history.additions += [
         model.Fault(injected_at=5, action=BACKUP_ACTION, targets=[]),
@@ -44,3 +44,15 @@ def test_a_restore_may_lose_an_incomplete_result_only_if_its_exclusion_has_no_wi
     ]
     rules = {violation.rule for violation in Report(list_events(history)).violations}
     assert ("acknowledged_writes_are_found" in rules) == is_witnessed
+
+
+@pytest.mark.parametrize(("witnessed_at", "is_excused"), [(16.1, False), (18.7, True)])
+def test_a_restored_hub_may_repeat_a_failed_run_only_if_it_had_no_witness(witnessed_at, is_excused):
+    history, excluded = build_history(), {"first": "deadline", "second": "deadline"}
+    history.result.view = model.RunView(
+        "failed", excluded, model.ResultView([], excluded, {}, {}, None)
+    )
+    history.ledger.witnessed_times = {"run": witnessed_at}
+    history.additions.append(model.Fault(injected_at=18.5, action="restore_group", targets=["hub"]))
+    rules = {violation.rule for violation in Report(list_events(history)).violations}
+    assert ("results_never_change" not in rules) == is_excused

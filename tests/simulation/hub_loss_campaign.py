@@ -52,36 +52,69 @@ RARE_PATHS = (
 
 
 class HubLossChecker(PromiseChecker):
-    """Promises 1 to 4, with only the exceptions that docs/guarantees.md lists."""
+    """Promises 1 to 4, with only the exceptions that docs/guarantees.md lists.
+
+    A hospital has a double loss if it and the hub are restored before the first of them has
+    recovered from the other. That excuses only the runs that were submitted until then.
+    """
 
     def __init__(self, deployment):
         super().__init__(deployment)
         self.is_hub_healthy = False
         self.was_network_empty = False
-        # The (witness, owner) pairs of admissions. If the witness is restored with the hub, that
-        # may not await the owner.
-        self._admissions, self._unwitnessed_members = set(), set()
+        # The (witness, owner) pairs of admissions. After a double loss of the witness, the hub may
+        # not await the owner.
+        self._admissions = set()
+        # The time of each owner's last double loss.
+        self.double_loss_times = {}
+        self._blob_loss_time = -1
+        # The owners that the hub has yet to recover from, and the restored ones that have yet to
+        # recover their ledger, and to fetch their partials.
+        self._unsynced_owners, self._unrecovered_owners, self._fetching_owners = set(), set(), set()
         # What clients were shown: by request id, and by run id.
         self.shown_outcomes, self._shown_results = {}, {}
-        # The owners whose ledger has had the outcome of a subject since their last restore.
+        # The owners whose ledger has had the outcome of a subject since their last double loss.
         self._witnesses = collections.defaultdict(set)
         self._lost_outcome_ids = set()
         # The (run id, owner) pairs that were shown as contributors, and as late with a witness.
         self._contributions, self._late_pairs = {}, {}
         # The reason of each pair that was shown as declined by its owner.
         self._declines = {}
-        # The runs of each owner's outbox, and those that were in one at a loss.
-        self._claimed_ids, self._unconfirmed_ids = {}, set()
+        # The runs of each owner's outbox, and the (run id, owner) pairs of an outbox at a loss.
+        self._claimed_ids, self._unconfirmed_pairs = {}, set()
 
     def observe_hub_loss(self):
-        self._unconfirmed_ids.update(*self._claimed_ids.values())
+        for owner, run_ids in self._claimed_ids.items():
+            self._unconfirmed_pairs.update((run_id, owner) for run_id in run_ids)
         self._applied_indexes["hub"] = 0
+        self._unsynced_owners = set(self._deployment.owners)
+        for owner in self._unrecovered_owners | self._fetching_owners:
+            self._record_double_loss(owner)
+
+    def _record_double_loss(self, owner):
+        names = [owner, *(name for witness, name in self._admissions if witness == owner)]
+        self.double_loss_times |= dict.fromkeys(names, self._simulation.now)
+        for subject_id, owners in self._witnesses.items():
+            owners.discard(owner)
+            if not owners:
+                self.shown_outcomes.pop(subject_id, None)
+
+    def _is_excused(self, run_id, owners):
+        submitted_at = self.first_submission_times[run_id]
+        return any(submitted_at <= self.double_loss_times.get(name, -1) for name in owners)
 
     def observe_hub_apply(self, index, encoded_command, result, state):
         if index <= self._applied_indexes["hub"]:
             return
         self._applied_indexes["hub"] = index
-        self._path_counts["blob lost on every disk"] += result is True
+        if result is True:
+            self._path_counts["blob lost on every disk"] += 1
+            self._blob_loss_time = self._simulation.now
+        if self._unsynced_owners and not state.owners.is_recovering:
+            # A replica opens its store only after it has replayed the backup's log.
+            nodes = self._deployment.list_nodes("hub")
+            if any(node.state is state and node._proposer.get_incarnation() for node in nodes):
+                self._unsynced_owners -= {*filter(state.owners.has_reported, state.owners.records)}
         self.was_network_empty |= bool(state.owners.records) and not state.owners.has_members()
         for _, outcomes in list_report_results(decode_union(encoded_command, HubCommand), result):
             for outcome in outcomes if isinstance(outcomes, list) else ():
@@ -93,14 +126,17 @@ class HubLossChecker(PromiseChecker):
 
     def observe_restore(self, owner):
         super().observe_restore(owner)
-        self._unwitnessed_members |= {name for key, name in self._admissions if key == owner}
-        for subject_id, owners in self._witnesses.items():
-            owners.discard(owner)
-            if not owners:
-                self.shown_outcomes.pop(subject_id, None)
+        self._unrecovered_owners.add(owner)
+        if owner in self._unsynced_owners:
+            self._record_double_loss(owner)
 
     def observe_owner_apply(self, owner, index, encoded_command, result, state):
         self.observe_owner_state(owner, state)
+        if index > self._applied_indexes[owner]:
+            self._applied_indexes[owner] = index
+            self._fetching_owners.discard(owner)
+            if state.debits.released_partials.list_missing(0, 1):
+                self._fetching_owners.add(owner)
 
     def observe_owner_state(self, owner, state, command=None):
         model = self.ledgers[owner]
@@ -125,12 +161,14 @@ class HubLossChecker(PromiseChecker):
             assert (request_id, name) in self.signed_approvals, "unapproved code was executed"
 
     def observe_report(self, owner, report):
-        if not self.restore_counts[owner]:
+        if report.is_complete:
+            self._unrecovered_owners.discard(owner)
+        if owner not in self.double_loss_times:
             super().observe_report(owner, report)
 
     def check_budget(self, owner, budget, delivered_ids):
-        """Restores of both groups can lose debits and policies."""
-        if not self.restore_counts[owner]:
+        """A double loss can lose debits and policies."""
+        if owner not in self.double_loss_times:
             super().check_budget(owner, budget, delivered_ids)
 
     def check_request_state(self, request_id, state, earlier_outcome):
@@ -139,7 +177,7 @@ class HubLossChecker(PromiseChecker):
             return
         outcome = self.shown_outcomes.get(request_id, state)
         assert state == outcome, f"outcome {outcome} became {state}"
-        if state != "pending" and (self._witnesses[request_id] or not self.restore_counts.total()):
+        if state != "pending" and (self._witnesses[request_id] or not self.double_loss_times):
             self.shown_outcomes[request_id] = state
         if request_id in self._lost_outcome_ids:
             self._path_counts[f"{state} shown after its loss"] += 1
@@ -149,10 +187,12 @@ class HubLossChecker(PromiseChecker):
         if state in ("complete", "incomplete"):
             self._path_counts[f"{state} result lost"] += 1
             assert (
-                run_id in self._unconfirmed_ids
-                or self._path_counts["blob lost on every disk"]
-                or any(self.restore_counts[owner] for owner in answers)
-                or self._unwitnessed_members.intersection(answers)
+                any(
+                    (run_id, owner) in self._unconfirmed_pairs and answer == "delivered"
+                    for owner, answer in answers.items()
+                )
+                or self.first_submission_times[run_id] <= self._blob_loss_time
+                or self._is_excused(run_id, answers)
                 or any(self._lacks_witness(run_id, *pair) for pair in answers.items())
             ), f"a result that its hospitals hold was lost: {run_id} {answers}"
 
@@ -166,7 +206,7 @@ class HubLossChecker(PromiseChecker):
         if status.state not in hub_calls.FINAL_RUN_STATES:
             return
         owners = list(map(get_owner, decode(status.run.payload, RunDocument).datasets))
-        is_intact = not any(self.restore_counts[owner] for owner in owners)
+        is_intact = not self._is_excused(run_id, owners)
         answers = dict(zip(owners, status.answers, strict=True))
         earlier_state = self._shown_results.setdefault(run_id, (status.state, answers))[0]
         if is_intact and earlier_state == "complete":
@@ -189,17 +229,19 @@ class HubLossChecker(PromiseChecker):
 
     def check_final_state(self):
         for (run_id, owner), commitment in self._contributions.items():
-            if not self.restore_counts[owner]:
+            if not self._is_excused(run_id, [owner]):
                 debit = self.ledgers[owner].debits.get(run_id)
                 assert debit and debit.state == "settled", "a released partial has no debit"
                 assert debit.hold.commitment == commitment, "a debit's value was not released"
         for run_id, owner in self._declines:
             debit = self.ledgers[owner].debits.get(run_id)
-            is_charged = debit and debit.state != "voided" and not self.restore_counts[owner]
-            assert not is_charged, "a decline became a charge"
+            is_charged = debit and debit.state != "voided"
+            assert not is_charged or self._is_excused(run_id, [owner]), "a decline became a charge"
         for (run_id, owner), witnesses in self._late_pairs.items():
             debit = self.ledgers[owner].debits.get(run_id)
-            is_exempt = self.restore_counts[owner] or all(map(self.restore_counts.get, witnesses))
+            is_exempt = self._is_excused(run_id, [owner]) or all(
+                self._is_excused(run_id, [name]) for name in witnesses
+            )
             assert is_exempt or not debit or debit.state == "voided", "a refusal became a charge"
 
     def are_members_synced(self):
@@ -251,7 +293,7 @@ class HubLossWorkload(NetworkWorkload):
 
     def check_membership(self):
         """A change needs another member as its witness, and that member's ledger."""
-        if self._checker.restore_counts.total() or self._checker.was_network_empty:
+        if self._checker.double_loss_times or self._checker.was_network_empty:
             return
         removed_names = self._deployment.get_leader_state("hub").owners.removed_names
         for owner, is_removed in self._expected_removals.items():
@@ -273,14 +315,15 @@ class HubLossWorkload(NetworkWorkload):
         for dataset, decision in status.decisions.items():
             owner = get_owner(dataset)
             self._simulation.path_counts["decision shown as unknown"] += decision.state == "unknown"
-            if (request_id, owner) in earlier_blocks and not self._checker.restore_counts[owner]:
+            is_intact = owner not in self._checker.double_loss_times
+            if (request_id, owner) in earlier_blocks and is_intact:
                 is_omitted = decision.state in ("pending", "approved")
                 assert not is_omitted, "a status omits an acknowledged rejection"
         self._checker.check_request_state(request_id, status.state, earlier_outcome)
         return status
 
     def _check_decision(self, status, dataset, kind):
-        if not self._checker.restore_counts[get_owner(dataset)]:
+        if get_owner(dataset) not in self._checker.double_loss_times:
             super()._check_decision(status, dataset, kind)
 
     async def _withdraw_request(self, request_id):

@@ -8,7 +8,8 @@ from tests.simulation.faults import FaultInjector, randomize_network
 
 _CLOCK_OFFSETS = (0, -0.5, 2, -30, 3600, -400 * 86_400, 400 * 86_400)
 
-# Each record that a restore recovers can cause another restore, so a seed could never end.
+# Each record that a restore recovers can cause another restore, so a seed could never end. After
+# this many, only the other faults are aimed.
 _MAX_RESTORE_COUNT = 200
 
 
@@ -96,10 +97,10 @@ class NetworkFaultInjector:
 
     def _react_to_transition(self, owner):
         """Aim a fault at the short windows after a hold, an acceptance or a recovered record."""
-        is_due = self._simulation.draw_chance(self._reaction_probability)
-        if is_due and self._checker.restore_counts.total() < _MAX_RESTORE_COUNT:
+        if self._simulation.draw_chance(self._reaction_probability):
+            may_restore = self._checker.restore_counts.total() < _MAX_RESTORE_COUNT
             delay_seconds = self._random.expovariate(self._random.choice([50, 1000]))
-            self._simulation.schedule(delay_seconds, self._apply_random_fault, owner)
+            self._simulation.schedule(delay_seconds, self._apply_random_fault, owner, may_restore)
 
     def _react_to_delayed_change(self, owner):
         """Restore a backup from before or after the start of a change whose call is delayed."""
@@ -137,10 +138,11 @@ class NetworkFaultInjector:
             self._checker.emptied_disks[replica.name] = replica.disk
             replica.start()
 
-    def _apply_random_fault(self, owner):
+    def _apply_random_fault(self, owner, may_restore=True):
         if self._is_running:
             [fault] = self._random.choices(self._faults, self._weights)
-            fault(owner)
+            if may_restore or not fault.__name__.startswith("_restore"):
+                fault(owner)
 
     def _draw_outage_seconds(self):
         return 4 * self._random.random() ** 2

@@ -81,7 +81,7 @@ def check_audit_views(index):
         totals = collections.Counter()
         for run_id, hold in log.holds.items():
             if log.get_state(run_id) != "voided":
-                totals.update(dict.fromkeys((hold.researcher, hold.request_id), hold.cost))
+                totals.update(dict.fromkeys((hold.researcher, hold.request_id), hold.charge))
         spending = log.ledger.spending
         if spending is not None and spending != totals:
             difference = spending.items() ^ totals.items()
@@ -92,9 +92,9 @@ def check_audit_views(index):
 
 
 def _list_releases(index, log, year):
-    """Return (time, epsilon) for each partial of year, at the time that a client first had it."""
+    """Return (time, charge) for each partial of year, at the time that a client first had it."""
     return sorted(
-        (run.results[0].completed_at, hold.epsilon)
+        (run.results[0].completed_at, hold.charge)
         for run_id, hold in log.holds.items()
         if (run := index.runs.get(run_id))
         and run.result
@@ -119,7 +119,7 @@ def check_budget_bounds(index):
         }
         for year in {item.view.year for item in operations if item.view}:
             releases = _list_releases(index, log, year)
-            totals = list(itertools.accumulate((epsilon for _, epsilon in releases), initial=0))
+            totals = list(itertools.accumulate((charge for _, charge in releases), initial=0))
             for read in (item for item in operations if item.view and item.view.year == year):
                 released = totals[bisect.bisect_left(releases, (read.invoked_at,))]
                 if read.view.spent < released:

@@ -31,7 +31,7 @@ def _list_restore_times(events):
 
 
 def drop_unanswered_results(events):
-    """A run that ended in a lost period, without any hospital's answer, may be computed after."""
+    """A run that ended in a lost period, without an answer or a witness, may be computed after."""
     periods, end_times = _list_lost_periods(events), {}
     for event in events:
         if isinstance(event, history.RunRead) and event.view and event.view.result:
@@ -42,6 +42,12 @@ def drop_unanswered_results(events):
         if isinstance(event, history.OwnerAnswer) and event.decline_reason
     }
 
+    witnessed_times = {}
+    for ledger in (event for event in events if isinstance(event, history.Ledger)):
+        for subject_id, time in ledger.witnessed_times.items():
+            run_id = subject_id.partition("/")[0]
+            witnessed_times[run_id] = min(time, witnessed_times.get(run_id, math.inf))
+
     def is_repeatable(event):
         if not (isinstance(event, history.RunRead) and event.view):
             return False
@@ -51,7 +57,10 @@ def drop_unanswered_results(events):
             if reason != "revoked" or (event.run_id, owner, reason) in declines
         }
         ended_at = end_times.get(event.run_id, event.completed_at)
-        is_lost = any(start < ended_at and event.invoked_at < end for start, end in periods)
+        witnessed_at = witnessed_times.get(event.run_id, math.inf)
+        is_lost = any(
+            start < ended_at and event.invoked_at < end < witnessed_at for start, end in periods
+        )
         return reasons and reasons <= _EXCLUSIONS_BY_HUB and is_lost
 
     return [event for event in events if not is_repeatable(event)]
@@ -127,11 +136,14 @@ def _count_excused_runs(index, request, is_recovering):
 
 
 def _is_result_returned(index, run):
-    """Tell whether the run had a partial, and some hospital had committed each of its answers."""
+    """Tell whether the run had a partial, and some hospital had committed each of its answers.
+
+    No soak restores both a hospital and the hub, so a hospital's restore excuses nothing here.
+    """
     if not run.results or run.results[0].view.state == "failed":
         return False
     return _precedes_restore(index, run, run.results[0].completed_at) and all(
-        owner not in index.restored_at and _is_answer_recorded(index, run.id, owner, answer)
+        _is_answer_recorded(index, run.id, owner, answer)
         for owner, answer in run.results[0].view.owners.items()
     )
 
@@ -141,7 +153,8 @@ def _is_answer_recorded(index, run_id, owner, answer):
         return {item.outcome for item in index.verdicts.get((owner, run_id), [])} == {"accepted"}
     if answer in (*_EXCLUSIONS_BY_HUB, "lost"):
         subject_ids = {f"{run_id}/{owner}"} | ({run_id} if answer == "deadline" else set())
-        return any(subject_ids & log.ledger.witnessed_ids for log in index.ledgers.values())
+        ledgers = [log.ledger for log in index.ledgers.values()]
+        return any(key in ledger.witnessed_times for ledger in ledgers for key in subject_ids)
     # This can also follow a contribution, so a restored hub does not rely on it.
     return answer != "already_answered"
 

@@ -146,7 +146,7 @@ class LedgerLog:
                 scopes = list(spent)
             elif isinstance(entry, history.Hold):
                 open_holds[entry.run_id], scopes = entry, list_scopes(entry)
-                spent.update(dict.fromkeys(scopes, entry.epsilon))
+                spent.update(dict.fromkeys(scopes, entry.charge))
             else:
                 is_supersession = isinstance(entry, history.Supersession)
                 refunded_ids = [*getattr(entry, "voided", ()), *getattr(entry, "unsent", ())]
@@ -154,7 +154,7 @@ class LedgerLog:
                     is_unsent, hold = run_id in getattr(entry, "unsent", ()), open_holds.get(run_id)
                     if hold and (is_unsent or not hold.is_escrow):
                         del open_holds[run_id]
-                        spent.subtract(dict.fromkeys(list_scopes(hold), hold.epsilon))
+                        spent.subtract(dict.fromkeys(list_scopes(hold), hold.charge))
                 continue
             for scope in scopes:
                 if caps.get(scope[0]) is not None:
@@ -162,17 +162,17 @@ class LedgerLog:
 
     def replay_remaining(self, year):
         """Yield each entry, and what the budget has left beside its debits and its reserve."""
-        reserved, escrow_epsilons = 0, {}
+        reserved, escrow_charges = 0, {}
         for entry, budget, _ in self.replay_budget(year):
             if isinstance(entry, history.Hold):
-                escrow_epsilons[entry.run_id] = entry.epsilon * (
+                escrow_charges[entry.run_id] = entry.charge * (
                     entry.is_escrow and entry.year == year
                 )
             elif isinstance(entry, history.Supersession):
-                reserved += escrow_epsilons.get(entry.run_id, 0)
+                reserved += escrow_charges.get(entry.run_id, 0)
             elif isinstance(entry, history.Settlement):
-                reserved += sum(escrow_epsilons.get(run_id, 0) for run_id in entry.voided)
-                reserved -= sum(escrow_epsilons.get(run_id, 0) for run_id in entry.unsent)
+                reserved += sum(escrow_charges.get(run_id, 0) for run_id in entry.voided)
+                reserved -= sum(escrow_charges.get(run_id, 0) for run_id in entry.unsent)
             yield entry, budget.limit - budget.spent - reserved
 
     def replay_budget(self, year):
@@ -184,23 +184,23 @@ class LedgerLog:
                 limit, allowance = entry.limit, entry.escrow_allowance
             elif isinstance(entry, history.Hold) and entry.year == year:
                 open_holds[entry.run_id] = entry
-                spent, held = spent + entry.epsilon, held + entry.epsilon
-                escrow_used += entry.epsilon * entry.is_escrow
+                spent, held = spent + entry.charge, held + entry.charge
+                escrow_used += entry.charge * entry.is_escrow
             elif isinstance(entry, history.Settlement):
                 for run_id in entry.settled:
                     if hold := open_holds.pop(run_id, None):
-                        held -= hold.epsilon
-                        escrow_used -= hold.epsilon * hold.is_escrow
+                        held -= hold.charge
+                        escrow_used -= hold.charge * hold.is_escrow
                 for run_id in entry.voided:
                     if hold := open_holds.pop(run_id, None):
-                        spent, held = spent - hold.epsilon, held - hold.epsilon
+                        spent, held = spent - hold.charge, held - hold.charge
                 for hold in filter(None, map(self.holds.get, entry.unsent)):
                     if hold.year == year:
-                        escrow_used -= hold.epsilon * hold.is_escrow
-                        spent -= hold.epsilon * (not hold.is_escrow)
+                        escrow_used -= hold.charge * hold.is_escrow
+                        spent -= hold.charge * (not hold.is_escrow)
             elif isinstance(entry, history.Supersession) and entry.run_id in open_holds:
                 hold = open_holds.pop(entry.run_id)
-                spent, held = spent - hold.epsilon, held - hold.epsilon
+                spent, held = spent - hold.charge, held - hold.charge
             yield entry, history.BudgetView(year, limit, spent, held), allowance - escrow_used
 
 

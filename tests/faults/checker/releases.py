@@ -38,7 +38,7 @@ def check_debits(index):
                 yield Violation("debits_match_admitted_runs", log.dataset, hold)
             elif run.is_refused or not run.observations:
                 yield Violation("refused_runs_spend_nothing", log.dataset, (hold, run.submissions))
-            if hold.cost != hold.epsilon:
+            if hold.cost != hold.epsilon and not hold.rho:
                 yield Violation("debits_cost_their_epsilon", log.dataset, hold)
             if log.get_state(hold.run_id) == "held":
                 yield Violation("holds_are_resolved", log.dataset, hold)

@@ -3,7 +3,15 @@
 import collections
 
 from tests.faults import history
-from tests.faults.checker import budgets, bursts, governance, hub_restores, releases, runs
+from tests.faults.checker import (
+    budgets,
+    bursts,
+    governance,
+    hub_restores,
+    privacy_loss,
+    releases,
+    runs,
+)
 from tests.faults.checker.index import HistoryIndex
 
 _CHECKS = (
@@ -34,6 +42,8 @@ _CHECKS = (
     budgets.check_audit_views,
     budgets.check_budget_bounds,
     budgets.check_budget_reads,
+    privacy_loss.check_zcdp_holds,
+    privacy_loss.check_years,
 )
 _EXAMPLES_PER_RULE = 3
 _MAX_EXAMPLE_LENGTH = 2000
@@ -90,6 +100,7 @@ class Report:
             for run_id, hold in log.holds.items():
                 counts[f"Debit {log.get_state(run_id)}"] += 1
                 counts["Debit strict"] += not hold.is_escrow
+                counts["Debit zcdp"] += bool(hold.rho)
                 counts["Debit recovered"] += hold.is_recovered
         for answers in self.index.answers.values():
             claims = [answer.commitment for answer in answers if not answer.decline_reason]

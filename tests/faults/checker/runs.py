@@ -103,6 +103,13 @@ def check_exclusions(index):
                     margins[kind, None] = min(margins[kind, None], cap)
         return margins
 
+    @functools.cache
+    def get_max_charge(dataset, epsilon):
+        """Under zcdp, equal runs differ in their charge only by its rounding."""
+        holds = index.ledgers[dataset].holds.values()
+        charges = [hold.charge + 1 for hold in holds if hold.rho and hold.epsilon == epsilon]
+        return max(charges, default=epsilon)
+
     def has_cause(run, dataset, reason, seen_at):
         if reason == "deadline":
             duration = run.submission.deadline_seconds * (1 - _CLOCK_RATE_TOLERANCE)
@@ -119,11 +126,12 @@ def check_exclusions(index):
         if reason in ("restored", "lost"):
             return run.submitted_at < index.restored_at.get(get_owner(dataset), -math.inf) < seen_at
         if reason == "budget_exhausted" and dataset in index.ledgers:
-            return get_minimum_remaining(dataset) < run.submission.epsilon
+            return get_minimum_remaining(dataset) < get_max_charge(dataset, run.submission.epsilon)
         if reason in ("request_cap", "researcher_cap") and dataset in index.ledgers:
             kind, margins = reason.removesuffix("_cap"), get_minimum_cap_margins(dataset)
             key = run.submission.request_id if kind == "request" else run.submission.client
-            return min(margins[kind, key], margins[kind, None]) < run.submission.epsilon
+            margin = min(margins[kind, key], margins[kind, None])
+            return margin < get_max_charge(dataset, run.submission.epsilon)
         return reason in _PROGRESS_STATES
 
     for run in index.runs.values():

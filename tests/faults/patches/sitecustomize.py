@@ -2,6 +2,7 @@
 
 import os
 import sys
+import time
 from pathlib import Path
 
 
@@ -28,6 +29,14 @@ def lower_storage_limits():
     )
 
 
+def shift_clock(offset_seconds):
+    get_nanoseconds = time.time_ns
+    time.time_ns = lambda: get_nanoseconds() + offset_seconds * 10**9
+    time.time = lambda: time.time_ns() / 10**9
+
+
+if "FAULTS_CLOCK_OFFSET_SECONDS" in os.environ:
+    shift_clock(int(os.environ["FAULTS_CLOCK_OFFSET_SECONDS"]))
 if {"riverbend.owner", "riverbend.hub"}.intersection(sys.orig_argv):
     if "FAULTS_BUG" in os.environ:
         inject_bug(os.environ["FAULTS_BUG"])
