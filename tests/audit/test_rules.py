@@ -42,7 +42,7 @@ class Forgery:
             author, self.debit.dataset, self.debit.year, ledger.Policy(**fields)
         )
 
-    def verify_entries(self, entries, recovered=(), valueless=()):
+    def verify_entries(self, entries, recovered=(), valueless=(), **head_fields):
         codec, record_hash, records = Codec(self._credentials.verifier), ledger.GENESIS_HASH, []
         for position, entry in enumerate(entries, 1):
             record = ledger.LedgerRecord(1, position, record_hash, 0, entry in recovered, entry)
@@ -52,7 +52,9 @@ class Forgery:
                 *valueless,
             )
             records.append((record, record_hash, self.plaintext if has_values else None))
-        head = LedgerHeadDocument(position=len(entries), record_hash=record_hash, signed_at=0)
+        head = LedgerHeadDocument(
+            position=len(entries), record_hash=record_hash, signed_at=0, **head_fields
+        )
         signed_head = codec.write_field("head", self._credentials.sign("audit", encode(head)))
         lines = [{"type": "head", "head": signed_head}]
         lines += [write_record(codec, *record) for record in records]
@@ -133,6 +135,21 @@ def test_a_refused_envelope_reserves_the_budget_and_the_escrow_allowance(forgery
     entries += [strict_debit, replace(strict_debit, run_id="third")]
     with pytest.raises(VerificationError, match="exceeds the budget"):
         forgery.verify_entries(entries, valueless=[debit])
+
+
+def test_only_a_strict_debit_that_the_head_names_may_lack_its_values(forgery):
+    run_ids = [forgery.debit.run_id]
+
+    def verify_debit(is_escrow, **head_fields):
+        debit = forgery.change_debit(is_escrow=is_escrow)
+        entries = [*forgery.prefix, debit, ledger.SettlementEntry(run_ids, [])]
+        return forgery.verify_entries(entries, valueless=[debit], **head_fields)
+
+    [note] = verify_debit(False, withheld_run_ids=run_ids).notes
+    assert run_ids[0] in note and "withholds its values" in note
+    for is_escrow, withheld_ids in ((False, ["other"]), (True, run_ids)):
+        with pytest.raises(VerificationError, match="were removed"):
+            verify_debit(is_escrow, withheld_run_ids=withheld_ids)
 
 
 def test_next_year_has_its_own_budget(forgery):

@@ -107,6 +107,12 @@ def _is_resolved(result, run_ids):
     for entry in result.entries:
         if isinstance(entry, history.Settlement):
             unresolved.difference_update(entry.settled, entry.voided)
+    # A strict debit shows its values once its delivery is confirmed.
+    holds = (entry for entry in result.entries if isinstance(entry, history.Hold))
+    strict_ids = {hold.run_id for hold in holds if not (hold.is_escrow or hold.is_recovered)}
+    unresolved |= strict_ids.intersection(
+        debit.run_id for debit in result.debits if debit.state == "settled" and not debit.partial
+    )
     return "held" not in states and not unresolved & run_ids
 
 

@@ -7,7 +7,8 @@ from riverbend.owner.state import commands
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.ledger import EarlierRunsEntry
-from tests.owner.state_harness import SENDER, UNIT, OwnerHarness
+from riverbend.protocol.owner_calls import ListDebits
+from tests.owner.state_harness import DATASET, SENDER, UNIT, OwnerHarness
 from tests.owner.test_restored_changes import list_records, recover_ledger
 
 
@@ -73,14 +74,30 @@ def test_a_refused_strict_delivery_is_refunded_only_if_it_never_left(owner):
     assert (budget.spent, budget.held, budget.escrow_voided) == (0, 0, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a settled debit shows its value")
-def test_no_value_is_shown_of_a_strict_debit_that_is_then_refunded(owner):
+@pytest.mark.parametrize("outcome", ["delivered", "sent", "unsent"])
+def test_a_strict_debit_shows_its_value_only_once_it_cannot_be_refunded(owner, outcome):
+    def read_values():
+        [(_, plaintext)] = owner.state.debits.read_ledger(position, position + 10)[:1]
+        [row] = owner.state.debits.list_debits(ListDebits(DATASET, None, None, 0, 10))
+        assert row.plaintext == plaintext
+        return plaintext
+
     owner.set_policy(escrow_allowance=0)
     position = hold_debit(owner)
     owner.answer_claims()
-    [(_, plaintext)] = owner.state.debits.read_ledger(position, position)
-    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, [(position, SENDER)])
-    assert owner.state.debits.find_state("run") != "voided" or plaintext is None
+    assert (read_values(), owner.state.debits.list_withheld_run_ids()) == (None, ["run"])
+    if outcome == "delivered":
+        owner.answer_claims()
+    else:
+        owner.answer_claims(Outcome.REFUSED)
+        owner.apply(commands.Settle, [], 0, [], None, [(position, b"other")])
+        assert (read_values(), owner.state.debits.list_withheld_run_ids()) == (None, ["run"])
+        if outcome == "sent":
+            owner.apply(commands.Settle, [], 0, [], None, [(position, SENDER)])
+    owner.apply(commands.Settle, [], 0, [(position, SENDER)])
+    assert not owner.state.debits.list_withheld_run_ids()
+    expected = ("voided", False) if outcome == "unsent" else ("settled", True)
+    assert (owner.state.debits.find_state("run"), bool(read_values())) == expected
 
 
 def test_no_page_of_an_export_lacks_the_values_that_a_later_refund_erased(owner):

@@ -79,6 +79,8 @@ def test_strict_release_sends_the_partial_only_after_settlement(owner):
     assert list(owner.list_claims().values()) == [Answer("run", partial=b"p")]
     owner.answer_claims(Outcome.REFUSED)
     assert owner.list_claims() == {}
+    assert list_debits(owner) == [("run", "settled", None)]
+    owner.apply(commands.Settle, [], 0, [], None, [*owner.state.debits.refused_senders.items()])
     assert list_debits(owner) == [("run", "settled", b"plaintext-p")]
 
 

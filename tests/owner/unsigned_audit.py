@@ -28,7 +28,7 @@ def check_audit(owner):
             record = decode(encoded, LedgerRecord)
             signer.name = getattr(record.entry, "data_owner", "")
             replay.check_record(record, plaintext)
-    assert replay.find_missing_values() is None
+    assert replay.find_missing_values(owner.state.debits.list_withheld_run_ids()) is None
     for key, budget in replay.budgets.items():
         expected = owner.state.budgets.get_budget(*key)
         if not owner.state.ledger.is_upgraded:

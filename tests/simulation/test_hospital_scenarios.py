@@ -289,6 +289,22 @@ def test_a_restore_and_a_removal_void_no_strict_debit_whose_envelope_left(scenar
     assert (budget.spent, budget.held) == (scenario.workload._epsilon, 0)
 
 
+def test_a_strict_debit_shows_its_value_once_its_sent_envelope_is_refused(scenario):
+    def read_debit():
+        call = owner_calls.ListDebits(DATASET, None, None, 0, 10)
+        row = call_hospital(scenario, DATA_OWNER, call)[-1]
+        return row.state, bool(row.plaintext)
+
+    set_policy(scenario, escrow_allowance=0)
+    scenario.is_lost = has_envelope
+    scenario.start_run()
+    assert read_debit() == ("settled", False)
+    scenario.run_task(scenario.workload.set_membership(OWNER, is_removed=True))
+    scenario.simulation.run_for(10)
+    assert scenario.finish()[0] == "removed"
+    assert read_debit() == ("settled", True)
+
+
 @mark_known_issue("a strict debit whose envelope may have left stays charged")
 @pytest.mark.parametrize("answer", ["lost", "removed"])
 def test_a_hospital_that_is_excluded_after_its_acceptance_is_not_charged(scenario, answer):

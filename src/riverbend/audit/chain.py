@@ -82,7 +82,7 @@ class LedgerVerification:
                 "one was and every later hash was recomputed",
                 self._position,
             )
-        if missing := self._rules.find_missing_values():
+        if missing := self._rules.find_missing_values(set(self._head.withheld_run_ids or ())):
             raise self._build_error(str(missing), missing.position)
         return self._build_report()
 
@@ -142,5 +142,10 @@ class LedgerVerification:
             recovered_count=rules.counts["recovered"],
             # A dataset that is published before the first year opens has its policy in year 0.
             budgets=[build_budget(rules.budgets[key]) for key in sorted(rules.budgets) if key[1]],
-            notes=rules.list_notes(),
+            notes=rules.list_notes()
+            + [
+                f"The strict debit of run {run_id} is settled, but the hub has not confirmed its "
+                "delivery. The hospital withholds its values, since it may yet be refunded."
+                for run_id in self._head.withheld_run_ids or ()
+            ],
         )

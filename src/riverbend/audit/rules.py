@@ -5,6 +5,7 @@ It shares no state or decision with the hospital's state machine, only the arith
 
 import collections
 import dataclasses
+from collections.abc import Container
 from fractions import Fraction
 from typing import NamedTuple
 
@@ -163,10 +164,12 @@ class LedgerRules:
                 self._charges[run_id] = self._charges[run_id]._replace(epsilon=epsilon)
                 self._adjust_totals(entry, state, spent=1, held=state == "held")
 
-    def find_missing_values(self) -> MissingValuesError | None:
+    def find_missing_values(
+        self, withheld_run_ids: Container[str] = ()
+    ) -> MissingValuesError | None:
         """After the last record, return the error of a charged strict debit without values."""
         for run_id, debit in self._erased_strict_debits.items():
-            if not debit.is_recovered:
+            if not debit.is_recovered and run_id not in withheld_run_ids:
                 return MissingValuesError(run_id, self._debit_positions[run_id])
         return None
 

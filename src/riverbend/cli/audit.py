@@ -135,7 +135,7 @@ def _print_ledger_report(report: LedgerReport) -> None:
     _print_fields(report, "budgets", "notes")
     rows = [msgspec.structs.asdict(budget) for budget in report.budgets]
     print_table(rows, ["dataset", "year", "accountant", "limit", "spent", "held", "remaining"])
-    exception = " Recovered entries are the exception; see the notes." if report.notes else ""
+    exception = " The notes list the exceptions." if report.notes else ""
     print_text(
         "\nVerified: the chain is whole, each released partial has one debit and an earlier "
         f"integration with every approval, and no budget was exceeded.{exception}"

@@ -349,7 +349,7 @@ def build_dataset(status: hub_calls.DatasetStatus) -> Dataset:
 
 
 class Debit(msgspec.Struct, frozen=True, kw_only=True):
-    """One debit. partial is None unless it is settled, and for a debit recovered from a receipt."""
+    """One debit. partial is None unless it is settled for good, and for a recovered debit."""
 
     position: int
     run_id: str

@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from riverbend.consensus.replica import Replica
@@ -102,11 +103,11 @@ class OwnerApi:
             raise UnavailableError(failure) from None
 
     async def _wait_for_verdicts(self) -> None:
-        """A read just after a result should show that run's debit as settled, not as still held."""
+        """A read just after a result should show that run's debit as settled, with its values."""
         state, position = self._state, self._state.ledger.position
         with contextlib.suppress(UnavailableError):
             await self._wait_until(
-                lambda: all(debit.position > position for debit in state.debits.list_held_debits()),
+                lambda: all(debit.position > position for debit in state.debits.outbox.values()),
                 "a debit is still held",
                 _SETTLEMENT_WAIT_SECONDS,
             )
@@ -252,6 +253,7 @@ class OwnerApi:
             position=self._state.ledger.position,
             record_hash=self._state.ledger.record_hash,
             signed_at=get_unix_milliseconds(),
+            withheld_run_ids=self._state.debits.list_withheld_run_ids() or UNSET,
         )
         return self._credentials.sign("audit", encode(head))
 

@@ -144,6 +144,8 @@ class LedgerHeadDocument(Document, frozen=True, kw_only=True):
     position: Count
     record_hash: bytes
     signed_at: Count
+    # The runs whose settled strict debit shows no values, because it may yet be refunded.
+    withheld_run_ids: list[Name] | msgspec.UnsetType = msgspec.UNSET
 
 
 class GetLedgerHead(Call[Signed], frozen=True):

@@ -198,7 +198,7 @@ class DebitQueue:
         return held_charges
 
     def _take_verdicts(self) -> Settle:
-        """Return the queued verdicts, with the refused envelopes that never left this process."""
+        """Return the queued verdicts, and which refused envelopes have left this replica."""
         self._settlement_time = math.inf
         debits, verdicts = self._state.debits, [*self.verdicts.values()]
         senders = debits.refused_senders | {
@@ -208,11 +208,14 @@ class DebitQueue:
         }
         unsent = self.sender.withhold_envelopes(senders)
         fence, self._fences = min(self._fences, default=0), set()
-        return Settle(get_unix_milliseconds(), verdicts, self._reported_position, unsent, fence)
+        sent = [item for item in self.sender.list_sent(senders) if debits.is_strict(item[0])]
+        fields = (verdicts, self._reported_position, unsent, fence, sent)
+        return Settle(get_unix_milliseconds(), *fields)
 
     async def _commit_batch(self, settle: Settle, holds: list[_QueuedHold]) -> None:
         is_ahead = settle.reported_position > self._state.reported_position
-        if not (holds or settle.outcomes or settle.unsent_envelopes or is_ahead):
+        has_envelopes = settle.unsent_envelopes or settle.sent_envelopes
+        if not (holds or settle.outcomes or has_envelopes or is_ahead):
             return
         try:
             batch = DebitBatch(settle, [queued.hold for queued in holds])

@@ -56,6 +56,12 @@ class Sender:
         self._withheld_positions.update(position for position, _ in unsent)
         return unsent
 
+    def list_sent(self, senders: dict[int, bytes]) -> list[tuple[int, bytes]]:
+        """Return the (position, sender) items that this replica answers for, and counts as sent."""
+        known_ids = {self.id, *self._predecessors}
+        items = (item for item in senders.items() if item[1] in known_ids)
+        return [item for item in items if not self._is_unsent(*item)]
+
     def forget_finished(self, debits: Debits) -> None:
         """Drop the positions about which the log can no longer ask."""
         for positions in (self._sent_positions, self._withheld_positions):

@@ -167,6 +167,8 @@ class Settle(RecordedCommand, frozen=True):
     unsent_envelopes: list[tuple[Count, bytes]] = []
     # outcomes are ignored once a PrepareSession has replaced it. None in release 0.1.
     fence: Count | None = None
+    # (position, sender) of each refused strict debit whose envelope sender counts as sent.
+    sent_envelopes: list[tuple[Count, bytes]] = []
 
 
 class DebitBatch(Command, frozen=True):

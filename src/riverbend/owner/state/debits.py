@@ -4,6 +4,7 @@ A sender is a random id of one replica process. While a debit names one, no othe
 its envelope, so that process alone can tell whether the envelope has left.
 """
 
+import functools
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -80,6 +81,8 @@ class Debits:
         self.outbox: dict[int, Debit] = {key: self._decode_debit(*row) for key, *row in rows}
         # The sender of each refused debit whose envelope may never have left, by position.
         self.refused_senders: dict[int, bytes] = store.open_table("refused_envelopes", bytes)
+        # Each batch of verdicts asks about all of refused_senders.
+        self.is_strict = functools.cache(lambda key: not self.read_debit(key).entry.is_escrow)
 
     def _decode_debit(self, encoded_record: bytes, state: str, *outbox_columns: Any) -> Debit:
         record = decode(encoded_record, LedgerRecord)
@@ -175,6 +178,17 @@ class Debits:
     def list_held_debits(self) -> list[Debit]:
         """Return the debits that await the hub's verdict."""
         return [debit for debit in self.outbox.values() if not debit.is_settled]
+
+    def is_refundable(self, position: int) -> bool:
+        """Tell whether some process may yet show that the debit's envelope never left."""
+        debit = self.outbox.get(position)
+        return position in self.refused_senders or bool(debit and debit.sender != ANY_SENDER)
+
+    def list_withheld_run_ids(self) -> list[str]:
+        """Return the runs whose settled debit shows no values, because it may yet be refunded."""
+        query = "SELECT run_id FROM debits WHERE position = ? AND state = 'settled'"
+        positions = sorted(filter(self.is_refundable, {*self.outbox, *self.refused_senders}))
+        return [run_id for key in positions if (run_id := self._store.fetch_value(query, key))]
 
     def add_debit(self, entry: HoldEntry, plaintext: bytes | None) -> Debit:
         """Record a held debit, charge its budget, and return it for the caller to add a partial."""
@@ -299,14 +313,15 @@ class Debits:
         return page
 
     def _read_page(self, clauses: str, *parameters: object) -> Iterator[tuple[Any, ...]]:
-        """Yield (record, settled plaintext, state). Nothing else reads a value for a user."""
+        """Yield (record, plaintext if final, state). Nothing else reads a value for a user."""
         query = (
             "SELECT record, (SELECT plaintext FROM plaintexts WHERE debits.state = 'settled'"
-            f" AND plaintexts.position = ledger.position), state FROM ledger {clauses}"
+            f" AND plaintexts.position = ledger.position), state, ledger.position"
+            f" FROM ledger {clauses}"
         )
         byte_count = 0
-        for row in self._store.execute(query, parameters):
-            yield row
-            byte_count += len(row[0]) + len(row[1] or b"")
+        for record, plaintext, state, position in self._store.execute(query, parameters):
+            yield record, None if self.is_refundable(position) else plaintext, state
+            byte_count += len(record) + len(plaintext or b"")
             if byte_count > _PAGE_BYTES:
                 return

@@ -236,6 +236,9 @@ class ReleaseRule:
         for position, sender in settle.unsent_envelopes:
             if debits.refused_senders.get(position) == sender:
                 run_ids.append(debits.refund_unsent_envelope(position))
+        for position, sender in settle.sent_envelopes:
+            if debits.refused_senders.get(position) == sender:
+                del debits.refused_senders[position]
         if run_ids:
             self._ledger.append_entry(ledger.UnsentEntry(run_ids), self._ledger.is_upgraded)
 
