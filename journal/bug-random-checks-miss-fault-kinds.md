@@ -10,7 +10,7 @@ its claim, and the simulator seldom delayed a report beyond a restore.
 | Kind | Reached by |
 |---|---|
 | An error at any disk call; damage while running | `tests/faults/storage_soak.py` on real hubs and hospitals; `test_random_storage_faults.py` |
-| Membership changes with lost disks | `consensus_campaign.py`, `test_growing_groups.py`, `test_provisional_growth.py` |
+| Membership changes with lost disks | `consensus_campaign.py`, `test_growing_groups.py`, `test_provisional_growth.py`; with power loss, blobs, rows and a damaged snapshot on real processes, `tests/faults/membership_soak.py` |
 | Removals across restores | `hub_loss_campaign.py`, `network_campaign.py` |
 | Late and repeated calls; a missing session fence | `delayed_call_campaign.py` |
 | Forgotten voided escrow; a charged late owner | `tests/faults/late_claim_soak.py` |

@@ -114,7 +114,7 @@ def _count_patients(snapshot_path):
     return [sum(age >= minimum for age in maximum_ages.values()) for minimum in MINIMUM_AGES]
 
 
-def _provision_cluster(directory, proxy_addresses, can_cut_peers, fields):
+def _provision_cluster(directory, proxy_addresses, can_cut_peers, prepare_cluster, fields):
     addresses = itertools.cycle(proxy_addresses)
 
     def edit_config(config):
@@ -126,6 +126,7 @@ def _provision_cluster(directory, proxy_addresses, can_cut_peers, fields):
     if "snapshot_paths" not in fields:
         fields.setdefault("row_counts", [3000 + 500 * i for i in range(fields["hospital_count"])])
     cluster = FaultyCluster.provision(directory, ClusterSettings(**fields), edit_config=edit_config)
+    prepare_cluster(cluster)
     cluster.attach_disks()
     return cluster
 
@@ -156,6 +157,7 @@ async def run_scenario(
     proxy_count=1,
     has_exact_counts=True,
     create_workload=Workload,
+    prepare_cluster=lambda cluster: None,
     **fields,
 ):
     """Yield a Scenario. Afterwards repair every fault, and assert that no promise was broken.
@@ -165,7 +167,9 @@ async def run_scenario(
     directory = Path(directory).resolve()
     paths = [directory / "clients.jsonl", directory / "tap.jsonl"]
     addresses = choose_addresses(proxy_count)
-    cluster = _provision_cluster(directory / "cluster", addresses, can_cut_peers, fields)
+    cluster = _provision_cluster(
+        directory / "cluster", addresses, can_cut_peers, prepare_cluster, fields
+    )
     with contextlib.ExitStack() as stack:
         proxies = [stack.enter_context(_start_proxy(cluster, item, paths[1])) for item in addresses]
         stack.enter_context(cluster.run())
