@@ -18,8 +18,7 @@ since DuckDB also computes the other operand in 32 bits. A variance of doubles s
 spread below 1 up by a power of ten. A written `sum(x) / count(x)` no longer shares the exact form of `avg(x)`; in a request
 of 0.2 that has both, both are as in 0.2.
 
-**What remains.** In a window frame or a correlated subquery no one minimum serves all rows, so a variance of doubles
-still loses digits if it is tiny beside the mean. DuckDB's optimizer turns `avg(x)` beside `count(x)` into a quotient with a
+**What remains.** A tiny variance in a window or a correlated subquery has [its own entry](bug-wide-sums-and-tiny-variances.md). DuckDB's optimizer turns `avg(x)` beside `count(x)` into a quotient with a
 rounding error. Riverbend's mean stays that of DuckDB without its optimizer.
 
 Identifiers are ranks within a patient, by length first, so SQL on the source file can differ in two ways. Ordering by bytes would give

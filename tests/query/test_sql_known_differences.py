@@ -41,6 +41,10 @@ def assert_same_patients(condition, snapshot, version=3):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sum is checked for 4,096 rows")
+def test_exact_arithmetic_on_a_sum_past_64_bits(tmp_path):
+    assert_same_patients("sum(total_cost * 2000000) + 1 > 0", write_patient(5000, tmp_path))
+
+
 def test_an_overflow_of_a_sum_over_many_rows(tmp_path):
     assert_same_patients("sum(total_cost * 2000000) > 0", write_patient(5000, tmp_path))
 
@@ -108,7 +112,15 @@ def test_a_former_difference_in_precision(condition, snapshot):
     assert_same_patients(condition, snapshot)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a frame's terms are not shifted")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no one offset suits all frames")
+def test_a_tiny_variance_in_a_frame_far_from_its_partitions_other_values(snapshot):
+    sql = """SELECT count(DISTINCT patient_id) FROM (SELECT patient_id FROM (
+        SELECT *, row_number() OVER (PARTITION BY patient_id ORDER BY visit_id) AS n FROM visits
+        ) QUALIFY var_pop(hba1c / 7e3 + age * 20 * (n > 1)::INT)
+        OVER (PARTITION BY patient_id ORDER BY n ROWS 1 PRECEDING) BETWEEN 5e-11 AND 5.2e-11)"""
+    assert_equals_duckdb(sql, compile_sql(sql), snapshot)
+
+
 def test_a_tiny_variance_in_a_window(snapshot):
     sql = """SELECT count(DISTINCT patient_id) FROM (SELECT patient_id FROM visits QUALIFY
         var_pop(hba1c / 7e3 + age * 20)

@@ -33,7 +33,7 @@ from riverbend.query.rewriting import list_expressions
 
 # One patient's counts and sums have no public range. They are checked for this many rows, each at
 # the end of its range.
-_CHECKED_ROW_COUNT = 4096
+CHECKED_ROW_COUNT = 4096
 _EXACT_KINDS = ("integer", "decimal")
 _GROWING_OPERATORS = ("add", "subtract", "multiply", "cast")
 _CALL_MAGNITUDES = {
@@ -139,12 +139,14 @@ class OverflowCheck:
     def check_sum(self, argument: Expression, relation: Relation) -> None:
         """Check one patient's sum of `argument`."""
         if self.may_sum_overflow(argument, relation):
-            magnitude = self._narrow_magnitude(argument, relation) * _CHECKED_ROW_COUNT
-            _check_magnitude(magnitude, argument, f"its sum over {_CHECKED_ROW_COUNT} rows")
+            magnitude = self._narrow_magnitude(argument, relation) * CHECKED_ROW_COUNT
+            _check_magnitude(magnitude, argument, f"its sum over {CHECKED_ROW_COUNT} rows")
 
-    def may_sum_overflow(self, argument: Expression, relation: Relation) -> bool:
-        """Return whether one patient's sum of `argument` can overflow, ignoring filters."""
-        is_large = self.find_magnitude(argument, relation) * _CHECKED_ROW_COUNT > MAX_INTEGER
+    def may_sum_overflow(
+        self, argument: Expression, relation: Relation, row_count: int = CHECKED_ROW_COUNT
+    ) -> bool:
+        """Return whether a sum of `argument` over `row_count` rows overflows, ignoring filters."""
+        is_large = self.find_magnitude(argument, relation) * row_count > MAX_INTEGER
         return argument.type.kind in _EXACT_KINDS and is_large
 
     def find_magnitude(self, expression: Expression, relation: Relation) -> float:
@@ -172,7 +174,7 @@ class OverflowCheck:
         for item in (*getattr(relation, "aggregates", ()), *getattr(relation, "functions", ())):
             is_count = item.function in _COUNTING_FUNCTIONS
             magnitude = 1 if is_count else self._estimate_magnitude(item.argument)
-            row_count = _CHECKED_ROW_COUNT if is_count or item.function == "sum" else 1
+            row_count = CHECKED_ROW_COUNT if is_count or item.function == "sum" else 1
             self._magnitudes[item.output] = magnitude * row_count
 
     def _estimate_magnitude(self, expression: Expression) -> float:

@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -19,9 +19,12 @@ from riverbend.model.expressions import (
 from riverbend.model.relations import Aggregate, SortKey, WindowFunction
 from riverbend.model.schema import MAX_SCALE
 from riverbend.query import builders as build
+from riverbend.query.analysis.cardinality import evaluate_bound
 from riverbend.query.analysis.domains import Domain
+from riverbend.query.analysis.overflow import CHECKED_ROW_COUNT
 from riverbend.query.binder.aggregate_calls import AggregateCall
 from riverbend.query.binder.scopes import QueryBlock
+from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS, MAX_PATIENT_ROW_COUNT
 from riverbend.query.refusals import RefusalError
 
 # A floating-point sum depends on the order of its terms, and so on how an executor batches other
@@ -29,9 +32,9 @@ from riverbend.query.refusals import RefusalError
 _MIN_SUM_SCALE, _MAX_SUM_SCALE = 6, 60
 # The sum of 2**24 such terms, which is the limit on a patient's rows in a step, fits in 64 bits.
 _MAX_TERM = 5e11
-# A limb of 46 bits cannot overflow over MAX_PATIENT_ROW_COUNT rows. These cover values up to 2e55.
-_LIMB_UNITS = (2.0**138, 2.0**92, 2.0**46)
-# The highest limb may be this much larger, which suffices for 4,096 rows at the end of the range.
+# A limb of 46 bits cannot overflow over MAX_PATIENT_ROW_COUNT rows. Limbs cover values up to 2e55.
+_LIMB_BITS, _MAX_SUMMED_BITS = 46, 184
+# Before version 3, the highest limb may be this much larger, which suffices for 4,096 rows.
 _MAX_LIMB_EXCESS = 32
 # An interpolated quantile of decimals is rounded to this many more places than they have.
 _INTERPOLATED_PLACES = 6
@@ -49,10 +52,16 @@ class AggregateLowering:
     """Collects in `aggregates` what is needed to compute calls over the rows of `block`.
 
     `keys` are the keys of the groups, or None where the groups are not a partition of the rows, as
-    in a window frame or a correlated subquery.
+    in a window frame or a correlated subquery. `partition_by` is that of a window.
     """
 
-    def __init__(self, block: QueryBlock, keys: list[Expression] | None) -> None:
+    def __init__(
+        self,
+        block: QueryBlock,
+        keys: list[Expression] | None,
+        partition_by: Sequence[Expression] | None = None,
+    ) -> None:
+        self._partition_by = partition_by
         self.aggregates: list[Aggregate] = []
         self._block = block
         self._keys = keys
@@ -161,14 +170,43 @@ class AggregateLowering:
         estimate = compilation.checks.overflow.find_magnitude(value, self._block.relation)
         return self._add_limb_sums(value, condition, min(magnitude, estimate))
 
+    def _count_max_rows(self) -> int:
+        """Return the most terms of one sum that the compiler provides for."""
+        if self._block.is_before_version_3:
+            return CHECKED_ROW_COUNT
+        bound = self._block.compilation.cardinalities.count_rows(self._block.relation)
+        return min(evaluate_bound(bound, MAX_PATIENT_ROW_COUNT), MAX_PATIENT_RELATION_ROWS)
+
+    def _add_wide_sum(self, value: Expression, condition: Expression | None) -> Expression | None:
+        """Return the sum of an exact `value` as a double, if many rows can overflow 64 bits."""
+        block, overflow = self._block, self._block.compilation.checks.overflow
+        if block.level != "patient" or block.is_before_version_3:
+            return None
+        if not overflow.may_sum_overflow(value, block.relation, self._count_max_rows()):
+            return None
+        return self._add_sum(build.make_cast(value, DOUBLE), condition)
+
+    def _saturate_sum(self, total: Expression, wide_total: Expression) -> Expression:
+        """Return `total`, or past 64 bits the nearest value, which compares and clamps alike."""
+        branches: list[Expression] = []
+        ends: dict[Operator, int] = {"greater": build.MAX_INTEGER, "less": -build.MAX_INTEGER}
+        for operator, end in ends.items():
+            test = build.make_comparison(operator, wide_total, build.ZERO)
+            branches += test, Constant(end, total.type)
+        result = build.make_variadic("coalesce", total, build.make_case(*branches, build.NULL))
+        exact_form = build.make_variadic("coalesce", build.make_cast(total, DOUBLE), wide_total)
+        self._record_exact_form(build.make_cast(result, DOUBLE), exact_form)
+        return result
+
     def _add_limb_sums(
         self, value: Expression, condition: Expression | None, magnitude: float
     ) -> Expression:
         """Sum a double whose range suits no one scale, as 64-bit limbs and a fraction."""
-        totals = []
-        for unit in (
-            build.make_constant(item) for item in _LIMB_UNITS if item * _MAX_LIMB_EXCESS < magnitude
-        ):
+        totals, bits, excess = [], _LIMB_BITS, _MAX_LIMB_EXCESS
+        if not self._block.is_before_version_3:
+            bits, excess = min(bits, 63 - (self._count_max_rows() - 1).bit_length()), 1
+        units = (2.0**exponent for exponent in reversed(range(bits, _MAX_SUMMED_BITS, bits)))
+        for unit in (build.make_constant(item) for item in units if item * excess < magnitude):
             limb = build.make_operation("round", DOUBLE, build.make_divide(value, unit))
             totals.append(build.make_multiply(self._add_fixed_point_sum(limb, condition, 0), unit))
             value = build.make_subtract(value, build.make_multiply(limb, unit))
@@ -212,6 +250,12 @@ class AggregateLowering:
             self._record_exact_form(
                 total, self._replace_if_constant(total, product, value, condition)
             )
+        wide_total = self._add_wide_sum(value, condition) if name in ("sum", "avg") else None
+        if name == "sum" and wide_total:
+            overflow = self._block.compilation.checks.overflow
+            total = self._saturate_sum(total, wide_total)
+            magnitude = overflow.find_magnitude(value, self._block.relation)
+            overflow.assume_magnitude(total, magnitude * CHECKED_ROW_COUNT)
         if name in ("sum", "count_if"):
             return total
         count = self._count_values(value, condition)
@@ -227,8 +271,13 @@ class AggregateLowering:
                 if self._rounds_terms(value):
                     low = self.add_aggregate("min", value, condition=condition)
                     exact_form = self._replace_if_constant(exact_form, low, value, condition)
+            elif wide_total:
+                exact_form = mean
             else:
                 return mean
+            if wide_total:
+                wide_mean = build.make_divide(wide_total, count)
+                exact_form = build.make_variadic("coalesce", exact_form, wide_mean)
             if self._block.level == "patient" and not self._block.is_before_version_3:
                 # The factor tells it from a written sum(x) / count(x), which has no exact form.
                 mean = build.make_multiply(mean, build.make_constant(1.0))
@@ -314,14 +363,15 @@ class AggregateLowering:
         if not self._rounds_terms(value):
             return value, None
         domain = block.compilation.inference.infer_domain(value, block.relation, condition)
-        if self._keys is None:
+        keys = self._partition_by if self._keys is None else self._keys
+        if keys is None:
             is_narrow = 0 < domain.high - domain.low < min(abs(domain.low), abs(domain.high))
-            offset = build.make_constant(float(domain.low))
+            offset: Expression = build.make_constant(float(domain.low))
             return (build.make_subtract(value, offset) if is_narrow else value), None
         low, high = (
             block.add_window(
                 WindowFunction(block.compilation.create_column(end, DOUBLE), end, value, condition),
-                self._keys,
+                keys,
             )
             for end in ("min", "max")
         )
@@ -330,11 +380,18 @@ class AggregateLowering:
         exponent = build.make_operation("floor", DOUBLE, logarithm)
         exponent = build.make_variadic("least", exponent, build.ZERO)
         unit = build.make_operation("power", DOUBLE, build.make_constant(10), exponent)
-        result = build.make_divide(build.make_subtract(value, low), unit)
+        offset = low
+        if self._keys is None:
+            # A frame can lie far from the minimum. This offset takes no value further from 0.
+            offset = build.make_variadic(
+                "least", build.make_variadic("greatest", low, build.ZERO), high
+            )
+        result = build.make_divide(build.make_subtract(value, offset), unit)
         overflow = block.compilation.checks.overflow
         spread = min(domain.high - domain.low, 2 * overflow.find_magnitude(value, block.relation))
         known_domains = block.compilation.inference.known_domains
-        known_domains |= {result: Domain(0, max(spread, 10)), unit: Domain(0, 1)}
+        min_result = -max(spread, 10) if self._keys is None else 0
+        known_domains |= {result: Domain(min_result, max(spread, 10)), unit: Domain(0, 1)}
         overflow.assume_magnitude(result, max(spread, 10))
         return result, self.add_aggregate("min", unit)
 
@@ -342,12 +399,18 @@ class AggregateLowering:
         self, name: str, first: Expression, second: Expression, condition: Expression | None
     ) -> Expression:
         count = self._count_values(first, condition)
+        block, overflow = self._block, self._block.compilation.checks.overflow
+        is_large = overflow.may_sum_overflow(
+            build.make_multiply(first, second), block.relation, MAX_PATIENT_RELATION_ROWS
+        )
+        if is_large and block.level == "patient" and not block.is_before_version_3:
+            # Their products could overflow or cancel, so they are normalized like doubles.
+            first, second = build.make_cast(first, DOUBLE), build.make_cast(second, DOUBLE)
         first, first_unit = self._normalize_once(first, condition)
         second, second_unit = self._normalize_once(second, condition)
         # Doubles keep n * sum(x * y) - sum(x) * sum(y) from overflowing; it is exact below 2**53.
         # Decimals enter it as their integer representations, so that equal values give exactly 0.
-        product, block = build.make_multiply(first, second), self._block
-        overflow = block.compilation.checks.overflow
+        product = build.make_multiply(first, second)
         if block.checks_overflow and overflow.may_sum_overflow(product, block.relation):
             first, second = build.make_cast(first, DOUBLE), build.make_cast(second, DOUBLE)
             product = build.make_multiply(first, second)

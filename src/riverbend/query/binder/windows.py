@@ -243,7 +243,7 @@ def _lower_ranking(window: _Specification, call: AggregateCall) -> Expression:
 
 
 def _lower_frame_aggregate(window: _Specification, call: AggregateCall) -> Expression:
-    lowering = AggregateLowering(window.block, None)
+    lowering = AggregateLowering(window.block, None, window.partition_by)
     result = lowering.lower_call(call)
     for item in lowering.aggregates:
         is_whole = window.frame == Frame()
