@@ -87,7 +87,7 @@ class OwnerApi:
         names: tuple[str, ...] = ()
         if caller.role == "data_owner":
             names = governance.check_data_owner(caller.name, caller.public_key, dataset).datasets
-        return [name for name in sorted(governance.datasets) if not names or name in names]
+        return [name for name in governance.list_dataset_names() if not names or name in names]
 
     async def _wait_until(
         self, condition: Callable[[], bool], failure: str, seconds: float = _REPORT_WAIT_SECONDS
@@ -224,7 +224,8 @@ class OwnerApi:
         self, caller: Identity, call: owner_calls.ListRequestDatasets
     ) -> tuple[list[str], list[str]]:
         own_datasets, governance = await self._begin_read(caller), self._state.governance
-        records = {name: governance.requests[call.request_id, name] for name in governance.datasets}
+        names = governance.list_dataset_names()
+        records = {name: governance.requests[call.request_id, name] for name in names}
         return [name for name in records if records[name].approval_position], own_datasets
 
     async def _get_decisions(self, caller: Identity, call: owner_calls.GetDecisions) -> object:
@@ -245,7 +246,7 @@ class OwnerApi:
         await self._begin_read(caller)
         await self._wait_for_confirmed_ledger()
         await self._wait_for_verdicts()
-        for dataset in self._state.governance.datasets:
+        for dataset in self._state.governance.list_dataset_names():
             self._list_own_datasets(caller, dataset)
         if isinstance(call, owner_calls.ReadLedger):
             return self._state.debits.read_ledger(call.first_position, call.last_position)

@@ -152,14 +152,14 @@ class OwnerNode(Node):
 
     def get_problems(self) -> list[str]:
         """Add the datasets, the workers, the hub link and the queue."""
-        problems = super().get_problems()
+        problems, governance = super().get_problems(), self.state.governance
         problems += [
             f"snapshot {snapshot_id[:12]} is being verified or fetched"
             for snapshot_id in self._list_missing_snapshots()
         ]
         problems += [
             f"a recovery could not bring back the latest import of {name}; import it again"
-            for name in self.state.governance.outdated_datasets
+            for name in filter(governance.needs_import, governance.list_dataset_names())
         ]
         if not self.workers.is_ready():
             problems.append("no worker is running")
@@ -193,7 +193,7 @@ class OwnerNode(Node):
 
     def _list_current_budgets(self) -> list[BudgetStatus]:
         is_current = self.state.restoration.are_budgets_current(self.replica.epoch)
-        datasets = self.state.governance.datasets if is_current else {}
+        datasets = self.state.governance.list_dataset_names() if is_current else []
         return [self.state.budgets.get_budget(dataset) for dataset in datasets]
 
     def collect_metrics(self) -> list[Metric]:

@@ -75,6 +75,15 @@ class Governance:
             assert isinstance(entry, DatasetEntry)
             self.datasets[entry.dataset] = entry
 
+    def list_dataset_names(self) -> list[str]:
+        """Return the datasets that have a budget, which a recovery can restore without rows."""
+        return sorted({name for name, _ in self._budgets.statuses})
+
+    def needs_import(self, dataset: str) -> bool:
+        """Tell whether a recovery could not bring back the latest import of a dataset."""
+        is_lost = dataset not in self.datasets and dataset in self.list_dataset_names()
+        return is_lost or dataset in self.outdated_datasets
+
     def list_data_owners(self) -> list[DataOwnerEntry]:
         """Return the listed data owners."""
         return [entry for _, entry in sorted(self.data_owners.items()) if entry.public_key]
@@ -132,7 +141,7 @@ class Governance:
             self.publish_dataset(published, budget=0)
             return
         current = self.datasets.get(entry.dataset)
-        if current and current.compute_publication_id() != entry.publication_id:
+        if not current or current.compute_publication_id() != entry.publication_id:
             self.outdated_datasets[entry.dataset] = entry.publication_id
         else:
             self.outdated_datasets.pop(entry.dataset, None)
@@ -171,7 +180,8 @@ class Governance:
         """Apply Decide, and return the position of the entry that expresses the decision."""
         decision = decode(command.decision.payload, DecisionDocument)
         self.check_data_owner(command.data_owner, command.public_key, decision.dataset)
-        if decision.dataset not in self.datasets:
+        is_lost = self._ledger.is_upgraded and self.needs_import(decision.dataset)
+        if decision.dataset not in self.datasets and not is_lost:
             raise NotFoundError(f"this hospital has no dataset {decision.dataset!r}")
         return self.record_decision(DecisionEntry(command.data_owner, command.decision))
 
