@@ -15,6 +15,8 @@ Plain escrow settlements stay out, since they would add a report to every lone r
 So such a backup still recovered another amount. The first session after the upgrade now records the earlier verdicts and charges for
 the receipts. It does so after its recovery, or a restored ledger would overwrite the true charges with its own.
 If the hospital is restored before that session, no disk and no receipt differs from a history without the refund, so no fix exists.
+That argument was at first extended to zCDP charges, wrongly: the receipts have the budget that 0.2 last had. A recovered policy that precedes the list of charges now
+converts the earlier charges again. Without any backup, they follow the budget of their time, as under this release; the filter counts rho, and is exact either way.
 `test_a_backup_from_before_the_upgrade_restores_the_amount_spent` has both cases.
 
 **Test.** `test_a_refunded_strict_debit_is_not_charged_again`, which is the seed's history, and

@@ -462,6 +462,28 @@ def test_the_partial_of_a_debit_that_is_open_at_the_upgrade_is_kept():
     assert released.list_positions(position) == [position]
 
 
+def test_a_recovered_policy_from_after_the_upgrade_rescales_no_charge():
+    harness = RestoreHarness(is_upgraded=False)
+    harness.owner.set_policy(accountant="zcdp")
+    harness.owner.hold("run", UNIT)
+    harness.answer_claim("run", Outcome.ACCEPTED)
+    backup = harness.owner.copy()
+    harness.owner.set_policy(budget=5 * UNIT)
+    harness.owner.apply(commands.UpgradeRules)
+    expected = harness.owner.get_budget().spent
+    harness.owner.set_policy(budget=20 * UNIT)
+    harness.owner.apply(commands.RepublishDatasets)
+    harness.owner.set_policy(budget=30 * UNIT)
+    for _ in range(3):
+        harness.run_session()
+        harness.restore_hospital(backup)
+        for command_type in (commands.UpgradeRules, commands.RepublishDatasets):
+            harness.owner.apply(command_type)
+            harness.run_session()
+        assert harness.owner.get_budget().spent == expected
+        check_audit(harness.owner)
+
+
 NO_RECEIPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2 sent no receipt")
 
 
@@ -469,7 +491,8 @@ NO_RECEIPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2 s
     ("subject", "has_reached_hub"),
     [
         *((subject, True) for subject in ("refund", "sent envelope", "unsent escrow", "charge")),
-        *(pytest.param(subject, False, marks=NO_RECEIPT) for subject in ("refund", "charge")),
+        ("charge", False),
+        pytest.param("refund", False, marks=NO_RECEIPT),
     ],
 )
 def test_a_backup_from_before_the_upgrade_restores_the_amount_spent(subject, has_reached_hub):

@@ -19,7 +19,7 @@ from riverbend.owner.state.released_partials import ReleasedPartials
 from riverbend.privacy import charges
 from riverbend.privacy.charges import Charge
 from riverbend.protocol.encoding import decode
-from riverbend.protocol.hub_calls import MAX_PAGE_SIZE, ReturnedPartial
+from riverbend.protocol.hub_calls import MAX_PAGE_SIZE, PrivacyLoss, ReturnedPartial
 from riverbend.protocol.ledger import HoldEntry, LedgerRecord, SupersessionEntry, UnsentEntry
 from riverbend.protocol.owner_calls import DebitRow, ListDebits
 from riverbend.system.errors import ConflictError
@@ -135,6 +135,22 @@ class Debits:
             if isinstance(entry, HoldEntry) and not (state and entry.run_id in unsent_ids):
                 key, charge = (entry.dataset, entry.year), Charge(entry.cost)
                 statuses[key] = charges.add_charge(statuses[key], charge, entry.is_escrow, voided=1)
+
+    def derive_earlier_charges(self, dataset: str, year: int) -> list[tuple[str, int]]:
+        """Return the charge that an upgrade would now give each zcdp debit of 0.1 or 0.2."""
+        budget = replace(self._budgets.get_budget(dataset, year), privacy_loss=PrivacyLoss())
+        query = (
+            "SELECT record, state FROM charges JOIN debits USING (position) JOIN ledger"
+            " USING (position) WHERE dataset = ? AND state != 'voided' ORDER BY position"
+        )
+        items = []
+        for row in self._store.execute(query, (dataset,)).fetchall():
+            entry = self._decode_debit(*row).entry
+            if entry.year == year and charges.needs_conversion(budget.policy, entry):
+                charge = charges.derive_charge(budget, entry)
+                budget = charges.add_charge(budget, charge, spent=1)
+                items.append((entry.run_id, charge.epsilon))
+        return items
 
     def replace_charge(self, run_id: str, epsilon: int) -> None:
         """Change the charge of a zcdp debit of release 0.1 or 0.2, unless it is voided."""

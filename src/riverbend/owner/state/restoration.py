@@ -360,6 +360,7 @@ class Restoration:
                 recovered_verdicts.recover_refunds(self._ledger, self._debits, entry)
             case entries.EarlierDebitsEntry():
                 recovered_verdicts.recover_earlier_debits(self._ledger, self._debits, entry)
+                self._store.set_setting("has_recovered_debit_list", 1)
             case entries.EarlierChangesEntry():
                 for record in (decode(item, entries.LedgerRecord) for item in entry.records):
                     self._receipted.add_origin(record)
@@ -391,9 +392,20 @@ class Restoration:
                     self._budgets.repeat_change(replace(entry, changed_fields=fields))
                     self._ledger.exclude_from_receipts(self._ledger.position)
                     self._mark_recovered(get_subject(entry))
+                self._rescale_earlier_charges(entry)
             case entries.DataOwnerEntry():
                 self._governance.set_data_owner(entry)
                 self._mark_recovered(get_subject(entry))
+
+    def _rescale_earlier_charges(self, policy: entries.PolicyEntry) -> None:
+        """A policy that precedes the receipts' list of charges also preceded their upgrade."""
+        is_listed = self._store.get_setting("has_recovered_debit_list")
+        if is_listed or not EarlierDebits(self._store, self._ledger).needs_entries():
+            return
+        if items := self._debits.derive_earlier_charges(policy.dataset, policy.year):
+            entry = entries.EarlierDebitsEntry([], [], [], items)
+            recovered_verdicts.recover_earlier_debits(self._ledger, self._debits, entry)
+            self._ledger.exclude_from_receipts(self._ledger.position)
 
     def _is_repeated_first_policy(
         self, entry: entries.PolicyEntry, command: commands.RecoverRecords
