@@ -42,7 +42,7 @@ def get_budget(scenario):
 
 def start_runs(scenario, run_count, deadline_seconds=DEADLINE_SECONDS):
     start = scenario.workload.start_run
-    return [start((DATASET,), deadline_seconds * 1000) for _ in range(run_count)]
+    return [start((DATASET,), round(deadline_seconds * 1000)) for _ in range(run_count)]
 
 
 def has_strict_debit(scenario):
@@ -157,6 +157,19 @@ def test_a_slow_link_loses_one_envelope_and_is_measured_again(scenario, monkeypa
     transfer_seconds = 0
     scenario.simulation.run_for(20)
     assert wait_for_answer(scenario, *start_runs(scenario, 1, deadline_seconds=5)) == "delivered"
+
+
+def test_the_receipts_of_expired_runs_do_not_starve_new_holds(scenario):
+    set_budget(scenario, 100)
+    delay_reports(scenario, 0.8)
+    for _ in range(10):
+        start_runs(scenario, 1, deadline_seconds=0.001)
+        scenario.simulation.run_for(0.3)
+    [run_id] = start_runs(scenario, 1, deadline_seconds=8)
+    for _ in range(30):
+        start_runs(scenario, 1, deadline_seconds=0.001)
+        scenario.simulation.run_for(0.3)
+    assert wait_for_answer(scenario, run_id) == "delivered"
 
 
 def test_an_overloaded_hospital_keeps_delivering(scenario):

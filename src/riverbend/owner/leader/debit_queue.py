@@ -97,9 +97,10 @@ class DebitQueue:
 
     def resume_work(self) -> None:
         """Try the waiting holds and the next report, because the hub has answered."""
-        self.needs_report.set()
+        # Holds wake first. Receipts of expired runs could otherwise take every free report.
         if self._holds:
             self._is_due.set()
+        self.needs_report.set()
 
     def add_verdicts(
         self, verdicts: list[Verdict], position: int, fence: int, is_urgent: bool
