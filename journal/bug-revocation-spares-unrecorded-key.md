@@ -19,8 +19,10 @@ member within that day, the key is refused; revoke and sign again.
 
 That still spared the key if the clock was over a day behind, or for a rotation behind the lost signature at all, and a restored authority could renew such a key
 a day later. So a limit is now 20 years ahead and above every known one, and a rotation's limit names the one key that it spares. A renewal keeps at least its
-certificate's issue time. Cost: the refusal above no longer ends after a day, and follows a lost rotation too. It admits nobody, and copying the published list
-into the restored directory, as the procedure now says, prevents it.
+certificate's issue time. At first a lost rotation then made the next key invalid, which the tester's script showed, so a later rotation overrides an earlier one's limit. Keys from
+before the kept one stay revoked by a limit of the present time. Cost: the refusal above no longer ends after a day. It admits nobody, and copying the published list
+into the restored directory, as the procedure now says, prevents it. Without that step it is an expected failure: a key signed after a lost revocation has the same bytes
+as one signed before it under another clock, and access control ranks above availability.
 
 If that step is skipped, the lost history has both revoked and signed again, and the clock is behind that revocation, the key is still spared. The authority then has
 no byte that tells how high the lost limit was.

@@ -243,11 +243,26 @@ def test_each_rotation_spares_only_its_own_key(authority, tmp_path):
     assert outcomes == [True, True, False, False]
 
 
-def test_a_restored_authority_with_the_published_list_signs_valid_keys(authority, tmp_path):
+@pytest.mark.parametrize(
+    "has_published_list",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="the key looks like one that was signed before the lost revocation",
+            ),
+        ),
+    ],
+)
+def test_a_restored_authority_signs_valid_keys(authority, tmp_path, has_published_list):
     authority.sign_request(create_request(tmp_path / "old"))
     restored = copy_authority(authority, tmp_path / "restored")
     authority.revoke_certificates("rika")
-    shutil.copy(authority.revocation_list_path, restored.revocation_list_path)
+    if has_published_list:
+        shutil.copy(authority.revocation_list_path, restored.revocation_list_path)
     certificate = restored.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
     revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
     assert not revocations.is_revoked(read_identity(certificate))
@@ -262,3 +277,19 @@ def test_a_list_that_release_0_2_stored_is_enforced_with_its_issue_limits(author
     published = merge_lists(authority, authority.revocation_list_path.read_bytes())
     credentials.adopt_revocations(RevocationList(1, published.serial_numbers, published.encoded))
     assert credentials.revocations.is_revoked(read_identity(unrecorded))
+
+
+@pytest.mark.parametrize("lost_rotation_count", [1, 2])
+def test_a_rotation_works_after_the_authority_has_lost_others(
+    authority, tmp_path, lost_rotation_count
+):
+    authority.sign_request(create_request(tmp_path / "first"))
+    lost, certificates = copy_authority(authority, tmp_path / "lost"), []
+    for index, signer in enumerate([lost] * lost_rotation_count + [authority]):
+        request = create_request(tmp_path / str(index))
+        certificates.append(signer.sign_request(request, allow_new_key=True))
+        signer.revoke_certificates("rika", keep_newest_key=True)
+    lists = [item.revocation_list_path.read_bytes() for item in (lost, authority)]
+    revocations = merge_lists(authority, *lists)
+    outcomes = [revocations.is_revoked(read_identity(item)) for item in certificates]
+    assert outcomes == [True] * lost_rotation_count + [False]

@@ -300,7 +300,10 @@ class CertificateAuthority:
             issue_limit = max(issue_limit, *(read_issue_time(c.serial_number) + 1 for c in issued))
             kept_key = _get_newest_key(name, issued) if keep_newest_key else None
             if kept_key:
-                limit_by_subject[f"CN={name}"] = 0
+                kept = [item for item in issued if read_identity(item).public_key == kept_key]
+                issue_times = [read_issue_time(item.serial_number) for item in kept]
+                # No later rotation overrides this limit.
+                limit_by_subject[f"CN={name}"] = min(time.time_ns(), *issue_times)
                 limit_by_subject[format_rotation_subject(name, kept_key)] = issue_limit
             for certificate in issued:
                 if (key := read_identity(certificate).public_key) == kept_key:

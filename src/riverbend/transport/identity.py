@@ -127,12 +127,15 @@ class RevocationList(msgspec.Struct, frozen=True):
 
     def get_issue_limit(self, name: str, group: str, public_key: bytes) -> int:
         """Return the earliest issue time that is not revoked for a member's key."""
-        subjects = {f"CN={name}", f"O={group}"}
-        if f"CN={name}" in self.issue_limits:
-            prefix = format_rotation_subject(name, b"")
-            subjects.update(subject for subject in self.issue_limits if subject.startswith(prefix))
-            subjects.discard(format_rotation_subject(name, public_key))
-        return max(self.issue_limits.get(subject, 0) for subject in subjects)
+        limits = self.issue_limits
+        limit = max(limits.get(f"CN={name}", 0), limits.get(f"O={group}", 0))
+        if f"CN={name}" not in limits:
+            return limit
+        # A restored authority signs below a lost rotation's limit, so a later one overrides it.
+        own_limit = limits.get(format_rotation_subject(name, public_key), 0)
+        prefix = format_rotation_subject(name, b"")
+        rotation_limits = [value for key, value in limits.items() if key.startswith(prefix)]
+        return max([limit, *(value for value in rotation_limits if value > own_limit)])
 
     def compute_digest(self) -> int:
         """Return a hash of the serial numbers. Lists of a restored authority can share a number."""
