@@ -39,6 +39,7 @@ RARE_PATHS = (
     "complete result lost",
     "decision shown as unknown",
     "hub restored",
+    "hub restored after a hospital had recovered",
     "hub restored from one disk",
     "hub restored with a hospital",
     "incomplete result lost",
@@ -80,7 +81,7 @@ class HubLossChecker(PromiseChecker):
         self._contributions, self._late_pairs = {}, {}
         # The reason of each pair that was shown as declined by its owner.
         self._declines = {}
-        # The runs of each owner's outbox, and the (run id, owner) pairs of an outbox at a loss.
+        # The runs of each owner's held debits, and the (run id, owner) pairs of those at a loss.
         self._claimed_ids, self._unconfirmed_pairs = {}, set()
 
     def observe_hub_loss(self):
@@ -135,13 +136,14 @@ class HubLossChecker(PromiseChecker):
         if index > self._applied_indexes[owner]:
             self._applied_indexes[owner] = index
             self._fetching_owners.discard(owner)
-            if state.debits.released_partials.list_missing(0, 1):
+            if state.debits.released_partials.list_missing(1):
                 self._fetching_owners.add(owner)
 
     def observe_owner_state(self, owner, state, command=None):
         model = self.ledgers[owner]
         if state.ledger.position >= model.position:
-            self._claimed_ids[owner] = {item.entry.run_id for item in state.debits.outbox.values()}
+            debits = [item for item in state.debits.outbox.values() if not item.is_settled]
+            self._claimed_ids[owner] = {item.entry.run_id for item in debits}
         if state.ledger.position > model.position:
             for encoded_record, _ in state.debits.read_ledger(model.position + 1, 2**62):
                 entry = model.append_record(encoded_record).entry
@@ -181,6 +183,13 @@ class HubLossChecker(PromiseChecker):
             self.shown_outcomes[request_id] = state
         if request_id in self._lost_outcome_ids:
             self._path_counts[f"{state} shown after its loss"] += 1
+
+    def has_recovered_members(self):
+        removed_names = self._deployment.get_leader_state("hub").owners.removed_names
+        return (self._unrecovered_owners | self._fetching_owners) <= removed_names
+
+    def is_hub_recovered(self):
+        return self.are_members_synced() and self._unsynced_owners != set(self._deployment.owners)
 
     def observe_lost_result(self, run_id):
         state, answers = self._shown_results.get(run_id, ("", {}))
@@ -299,6 +308,11 @@ class HubLossWorkload(NetworkWorkload):
         for owner, is_removed in self._expected_removals.items():
             assert (owner in removed_names) == is_removed, "a change of membership was undone"
 
+    async def check_progress(self):
+        """This admits every hospital."""
+        await super().check_progress()
+        self._expected_removals = dict.fromkeys(self._deployment.owners, False)
+
     async def _call(self, credentials, group, call):
         if (
             isinstance(call, hub_calls.SubmitRequest)
@@ -412,6 +426,14 @@ class HubLossInjector(NetworkFaultInjector):
                 delay_seconds = self._draw_outage_seconds()
                 self._simulation.schedule(delay_seconds, self._remove_owner, owner, False)
 
+    def restore_random_owner(self):
+        owner = self._random.choice(self._deployment.owners)
+        self._deployment.restore_backup(owner, self._backups[owner][0])
+
+    def restore_first_hub_backup(self):
+        self._simulation.path_counts["hub restored after a hospital had recovered"] += 1
+        self._deployment.restore_backup("hub", self._hub_backups[0])
+
     def _back_up_hub(self):
         self._hub_backups.append(self._deployment.create_backup("hub"))
 
@@ -489,6 +511,15 @@ def run_seed(seed):
         faults.stop()
         workload.is_running = False
         _check_convergence(deployment, workload)
+        checker = deployment.checker
+        # The random faults rarely leave a restored hospital the time to fetch its partials.
+        if not checker.double_loss_times and simulation.draw_chance(0.25):
+            faults.restore_random_owner()
+        if checker.restore_counts.total():
+            wait_until(simulation, checker.has_recovered_members, "the fetch of the partials")
+            faults.restore_first_hub_backup()
+            wait_until(simulation, checker.is_hub_recovered, "the last recovery")
+            _check_convergence(deployment, workload)
     return simulation.path_counts
 
 

@@ -12,6 +12,7 @@ from riverbend.hub.state.membership import MembershipTable
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.requests import RequestTable
 from riverbend.hub.state.verdicts import VerdictRule
+from riverbend.owner.state.released_partials import ReleasedPartials
 
 _NO_QUORUM = "not on a quorum"
 _LOST_DEBIT = "precedes the recovery|has no debit|noised again|omits a released|was undone"
@@ -159,6 +160,10 @@ HUB_LOSS_BUGS = {
     "ignoring the partials that hospitals return": (
         "result that its hospitals hold was lost",
         (LostResults, "_rebuild_run", "_UNKNOWN in answers", "True"),
+    ),
+    "keeping no partial that a restored hospital fetches": (
+        "result that its hospitals hold was lost",
+        (ReleasedPartials, "keep_partial", "and partial:", "and False:"),
     ),
     "ignoring a witness": (
         "refusal became a charge",
