@@ -9,6 +9,7 @@ import pytest
 
 from riverbend import PermissionDeniedError, UnavailableError
 from riverbend.node.store import StoreRevocations
+from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.protocol import owner_calls
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import Report
@@ -303,6 +304,38 @@ def test_a_strict_debit_shows_its_value_once_its_sent_envelope_is_refused(scenar
     scenario.simulation.run_for(10)
     assert scenario.finish()[0] == "removed"
     assert read_debit() == ("settled", True)
+
+
+@pytest.mark.parametrize("is_settled", [False, True])
+@pytest.mark.parametrize(("has_same_rows", "expected"), [(True, "delivered"), (False, "lost")])
+def test_an_accepted_strict_claim_waits_for_its_rows_after_a_restore(
+    scenario, monkeypatch, is_settled, has_same_rows, expected
+):
+    def get_answer():
+        return scenario.deployment.checker.answers[scenario._run_id][OWNER]
+
+    def is_after_claim(body):
+        ledger = scenario.deployment.checker.ledgers[OWNER]
+        return is_report(body) and any(debit.state != "held" for debit in ledger.debits.values())
+
+    set_policy(scenario, escrow_allowance=0)
+    backup = scenario.deployment.create_backup(OWNER)
+    scenario.is_lost = has_envelope if is_settled else is_after_claim
+    scenario.start_run()
+    assert get_answer() == "accepted"
+    with monkeypatch.context() as patch:
+        lacks_rows = mock.AsyncMock(side_effect=UnavailableError("no replica has the rows"))
+        patch.setattr(ComputeDriver, "compute_partial", lacks_rows)
+        scenario.deployment.restore_backup(OWNER, backup)
+        scenario.is_lost = lambda _: False
+        scenario.simulation.run_for(60)
+        assert get_answer() == "accepted"
+        # `dataset import` reads the budgets, and then waits for its receipt.
+        [budget] = call_hospital(scenario, DATA_OWNER, owner_calls.ListBudgets())
+        assert (budget.spent, budget.held) == (scenario.workload._epsilon, 0)
+        snapshot_id = SNAPSHOT_IDS[0 if has_same_rows else 1]
+        assert scenario.run_task(scenario.workload.import_rows(OWNER, snapshot_id))
+    assert scenario.finish()[0] == expected
 
 
 @mark_known_issue("a strict debit whose envelope may have left stays charged")

@@ -40,6 +40,8 @@ class ReportStream:
     _session: int
     _queue: DebitQueue
     _receipts: ReceiptBuilder
+    # By debit position. Until its task ends, a debit without a partial does not decline its run.
+    _recomputations: dict[int, asyncio.Task[None]] = field(default_factory=dict)
     # The debits of the outstanding reports.
     _claimed_positions: set[int] = field(default_factory=set)
     # The debits that any report has claimed, or None after the first complete report.
@@ -103,7 +105,9 @@ class ReportStream:
                 break
             if position in self._claimed_positions or position in self._queue.verdicts:
                 continue
-            may_send = self._is_receipted(debit) and self._may_send(debit)
+            task = self._recomputations.get(position)
+            is_recomputing = bool(task and not task.done())
+            may_send = self._is_receipted(debit) and self._may_send(debit) and not is_recomputing
             if may_send and self._risks_reserve(debit):
                 earlier_byte_count = self._timer.outstanding_byte_count + byte_count
                 if not self._is_deliverable(debit, earlier_byte_count):
@@ -116,7 +120,7 @@ class ReportStream:
             if may_send or now >= self._query_times.get(position, now):
                 self._query_times.pop(position, None)
                 may_have_left = self._queue.sender.may_have_left(debit)
-                claims[position] = build_claim(debit, may_send, may_have_left)
+                claims[position] = build_claim(debit, may_send, may_have_left, is_recomputing)
                 byte_count += len(claims[position].partial)
         self._claimed_positions.update(claims)
         self._timer.outstanding_byte_count += byte_count

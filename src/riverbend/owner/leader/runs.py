@@ -25,8 +25,6 @@ from riverbend.system.retries import retry_while_unavailable
 
 _logger = logging.getLogger(__name__)
 _RETRY_SECONDS = 0.1
-# A recovery waits this long for the partials that it has lost. New runs wait too.
-_RECOMPUTATION_TIMEOUT_SECONDS = 15.0
 # No hold is made this close to the deadline, or within the last tenth of a shorter one.
 _HOLD_MARGIN_SECONDS = 0.25
 # No envelope leaves this close to the deadline, or within the last twentieth of a shorter time.
@@ -76,21 +74,28 @@ class RunServer:
             )
             self._link.tasks.create_task(self._serve_run(open_run, run, terms, deadline))
 
-    async def recompute_partial(self, signed: Signed, dataset: str) -> Candidate | None:
-        """Compute a run that already has its debit. Return None if that is not possible soon."""
+    async def recompute_partial(
+        self, signed: Signed, dataset: str, timeout_seconds: float
+    ) -> Candidate | None:
+        """Compute a run that already has its debit, or return None if that is not possible."""
         run, governance = decode(signed.payload, RunDocument), self._state.governance
-        key = (run.request_id, dataset)
-        if governance.requests[key].block_position or dataset not in governance.datasets:
-            return None
-        deadline = self._link.get_time() + _RECOMPUTATION_TIMEOUT_SECONDS
-        snapshot_id = governance.datasets[dataset].snapshot_id
-        task = tasks.ComputePartials(dataset, snapshot_id, [signed], self._state.noise_secret)
+        key, deadline = (run.request_id, dataset), self._link.get_time() + timeout_seconds
+
+        async def try_computation() -> Candidate | None:
+            if governance.requests[key].block_position or dataset not in governance.datasets:
+                return None
+            is_integrated = await self._integrator.integrate_request(*key, run.researcher)
+            if is_integrated is None:
+                raise UnavailableError(f"the integration of {run.request_id} was interrupted")
+            snapshot_id = governance.datasets[dataset].snapshot_id
+            task = tasks.ComputePartials(dataset, snapshot_id, [signed], self._state.noise_secret)
+            return (
+                await self._compute.compute_partial(task, run, deadline) if is_integrated else None
+            )
+
         with contextlib.suppress(TimeoutError, RiverbendError):
             async with asyncio.timeout_at(deadline):
-                if await self._integrator.integrate_request(*key, run.researcher):
-                    return await retry_while_unavailable(
-                        lambda: self._compute.compute_partial(task, run, deadline), _RETRY_SECONDS
-                    )
+                return await retry_while_unavailable(try_computation, _RETRY_SECONDS)
         return None
 
     async def _serve_run(

@@ -36,6 +36,10 @@ _logger = logging.getLogger(__name__)
 # Runs wait this long at most for a year that is due, and for the clocks of a new leader's peers.
 _YEAR_TIMEOUT_SECONDS = 5.0
 _YEAR_POLL_SECONDS = 0.02
+# A recovery waits this long for the partials that it has lost. New runs wait too.
+_RECOMPUTATION_TIMEOUT_SECONDS = 15.0
+# A strict claim stays charged without its partial, so it also waits for the import of its rows.
+_STRICT_RECOMPUTATION_TIMEOUT_SECONDS = 86_400.0
 # A report is one command of the hub's log, and a recovery can hold a whole year's debits.
 _MAX_QUERY_COUNT = 1024
 
@@ -127,11 +131,9 @@ class HubSession:
         self._runs = RunServer(
             hospital, state, link, self._compute, self._integrator, queue, self._finish_run
         )
-        if positions := state.restoration.list_recomputable_debits():
-            runs = await link.call_hub(hub_calls.ListUndeliveredRuns())
-            await asyncio.gather(*(self._restore_partial(run, positions) for run in runs))
+        recomputations = await self._start_recomputations()
         PullStream(state, link, session.number, self._handle_work).start_pulls()
-        self._reports = ReportStream(state, link, session.number, queue, receipts)
+        self._reports = ReportStream(state, link, session.number, queue, receipts, recomputations)
         await self._reports.send_reports()
 
     async def _settle_without_session(self) -> None:
@@ -151,13 +153,27 @@ class HubSession:
         ]
         self._queue.add_verdicts(verdicts, 0, fence, is_urgent=True)
 
-    async def _restore_partial(self, run: Signed, positions: dict[str, int]) -> None:
+    async def _start_recomputations(self) -> dict[int, asyncio.Task[None]]:
+        """Return the task of each accepted claim that lacks its partial, by debit position."""
+        tasks: dict[int, asyncio.Task[None]] = {}
+        if positions := self._state.restoration.list_recomputable_debits():
+            for run in await self._link.call_hub(hub_calls.ListUndeliveredRuns()):
+                position = positions.get(decode(run.payload, RunDocument).compute_id(), 0)
+                if debit := self._state.debits.outbox.get(position):
+                    tasks[position] = self._link.tasks.create_task(
+                        self._restore_partial(run, debit)
+                    )
+        if tasks:
+            await asyncio.wait(tasks.values(), timeout=_RECOMPUTATION_TIMEOUT_SECONDS)
+        return tasks
+
+    async def _restore_partial(self, run: Signed, debit: Debit) -> None:
         """Noise repeats, so a claim that was accepted before a restore can still be delivered."""
-        position = positions.get(decode(run.payload, RunDocument).compute_id(), 0)
-        debit = self._state.debits.outbox.get(position)
-        if debit and (candidate := await self._runs.recompute_partial(run, debit.entry.dataset)):
-            command = commands.RestorePartial(position, candidate.commitment, candidate.partial)
-            await commit_command(self._replica, command)
+        entry, seconds = debit.entry, _STRICT_RECOMPUTATION_TIMEOUT_SECONDS
+        seconds = _RECOMPUTATION_TIMEOUT_SECONDS if entry.is_escrow else seconds
+        if candidate := await self._runs.recompute_partial(run, entry.dataset, seconds):
+            fields = (debit.position, candidate.commitment, candidate.partial)
+            await commit_command(self._replica, commands.RestorePartial(*fields))
 
     async def _handle_work(self, work: hub_calls.Work, answered_at: float) -> None:
         self.answered_at = max(self.answered_at, answered_at)

@@ -189,7 +189,9 @@ class Debits:
 
     def has_valueless_debit(self) -> bool:
         """Tell whether a debit that a restore has left without a partial awaits its verdict."""
-        return not all(debit.partial for debit in self.outbox.values())
+        # A settled one can wait long for its rows, and since the upgrade cannot be refunded.
+        debits, is_upgraded = self.outbox.values(), self._ledger.is_upgraded
+        return not all(debit.partial or (debit.is_settled and is_upgraded) for debit in debits)
 
     def list_held_debits(self) -> list[Debit]:
         """Return the debits that await the hub's verdict."""

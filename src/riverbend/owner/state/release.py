@@ -54,9 +54,11 @@ def build_query(debit: Debit, may_have_left: bool) -> Answer:
     )
 
 
-def build_claim(debit: Debit, may_send: bool, may_have_left: bool) -> Answer:
+def build_claim(
+    debit: Debit, may_send: bool, may_have_left: bool, is_recomputing: bool = False
+) -> Answer:
     """Return what to send for a debit. Without may_send, a query replaces its envelope."""
-    if not debit.partial:
+    if not (debit.partial or is_recomputing):
         return Answer(debit.entry.run_id, hub_calls.RESTORED_REASON, may_have_left=may_have_left)
     if not (debit.entry.is_escrow or debit.is_settled):
         return Answer(debit.entry.run_id)
