@@ -12,12 +12,11 @@ of counts or a survival product, keeps its interval. Any other interval covers b
 
 From version 3 the estimates skip empty cells too. Testing each cell would drop the small cells with negative noise, and
 bias a mean upward. So the cells within their noise of 0 count as empty only if their total is within its noise as well.
-Estimates still read every cell, and only the interval covers plain SQL, in three cases:
+Estimates still read every cell, and only the interval covers plain SQL, in two cases:
 
 - The aggregation has no unfiltered count. Adding one would take a share of epsilon from every other value, also for a top 5 that no empty cell can enter.
   Testing a sum instead would drop the years with visits but no deaths. An expected failure shows the case.
-- Cells are joined with `FULL JOIN`, which would list a key twice.
-- The right side of a `LEFT JOIN` may be empty, where a small count says more than NULL.
+- The right side of a `LEFT JOIN`, or either side of a `FULL JOIN`, may be empty, where a small count says more than NULL.
 
 **Cost.** Over cells within their noise of 0, means are wider than before, and `ROWS` frames and `LAG` much wider.
 `SUM(n) OVER (... RANGE 6 PRECEDING) / 7` is as narrow as it was.

@@ -49,6 +49,11 @@ QUERIES = [
     "SELECT count(*) AS x FROM cells a LEFT JOIN cells b ON b.k BETWEEN a.k + 1 AND a.k + 3",
     "SELECT a.k, b.n AS x FROM cells a ASOF JOIN cells b ON a.k > b.k",
     "SELECT avg(coalesce(n, 0)) AS x FROM range(20) AS keys(k) LEFT JOIN cells USING (k)",
+    """SELECT k, a.n AS x FROM (SELECT k, n FROM cells ORDER BY k DESC LIMIT 3) a
+        FULL JOIN (SELECT k + 1 AS k FROM cells) USING (k) WHERE a.n > 0""",
+    """SELECT k, a.n AS x FROM (SELECT k // 4 + 4 AS k FROM cells GROUP BY 1) FULL JOIN
+        (SELECT DISTINCT ON (k // 4) k // 4 AS k, n FROM cells ORDER BY k // 4, cells.k DESC) a
+        USING (k) WHERE k < 4""",
 ]
 
 
@@ -231,6 +236,14 @@ def test_a_mean_of_sums_skips_empty_cells_without_a_count():
     release = compile_sql(sql, 1).release
     totals = [5000, 5000, 0] + [0] * len(release.cutoff_components)
     assert combine_partials(release, [totals], NOISELESS_EPSILON, {}).rows == [{"x": 5000}]
+
+
+@pytest.mark.parametrize("epsilon", [EPSILON, NOISELESS_EPSILON])
+def test_a_full_join_lists_each_key_once(epsilon):
+    query = "SELECT k FROM cells FULL JOIN (SELECT k + 1 AS k FROM cells) USING (k)"
+    release, totals, _ = prepare_query(query, "gaps")
+    rows = combine_partials(release, [totals], epsilon, {}).rows
+    assert sorted(row["k"] for row in rows) == list(range(31))
 
 
 def test_a_limit_takes_empty_cells_last():

@@ -16,8 +16,8 @@ class CombinedTable(msgspec.Struct, frozen=True):
     """A result. intervals[i] has (low, high) for each noised column of rows[i].
 
     Values are int, float, bool, str, date or None; a decimal key is a Decimal. An interval is None
-    for a noised value that has none: text, a rank, or a value that is NULL under any noise. An
-    unbounded end is infinite.
+    for a noised value that has none: text, a rank by a noised value, or a value that is NULL under
+    any noise. An unbounded end is infinite.
     """
 
     columns: list[str]

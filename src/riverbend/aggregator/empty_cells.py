@@ -56,6 +56,35 @@ def compute_presence_mask(table: Table) -> Flags:
     return np.asarray(np.logical_and.reduce(masks))
 
 
+def keep_empty_cells(table: Table, mask: Flags | bool = True) -> Table:
+    """Return table with the rows of a presence mask present too, though not certainly."""
+    mask = np.logical_and(mask, [True, False, True])
+    presences = (replace(item, mask=item.mask | mask) for item in table.presences)
+    return replace(table, presences=tuple(presences))
+
+
+def keep_matched_cells(left: Table, is_matched: Flags) -> Table:
+    """Return a full join's left columns. An empty cell with a match stands for a row of NULL."""
+    is_absent = ~compute_presence_mask(left)
+    may_be_null = is_absent[:, 1:2] & is_matched[:, 2:]
+    is_null = is_absent[:, 2:] & is_matched[:, 1:2]
+    columns, bounds = dict(left.columns), {}
+    for name, item in left.bounds.items():
+        if name in columns:
+            columns[name] = np.where(is_null, math.nan, columns[name])
+            nullable_bounds = replace(item, may_be_null=item.may_be_null | may_be_null)
+            bounds[name] = nullable_bounds.replace_ranges(is_null, math.nan, math.nan)
+            if _is_zero_if_empty(left, name):
+                bounds[name + ZERO_SUFFIX] = left.bounds.get(name + ZERO_SUFFIX, item)
+    return keep_empty_cells(replace(left, columns=columns, bounds=bounds), is_matched)
+
+
+def _is_zero_if_empty(table: Table, name: str) -> bool:
+    """Return whether the column is 0 or NULL in each row whose only cell is empty."""
+    item = table.presences[0].empty_bounds.get(name) if len(table.presences) == 1 else None
+    return item is not None and bool((item.is_null | (item.lows == 0) & (item.highs == 0)).all())
+
+
 def _assume_empty(table: Table, presence: Presence) -> Table:
     """Return table with the enclosures that each row has if its cell of presence is empty."""
     enclosures = {
@@ -159,12 +188,8 @@ def nullify_empty_matches(matches: Table, left_rows: Indexes) -> Table:
     for name, item in (bounds | matches.bounds).items():
         nullable_bounds = replace(item, may_be_null=item.may_be_null | may_be_null)
         bounds[name] = nullable_bounds.replace_ranges(is_null, math.nan, math.nan)
-    if len(matches.presences) == 1:
-        for name, item in matches.presences[0].empty_bounds.items():
-            if (
-                name in matches.bounds
-                and (item.is_null | (item.lows == 0) & (item.highs == 0)).all()
-            ):
-                bounds[name + ZERO_SUFFIX] = matches.bounds[name]
+    for name, item in matches.bounds.items():
+        if _is_zero_if_empty(matches, name):
+            bounds[name + ZERO_SUFFIX] = item
     mask |= is_first & (match_counts == mask)[:, [0, 2, 1]]
     return replace(matches, columns=columns, bounds=bounds, presences=create_presences(mask, {}))

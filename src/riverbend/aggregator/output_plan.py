@@ -24,6 +24,7 @@ from riverbend.aggregator.join_bounds import (
     aggregate_matches,
     find_copied_columns,
     is_grouped_by_left_row,
+    list_full_join_halves,
     widen_matches,
 )
 from riverbend.aggregator.margins import TAIL_PROBABILITY, compute_unit_margin
@@ -107,6 +108,7 @@ class _Executor:
         # The ranks whose order has no noise, and whether a filter has read one of them.
         self._key_rank_names: set[str] = set()
         self._has_key_rank_filter = False
+        self._full_join_ids = set(map(id, list_full_join_halves(totals.release.output)))
         value_count = max(totals.release.value_count, expected_pair_count // _PAIRS_PER_VALUE)
         self.width = choose_width(value_count)
         self.max_pair_count = 0
@@ -115,7 +117,8 @@ class _Executor:
         """Return the estimates of column in order and, if they depend on noise, their intervals."""
         values, bounds = table.columns[column.name], table.bounds.get(column.name)
         arrays = [values]
-        if bounds and column.type.kind != "text" and column.name not in self._rank_names:
+        is_noised_rank = column.name in self._rank_names - self._key_rank_names
+        if bounds and column.type.kind != "text" and not is_noised_rank:
             lows, highs = self._compute_intervals(column, values, bounds, table.selected_share)
             limits = _TYPE_LIMITS.get(column.type.kind, (-math.inf, math.inf))
             # Adding 0 turns -0.0 into 0.0.
@@ -165,7 +168,7 @@ class _Executor:
                 return self._execute_subquery(relation, join)
             case Group():
                 return execute_group(self.evaluator, relation, *self._mask_rows(relation.input))
-        return self._select_rows(*self._mask_rows(relation))
+        return self._select_rows(relation, *self._mask_rows(relation))
 
     def _mask_rows(self, relation: Relation) -> tuple[Table, Flags]:
         """Return the rows that may pass relation's last filters, and the mask of those filters."""
@@ -196,12 +199,12 @@ class _Executor:
         rows = np.flatnonzero(mask.any(axis=1))
         return (table, mask) if len(rows) == len(mask) else (table.take_rows(rows), mask[rows])
 
-    def _select_rows(self, table: Table, mask: Flags) -> Table:
-        """Return the rows of table that the estimates in mask select."""
+    def _select_rows(self, relation: Relation, table: Table, mask: Flags) -> Table:
+        """Return the rows of relation's table that the estimates in mask select."""
         if mask.all():
             return table
         if self._has_key_rank_filter:
-            names = find_identifying_names(self._totals.release)
+            names = find_identifying_names(self._totals.release, relation)
             if (widened := widen_unidentified_rows(table, mask, names)) is not table:
                 table = widened
                 for name in table.bounds:
@@ -292,7 +295,10 @@ class _Executor:
 
     def _join_tables(self, join: Join, left: Table, is_subquery: bool = False) -> JoinResult:
         possible_right, right_mask = self._mask_rows(join.right)
-        right = self._select_rows(possible_right, right_mask)
+        if is_subquery and id(join) in self._full_join_ids:
+            # A match with an empty cell is in the other half, and must not be listed again.
+            possible_right = empty_cells.keep_empty_cells(possible_right)
+        right = self._select_rows(join.right, possible_right, right_mask)
         left_rows, right_rows = self._find_candidate_pairs(join.condition, left, right)
         self.max_pair_count = max(self.max_pair_count, len(left_rows))
         mask = right_mask[right_mask[:, 0]][right_rows]
@@ -325,9 +331,13 @@ class _Executor:
             may_be_null = ~np.isin(left_rows, left_rows[is_certain])[:, None]
             may_be_other = may_be_null & may_match_other[left_rows, None]
             matches = widen_matches(matches, possible_right, may_be_null, may_be_other)
+        left = left.take_rows(left_rows)
+        if not is_subquery and id(join) in self._full_join_ids:
+            is_matched = empty_cells.compute_presence_mask(matches) & (right_rows[:, None] >= 0)
+            left = empty_cells.keep_matched_cells(left, is_matched)
         if join.kind == "left" and not is_subquery:
             matches = empty_cells.nullify_empty_matches(matches, left_rows)
-        table = _combine_columns(left.take_rows(left_rows), matches)
+        table = _combine_columns(left, matches)
         return JoinResult(table, is_certain[:, None], may_match_other[:, None])
 
     def _count_possible_pairs(

@@ -10,18 +10,21 @@ from dataclasses import replace
 import numpy as np
 
 from riverbend.aggregator.bounds import create_bounds, select_bounds
+from riverbend.aggregator.empty_cells import compute_presence_mask
 from riverbend.aggregator.evaluator import Table
 from riverbend.aggregator.ranges import Flags, count_ranges, find_runs, reduce_ranges, sort_rows
 from riverbend.aggregator.windows import split_mask
 from riverbend.model.expressions import get_column_names
-from riverbend.model.relations import Group, Join, Project, UnionAll, walk_relation
+from riverbend.model.relations import Group, Join, Project, Relation, UnionAll, walk_relation
 from riverbend.model.release import ReleaseSpec
 
 
-def find_identifying_names(release: ReleaseSpec) -> set[str]:
-    """Return the columns that a join or a result column without noise reads."""
+def find_identifying_names(release: ReleaseSpec, relation: Relation) -> set[str]:
+    """Return the columns of relation that a later join or a result column without noise reads."""
     names = {column.source.name for column in release.columns if not column.is_noised}
     for node in walk_relation(release.output):
+        if node is relation or all(item is not relation for item in walk_relation(node)):
+            continue
         match node:
             case Project(definitions=definitions) | Group(keys=definitions):
                 for item in reversed(definitions):
@@ -39,7 +42,7 @@ def find_identifying_names(release: ReleaseSpec) -> set[str]:
 def widen_unidentified_rows(table: Table, mask: Flags, identifying_names: Set[str]) -> Table:
     """Merge the bounds of the uncertainly selected rows that agree in `identifying_names`."""
     is_certain, is_possible = split_mask(mask)
-    is_uncertain = is_possible & ~is_certain
+    is_uncertain = is_possible & ~(is_certain & compute_presence_mask(table)[:, 1:2])
     names = sorted(identifying_names & (table.columns.keys() - table.bounds.keys()))
     keys = [np.nan_to_num(table.columns[name][:, 0], nan=np.inf) for name in names]
     order = sort_rows(keys, table.row_count)

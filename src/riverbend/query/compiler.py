@@ -283,9 +283,6 @@ def _list_row_count_indexes(output: Relation, compilation: Compilation) -> tuple
     consumers = (node for node in walk_relation(output) if isinstance(node, Group | Join | Window))
     tables = [aggregation.table for _, aggregation in compilation.aggregations.values()]
     has_keys = any(tables[scan.table_index].keys for scan in list_scans(*consumers))
-    if compilation.declarations.is_before_version_3:
-        return ()
-    # A full join would list a key twice: with its empty left cell, and as unmatched.
-    if not has_keys or compilation.has_full_join_of_cells:
+    if compilation.declarations.is_before_version_3 or not has_keys:
         return ()
     return tuple(compilation.row_count_indexes.values())

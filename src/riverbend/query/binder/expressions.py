@@ -25,6 +25,7 @@ from riverbend.query.binder import functions as function_binder
 from riverbend.query.binder import predicates as predicate_binder
 from riverbend.query.binder import subqueries
 from riverbend.query.binder.exact_rounding import record_exact_text
+from riverbend.query.binder.normalization import ABSENT_KEY
 from riverbend.query.binder.public_texts import (
     FINITE_ADVICE,
     check_parsed_text,
@@ -100,6 +101,8 @@ def _bind_node(block: QueryBlock, node: exp.Expr) -> Expression:
             return block.resolve_column(node.name, node.table)
         case exp.PositionalColumn() if 1 <= int(node.name) <= len(block.fields):
             return block.fields[int(node.name) - 1].expression
+        case exp.Null() if ABSENT_KEY in node.meta and not block.is_before_version_3:
+            return _bind_absent_key(block, node.meta[ABSENT_KEY])
         case exp.Literal() | exp.Boolean() | exp.Null():
             literal = _bind_literal(node)
             if literal == Constant(None, DOUBLE) and not block.is_before_version_3:
@@ -151,6 +154,18 @@ def _bind_literal(node: exp.Expr) -> Expression:
     return build.make_constant(number)
 
 
+def _bind_absent_key(block: QueryBlock, key: exp.Expr) -> Expression:
+    # Binding a subquery would join it to the grouped rows.
+    return build.NULL if key.find(exp.Query) else _make_typed_null(block.bind(key).type)
+
+
+def _make_typed_null(value_type: ValueType) -> Expression:
+    """Return a NULL that widens the numbers beside it. A constant NULL takes their type."""
+    if value_type.kind not in ("decimal", "double"):
+        return build.NULL
+    return Operation("cast", (Constant(None, INTEGER),), value_type)
+
+
 def _bind_parameter(block: QueryBlock, node: exp.Placeholder) -> Expression:
     parameter = block.compilation.declarations.get_parameter(node.name)
     if parameter.is_list:
@@ -193,6 +208,8 @@ def _bind_cast(block: QueryBlock, node: exp.Cast) -> Expression:
         return build.make_cast(value, target)
     if name == "FLOAT" and block.level == "patient":
         raise RefusalError("FLOAT and REAL have 32 bits, which are not supported; cast to DOUBLE")
+    if build.is_null_constant(value) and target.kind in ("decimal", "double"):
+        return _make_typed_null(target)
     result = build.make_cast(value, target)
     if value.type == TEXT and target.kind == "decimal":
         result = _parse_decimal(value, target)

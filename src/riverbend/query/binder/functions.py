@@ -128,6 +128,31 @@ def _make_round(value: Expression, places: Expression = build.ZERO) -> Expressio
     return build.make_divide(scaled, factor)
 
 
+def _round_exact_value(value: Expression, places: Expression) -> Expression:
+    """Round a double as DuckDB does: 6.85 is stored below the half, although 6.85 * 10 is 68.5."""
+    places = simplify_expression(build.coerce_value(places, INTEGER), {})
+    if isinstance(places, Constant) and not (isinstance(places.value, int) and places.value > 0):
+        return _make_round(value, places)
+    factor = build.make_operation("power", DOUBLE, build.make_constant(10), places)
+    product = build.make_multiply(value, factor)
+    # Dekker's product: each half of value times a factor up to 10^11 is exact.
+    shifted = build.make_multiply(value, build.make_constant(2.0**27 + 1))
+    high = build.make_subtract(shifted, build.make_subtract(shifted, value))
+    error = build.make_add(
+        build.make_subtract(build.make_multiply(high, factor), product),
+        build.make_multiply(build.make_subtract(value, high), factor),
+    )
+    is_too_large = build.make_and(
+        build.make_comparison("less", build.make_multiply(error, value), build.ZERO),
+        build.make_comparison("less", _make_absolute(product), build.make_constant(2.0**51)),
+        build.make_comparison("greater", places, build.ZERO),
+    )
+    # This factor moves a double to its neighbor toward 0.
+    correction = build.make_case(is_too_large, *map(build.make_constant, (1 - 2.0**-53, 1.0)))
+    scaled = build.make_operation("round", DOUBLE, build.make_multiply(product, correction))
+    return build.make_divide(scaled, factor)
+
+
 def _make_typed_round(value: Expression, places: Expression = build.ZERO) -> Expression:
     """Like _make_round, with DuckDB's type: an integer or a decimal never becomes a double."""
     value, places = build.require_number(value), build.coerce_value(places, INTEGER)
@@ -309,6 +334,9 @@ def bind_function(block: QueryBlock, node: exp.Anonymous) -> Expression:
         if not block.is_before_version_3:
             make_expression = _VERSION_3_BUILDERS.get(name, make_expression)
         values = list(map(block.bind, arguments))
+        is_exact = not block.is_before_version_3 and block.level != "cells"
+        if is_exact and name == "round" and len(values) == 2 and values[0].type == DOUBLE:
+            make_expression = _round_exact_value
         result = make_expression(*values)
         record_exact_rounding(block, name, values, result)
         return result

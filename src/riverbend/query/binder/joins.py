@@ -255,7 +255,6 @@ def _keep_nearest_match(block: QueryBlock, join: Join, kind: str) -> None:
 def _bind_full_join(block: QueryBlock, copy: QueryBlock, join: exp.Join) -> QueryBlock:
     """Return the left join of `block`, and the unmatched right rows of the join of its `copy`."""
     right = bind_table(block, join.this)
-    block.compilation.has_full_join_of_cells |= block.level == "cells"
     if (block.level == "patient") != (right.level == "patient") or join.method == "ASOF":
         raise RefusalError("a full join needs patients' rows on both sides or on neither; use LEFT")
     if block.outer_conditions or not block.links.is_connected:

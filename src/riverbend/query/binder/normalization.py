@@ -17,6 +17,8 @@ from riverbend.query.syntax.parsing import (
     walk_outside_subqueries,
 )
 
+# In the metadata of a NULL in a subtotal: the key that it stands for, whose type it has.
+ABSENT_KEY = "absent_key"
 _SUBTOTAL_NODES = (exp.Rollup, exp.Cube, exp.GroupingSets)
 _GROUPING_FUNCTIONS = ("grouping", "grouping_id")
 _MODIFIER_NAMES = ("with_", "order", "limit", "offset")
@@ -216,6 +218,6 @@ def _clear_absent_keys(select: exp.Select, keys: list[exp.Expr], absent: set[exp
             bits = "".join("0" if key in keys else "1" for key in node.expressions[:62])
             node.replace(exp.Literal.number(int("0" + bits, 2)))
         elif node in absent:
-            node.replace(exp.Null())
+            node.replace(exp.Null()).meta[ABSENT_KEY] = node
         elif id(node) not in aggregate_ids and node not in keys and not isinstance(node, exp.Query):
             stack.extend(node.iter_expressions())

@@ -1,0 +1,12 @@
+# Below a FULL JOIN of cells, LIMIT and DISTINCT ON picked empty cells
+
+**Found by** an independent model tester of analyses, as a lead. A search over pairs of subqueries then gave 0, with the interval (0, 0), for 1,470.
+
+**Cause.** A full join that skips empty cells lists a key twice, so the compiler made all estimates of such a statistic read every cell. The last cell of
+a group was then an empty one, whose key the result did not show.
+
+**Fix.** A right row that matches an empty left cell stays in the matched half, and makes that row present. The aggregator recognizes the halves by
+their shape, so the same join written by hand, as a union, also lists each key once. The first attempt compared the halves' scans, which differ once
+unused columns are pruned. The same search showed that a rank in key order had no interval, although an empty cell changes it. It now has one.
+
+**Tests.** `tests/aggregator/test_cell_compositions.py`. The two queries with `FULL JOIN` and `USING` in `QUERIES`, and `test_a_full_join_lists_each_key_once`, in `tests/aggregator/test_empty_cells.py`.

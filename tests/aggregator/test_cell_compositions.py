@@ -1,0 +1,73 @@
+"""Nested operators over cells give each of DuckDB's rows once, with its value in the interval."""
+
+import random
+
+import pytest
+
+from riverbend.aggregator.combine import combine_partials
+from riverbend.system.errors import InvalidRequestError
+from tests.aggregator.coverage import is_covered, prepare_query
+from tests.query.harness import NOISELESS_EPSILON
+
+# Each has the unique key k and the value n.
+TEMPLATES = [
+    "SELECT k + {count} AS k, coalesce(n, 5) AS n FROM {a}",
+    "SELECT k, n FROM {a} WHERE n > 900",
+    "SELECT k, n FROM {a} ORDER BY k {order} LIMIT {count} OFFSET 1",
+    "SELECT DISTINCT ON (t.k // 3) t.k // 3 AS k, n FROM {a} t ORDER BY t.k // 3, t.k {order}",
+    "SELECT t.k // {count} AS k, avg(n) AS n FROM {a} t GROUP BY 1",
+    "SELECT k, lag(n) OVER (ORDER BY k {order}) AS n FROM {a}",
+    "SELECT k, dense_rank() OVER (ORDER BY k {order}) AS n FROM {a}",
+    *(
+        f"SELECT k, coalesce(a.n, 0) - coalesce(b.n, 0) AS n FROM {{a}} a {kind} {{b}} b USING (k)"
+        for kind in ("JOIN", "LEFT JOIN", "FULL JOIN", "FULL JOIN")
+    ),
+    "SELECT k * 2 AS k, n FROM {a} UNION ALL SELECT k * 2 + 1, n FROM {b}",
+    "SELECT k, n FROM {a} a WHERE NOT EXISTS (SELECT 1 FROM {b} b WHERE b.k = a.k + 1)",
+    "SELECT k, (SELECT b.n FROM {b} b WHERE b.k < a.k ORDER BY b.k DESC LIMIT 1) AS n FROM {a} a",
+]
+
+
+def generate_relation(generator, depth):
+    if depth == 0:
+        return "cells"
+    a, b = (generate_relation(generator, item) for item in (depth - 1, generator.randrange(depth)))
+    order, count = generator.choice(["ASC", "DESC"]), generator.randint(1, 4)
+    return f"({generator.choice(TEMPLATES).format(a=a, b=b, order=order, count=count)})"
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_rows_without_noise_cover_plain_sql(seed):
+    generator, accepted_count = random.Random(seed), 0
+    for _ in range(30):
+        query = f"SELECT k, n AS x FROM {generate_relation(generator, 2)}"
+        try:
+            release, totals, expected_rows = prepare_query(query, "gaps")
+        except InvalidRequestError:
+            continue
+        accepted_count += 1
+        table = combine_partials(release, [totals], NOISELESS_EPSILON, {})
+        intervals = {
+            row["k"]: item.get("x", (row["x"], row["x"]))
+            for row, item in zip(table.rows, table.intervals, strict=True)
+        }
+        assert len(intervals) == len(table.rows), query
+        for row in expected_rows:
+            assert row["x"] is None or is_covered(intervals.get(row["k"]), float(row["x"])), query
+    assert accepted_count >= 20
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT k, row_number() OVER (ORDER BY k DESC) AS x FROM cells",
+        """SELECT DISTINCT ON (t.k // 3) t.k // 3 AS k, n AS x FROM cells t
+            ORDER BY t.k // 3, t.k DESC""",
+    ],
+    ids=["rank", "last of a group"],
+)
+def test_a_position_among_cells_that_may_be_empty_has_an_interval(query):
+    release, totals, expected_rows = prepare_query(query, "mixed")
+    table = combine_partials(release, [totals], 10**9, {})
+    intervals = {row["k"]: item["x"] for row, item in zip(table.rows, table.intervals, strict=True)}
+    assert all(is_covered(intervals[row["k"]], row["x"]) for row in expected_rows)

@@ -1,0 +1,70 @@
+"""Doubles round by their exact value, and a NULL keeps its numeric type, as in DuckDB."""
+
+from decimal import Decimal
+
+import pytest
+
+from tests.query.generator import generate_rows, write_rows
+from tests.query.harness import compile_sql
+from tests.query.test_sql_shapes import assert_equals_duckdb
+
+
+@pytest.fixture(scope="module")
+def snapshot(tmp_path_factory):
+    row = generate_rows(0)[0]
+    rows = [
+        row
+        | {"patient_id": i // 2, "visit_id": i, "systolic_bp": i, "hba1c": Decimal(i % 249) / 10}
+        for i in range(300)
+    ]
+    return write_rows(rows, tmp_path_factory.mktemp("number_types"))
+
+
+@pytest.mark.parametrize(
+    ("value", "places"),
+    [
+        ("systolic_bp / 100", 1),
+        ("-systolic_bp / 200", 2),
+        ("systolic_bp / 2e5", 5),
+        ("systolic_bp / 8", 2),
+        ("systolic_bp / 2", -1),
+    ],
+)
+@pytest.mark.parametrize("is_parameter", [False, True])
+def test_a_double_rounds_by_its_exact_value(value, places, is_parameter, snapshot):
+    text = "$places" if is_parameter else places
+    sql = f"SELECT count_if(round({value}, {text}) > {value}) FROM visits"
+    domains = {"places": {"type": "int", "min": -1, "max": 5}} if is_parameter else {}
+    plan = compile_sql(sql, parameters=domains)
+    assert_equals_duckdb(sql, plan, snapshot, dict.fromkeys(domains, places))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT round(mean, 1), count(*) FROM
+            (SELECT avg(hba1c) AS mean FROM visits GROUP BY patient_id) GROUP BY 1""",
+        "SELECT round(hba1c / 2, 1), count(*) FROM visits WHERE hba1c >= 13.7 GROUP BY 1",
+    ],
+    ids=["mean of a patient", "tie at the end of the range"],
+)
+def test_a_rounded_double_is_a_key(sql, snapshot):
+    assert_equals_duckdb(sql, compile_sql(sql), snapshot)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT count_if(x = 3.5) FROM
+            (SELECT coalesce(hba1c, 7) // 2 AS x FROM visits GROUP BY patient_id, ROLLUP(hba1c))""",
+        """SELECT count_if(x = '7.0') FROM (SELECT coalesce(hba1c, 7)::VARCHAR AS x
+            FROM visits GROUP BY patient_id, CUBE(hba1c))""",
+        "SELECT coalesce(hba1c, 27) // 2, count(*) FROM visits GROUP BY ROLLUP(hba1c)",
+        "SELECT count_if(coalesce(NULL::DOUBLE, systolic_bp) // 2 = 3.5) FROM visits",
+        """SELECT count(*) FROM visits, (VALUES (NULL::DECIMAL(3, 1)), (7)) t(x)
+            WHERE x // 2 = hba1c""",
+    ],
+    ids=["division", "text", "cells", "cast", "constant table"],
+)
+def test_a_null_keeps_its_type(sql, snapshot):
+    assert_equals_duckdb(sql, compile_sql(sql, 1000), snapshot)
