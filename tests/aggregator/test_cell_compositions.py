@@ -4,10 +4,11 @@ import random
 
 import pytest
 
+from riverbend.aggregator import output_plan
 from riverbend.aggregator.combine import combine_partials
 from riverbend.system.errors import InvalidRequestError
 from tests.aggregator.coverage import is_covered, prepare_query
-from tests.query.harness import NOISELESS_EPSILON
+from tests.query.harness import NOISELESS_EPSILON, compile_sql
 
 # Each has the unique key k and the value n.
 TEMPLATES = [
@@ -71,3 +72,38 @@ def test_a_position_among_cells_that_may_be_empty_has_an_interval(query):
     table = combine_partials(release, [totals], 10**9, {})
     intervals = {row["k"]: item["x"] for row, item in zip(table.rows, table.intervals, strict=True)}
     assert all(is_covered(intervals[row["k"]], row["x"]) for row in expected_rows)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT k, (SELECT avg(b.n) FROM cells b WHERE b.k < a.k) AS x FROM cells a",
+        "SELECT k, coalesce((SELECT sum(b.s) FROM cells b WHERE b.k > a.k), 0) AS x FROM cells a",
+        "SELECT avg(n) AS x FROM cells a WHERE EXISTS (SELECT 1 FROM cells b WHERE b.k > a.k + 3)",
+        "SELECT a.k, b.n AS x FROM cells a ASOF JOIN cells b ON a.k > b.k",
+    ],
+)
+def test_a_subquery_gives_the_same_result_in_batches(query, monkeypatch):
+    release, totals, _ = prepare_query(query, "gaps")
+    expected = combine_partials(release, [totals], 10**9, {})
+    monkeypatch.setattr(output_plan, "MAX_OUTPUT_ROWS", 100)
+    table = combine_partials(release, [totals], 10**9, {})
+    assert table.rows == expected.rows
+    for actual_intervals, intervals in zip(table.intervals, expected.intervals, strict=True):
+        assert actual_intervals["x"] == pytest.approx(intervals["x"], rel=1e-6)
+
+
+def test_a_subquery_with_more_pairs_than_a_join_may_have_is_readable():
+    sql = """WITH cells AS (SELECT age, sex, visit_type, count(*) AS n FROM visits GROUP BY ALL)
+        SELECT (SELECT sum(n) FROM cells b WHERE b.age - a.age = 0) AS x FROM cells a"""
+    release = compile_sql(sql, 1).release
+    table = combine_partials(release, [[100] * release.value_count], NOISELESS_EPSILON, {})
+    assert table.rows == [{"x": 1200}] * 1332
+
+
+def test_a_subquery_with_too_many_pairs_is_refused():
+    sql = """WITH days AS (SELECT admit_date AS d, count(*) AS n FROM visits GROUP BY 1),
+        cells AS (SELECT * FROM days UNION ALL SELECT * FROM days)
+        SELECT (SELECT sum(n) FROM cells b WHERE b.d < a.d) FROM cells a"""
+    with pytest.raises(InvalidRequestError, match="compares up to 136609344 pairs"):
+        compile_sql(sql)

@@ -126,16 +126,19 @@ def concatenate_presences(
         padding = itertools.repeat(Presence(np.ones((table.row_count, 3), np.bool_), {}), count)
         padded_table = replace(table, presences=(*table.presences, *padding)[:count])
         parts.append(project_presences(evaluator, padded_table, sources))
-    return tuple(
-        Presence(
-            np.concatenate([item.mask for item in items]),
-            {
-                name: concatenate_bounds([item.empty_bounds[name] for item in items])
-                for name in branches[0][1]
-            },
-        )
-        for items in zip(*parts, strict=True)
-    )
+    names = list(branches[0][1])
+    return tuple(concatenate_presence_rows(items, names) for items in zip(*parts, strict=True))
+
+
+def concatenate_presence_rows(
+    parts: Sequence[Presence], names: Sequence[str] | None = None
+) -> Presence:
+    """Return the rows of all parts, with the columns in names, or by default with all."""
+    bounds = {
+        name: concatenate_bounds([item.empty_bounds[name] for item in parts])
+        for name in (parts[0].empty_bounds if names is None else names)
+    }
+    return Presence(np.concatenate([item.mask for item in parts]), bounds)
 
 
 def mask_empty_cells(

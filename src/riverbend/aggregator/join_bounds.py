@@ -1,7 +1,7 @@
 """The bounds of a left join whose matches depend on noise."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import TypeVar
 
@@ -9,11 +9,13 @@ import numpy as np
 
 from riverbend.aggregator.bounds import (
     Bounds,
+    concatenate_bounds,
     create_bounds,
     create_unbounded,
     merge_alternatives,
     select_bounds,
 )
+from riverbend.aggregator.empty_cells import concatenate_presence_rows
 from riverbend.aggregator.evaluator import Evaluator, Table
 from riverbend.aggregator.ranges import Flags
 from riverbend.aggregator.windows import execute_group
@@ -116,6 +118,28 @@ def aggregate_matches(evaluator: Evaluator, group: Group, left: Table, join: Joi
     )
     columns = result.columns | _copy_columns(left.columns, copied_columns)
     return replace(left, columns=columns, bounds=bounds, presences=presences)
+
+
+def concatenate_batches(parts: Sequence[Table]) -> Table:
+    """Return the rows of the results of aggregate_matches for consecutive batches of left rows."""
+    if len(parts) == 1:
+        return parts[0]
+
+    def get_bounds(part: Table, name: str) -> Bounds:
+        return part.bounds.get(name) or create_bounds(part.columns[name], part.columns[name])
+
+    first, bounds = parts[0], {}
+    for name in dict.fromkeys(name for part in parts for name in part.bounds):
+        if name in first.columns or all(name in part.bounds for part in parts):
+            bounds[name] = concatenate_bounds([get_bounds(part, name) for part in parts])
+    columns = {
+        name: np.concatenate([part.columns[name] for part in parts]) for name in first.columns
+    }
+    presences = tuple(
+        map(concatenate_presence_rows, zip(*(part.presences for part in parts), strict=True))
+    )
+    row_count = sum(part.row_count for part in parts)
+    return replace(first, row_count=row_count, columns=columns, bounds=bounds, presences=presences)
 
 
 def _copy_columns(columns: Mapping[str, _Item], sources: Mapping[str, str]) -> dict[str, _Item]:

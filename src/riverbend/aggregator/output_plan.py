@@ -22,6 +22,7 @@ from riverbend.aggregator.evaluator import ZERO_SUFFIX, Evaluator, Table
 from riverbend.aggregator.join_bounds import (
     JoinResult,
     aggregate_matches,
+    concatenate_batches,
     find_copied_columns,
     is_grouped_by_left_row,
     list_full_join_halves,
@@ -69,7 +70,6 @@ from riverbend.model.relations import (
 from riverbend.model.release import Measure
 from riverbend.model.statistic import ParameterValue
 from riverbend.query.limits import MAX_OUTPUT_ROWS, RECURSION_LIMIT
-from riverbend.system.errors import InvalidRequestError
 
 _TYPE_LIMITS = {"boolean": (0, 1), "date": (MIN_DATE, MAX_DATE)}
 # In choosing the width of bounds, this many pairs of a join count as one released value.
@@ -163,7 +163,7 @@ class _Executor:
                 branches = [(Table(1, {}), row) for row in relation.rows]
                 return self._concatenate_branches(relation.columns, branches)
             case Join():
-                return self._join_tables(relation, self.execute_relation(relation.left)).table
+                return self._execute_join(relation)
             case Group(input=Join() as join) if is_grouped_by_left_row(relation, join):
                 return self._execute_subquery(relation, join)
             case Group():
@@ -290,16 +290,40 @@ class _Executor:
         left = self.execute_relation(join.left)
         for name, source in find_copied_columns(group, left).items():
             self._register_alias(name, source)
-        matches = self._join_tables(join, left, is_subquery=True)
-        return aggregate_matches(self.evaluator, group, left, matches)
-
-    def _join_tables(self, join: Join, left: Table, is_subquery: bool = False) -> JoinResult:
         possible_right, right_mask = self._mask_rows(join.right)
-        if is_subquery and id(join) in self._full_join_ids:
+        if id(join) in self._full_join_ids:
             # A match with an empty cell is in the other half, and must not be listed again.
             possible_right = empty_cells.keep_empty_cells(possible_right)
         right = self._select_rows(join.right, possible_right, right_mask)
-        left_rows, right_rows = self._find_candidate_pairs(join.condition, left, right)
+        pair_counts = list(map(len, self._list_candidates(join.condition, left, right)))
+        self.max_pair_count = max(self.max_pair_count, sum(pair_counts))
+        batch_numbers = (np.cumsum(pair_counts, dtype=np.intp) - 1).clip(0) // MAX_OUTPUT_ROWS
+        batch_starts, parts = np.flatnonzero(np.diff(batch_numbers)) + 1, []
+        for rows in np.split(np.arange(left.row_count), batch_starts):
+            batch = left.take_rows(rows)
+            matches = self._join_tables(join, batch, right, possible_right, right_mask, True)
+            parts.append(aggregate_matches(self.evaluator, group, batch, matches))
+        return concatenate_batches(parts)
+
+    def _execute_join(self, join: Join) -> Table:
+        left = self.execute_relation(join.left)
+        possible_right, right_mask = self._mask_rows(join.right)
+        right = self._select_rows(join.right, possible_right, right_mask)
+        return self._join_tables(join, left, right, possible_right, right_mask, False).table
+
+    def _join_tables(
+        self,
+        join: Join,
+        left: Table,
+        right: Table,
+        possible_right: Table,
+        right_mask: Flags,
+        is_subquery: bool,
+    ) -> JoinResult:
+        """Join left with right, which has the rows of possible_right that right_mask selects."""
+        candidates = self._list_candidates(join.condition, left, right)
+        left_rows = np.repeat(np.arange(left.row_count), list(map(len, candidates)))
+        right_rows = np.array([row for rows in candidates for row in rows], np.intp)
         self.max_pair_count = max(self.max_pair_count, len(left_rows))
         mask = right_mask[right_mask[:, 0]][right_rows]
         if join.condition is not None:
@@ -355,24 +379,16 @@ class _Executor:
         order_bounds = OrderBounds(self.evaluator, sort_keys, table, breaks_ties=False)
         return order_bounds.count_overlaps(slice(left.row_count, None))[: left.row_count]
 
-    def _find_candidate_pairs(
+    def _list_candidates(
         self, condition: Expression | None, left: Table, right: Table
-    ) -> tuple[Indexes, Indexes]:
-        """Return the pairs of rows that agree on condition's equalities, in row order."""
+    ) -> list[list[int]]:
+        """Return, for each left row, the right rows that agree on condition's equalities."""
         equalities = _find_equalities(condition, left, right)
         right_rows_by_key = defaultdict(list)
         for row, key in enumerate(self._compute_keys([pair[1] for pair in equalities], right)):
             right_rows_by_key[key].append(row)
         left_keys = self._compute_keys([pair[0] for pair in equalities], left)
-        candidates = [right_rows_by_key.get(key, []) for key in left_keys]
-        counts = np.array([len(rows) for rows in candidates], np.intp)
-        if counts.sum() > MAX_OUTPUT_ROWS:
-            raise InvalidRequestError(
-                f"a join of aggregated results has {counts.sum()} pairs of rows; the limit is "
-                f"{MAX_OUTPUT_ROWS}. Join on equal keys, or use a window function"
-            )
-        right_rows = np.array([row for rows in candidates for row in rows], np.intp)
-        return np.repeat(np.arange(left.row_count), counts), right_rows
+        return [right_rows_by_key.get(key, []) for key in left_keys]
 
     def _compute_keys(
         self, expressions: Sequence[Expression], table: Table

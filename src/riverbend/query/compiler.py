@@ -228,6 +228,8 @@ def _build_release(
     relation = optimizer.prune_columns(relation, names)
     cell_counts = [item.table.cell_count for item in aggregations]
     compilation.cardinalities.check_output_work(relation, cell_counts)
+    if not compilation.declarations.is_before_version_3:
+        compilation.cardinalities.check_output_subqueries(relation)
     is_version_1 = compilation.declarations.is_version_1
     flow = NoiseFlow(relation, compilation.noised_names, traces_filters=not is_version_1)
     selection, column_measures = SelectionAnalysis(flow), {}

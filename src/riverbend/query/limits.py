@@ -44,6 +44,8 @@ MAX_SCRATCH_BYTES = 2**29
 # The most rows of one patient that an import accepts.
 MAX_PATIENT_ROW_COUNT = 100_000
 MAX_OUTPUT_ROWS = 250_000
+# Two aggregations of the most cells. It applies from version 3.
+MAX_OUTPUT_SUBQUERY_PAIRS = 100_000_000
 # Regular expressions and formats, counting each value of a parameter.
 MAX_PATTERNS = 500
 # The bytes of one regular expression, with its counted repetitions expanded.

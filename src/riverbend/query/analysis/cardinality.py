@@ -295,3 +295,15 @@ class CardinalityAnalysis:
                     f"a join of aggregated cells has more than {limits.MAX_OUTPUT_ROWS} rows; "
                     "join on the group keys, or use a window function"
                 )
+
+    def check_output_subqueries(self, relation: Relation) -> None:
+        """Refuse an output plan with a subquery that compares too many pairs of rows."""
+        for node in walk_relation(relation):
+            if isinstance(node, Join) and node.kind not in ("inner", "left"):
+                pair_count = self.count_pairs(node)
+                if pair_count > limits.MAX_OUTPUT_SUBQUERY_PAIRS:
+                    raise RefusalError(
+                        f"a subquery over aggregated cells compares up to {pair_count} pairs of "
+                        f"rows, over the limit of {limits.MAX_OUTPUT_SUBQUERY_PAIRS}; "
+                        "use a window function"
+                    )
