@@ -90,7 +90,7 @@ def test_a_subquery_gives_the_same_result_in_batches(query, monkeypatch):
     table = combine_partials(release, [totals], 10**9, {})
     assert table.rows == expected.rows
     for actual_intervals, intervals in zip(table.intervals, expected.intervals, strict=True):
-        assert actual_intervals["x"] == pytest.approx(intervals["x"], rel=1e-6)
+        assert actual_intervals["x"] == pytest.approx(intervals["x"])
 
 
 def test_a_subquery_with_more_pairs_than_a_join_may_have_is_readable():

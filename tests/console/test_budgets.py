@@ -1,6 +1,7 @@
 """A data owner sees what approvals can cost, and manages her datasets' policies."""
 
 import datetime
+import importlib.resources
 import os
 import pty
 import subprocess
@@ -56,6 +57,12 @@ def test_forecast_follows_the_recent_rate(by_day, today, expected_text):
     status = BudgetStatus(DATASET, 2027, Policy(), spent=sum(costs.values()))
     spending = build_spending(SpendingRows(status, costs, {}, {}))
     assert expected_text in describe_forecast(spending, datetime.date.fromisoformat(today))
+
+
+def test_the_hint_states_the_default_escrow_allowance():
+    template = importlib.resources.files("riverbend.console") / "templates" / "policy.html"
+    assert "Empty: a quarter of the budget" in template.read_text()
+    assert Policy(budget=400).get_escrow_allowance() == 100
 
 
 def test_policy_is_set_in_the_console_and_limits_the_cost(

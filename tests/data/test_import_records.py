@@ -13,7 +13,7 @@ from riverbend.importing.mapping import Mapping
 from riverbend.model.schema import load_schema
 from riverbend.system.errors import InvalidRequestError
 from tests.data.exports import create_value_schema, import_export, import_values
-from tests.data.samples import format_csv, write_schema
+from tests.data.samples import format_csv, read_snapshot, write_schema
 from tests.data.test_import import create_zip
 from tests.data.test_import_kinds import AGE, DAY, TEXT
 
@@ -177,3 +177,40 @@ def test_export_that_lost_information_without_a_trace_is_refused(tmp_path, rows)
     columns = "\n".join(f"{name} = {{ type = {text} }}" for name, text in declarations.items())
     with pytest.raises(InvalidRequestError):
         import_export(tmp_path, write_schema(tmp_path, columns), f"person,day,code,age\n{rows}")
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [("ward.parquet", b"PAR1 truncated"), ("ward.csv.gz", b"\x1f\x8b\x08"), ("ward/a", b"PAR1")],
+)
+def test_unreadable_file_beside_a_single_table_is_not_ignored(tmp_path, name, content):
+    with pytest.raises(InvalidRequestError, match="cannot read .*ward"):
+        import_values(tmp_path, AGE, {"events.csv": "person,value\n1,50\n", name: content})
+
+
+@pytest.mark.parametrize("content", [b"", b"%PDF-1.7\n\xff\xfe\x00", b"code,name\n1,\xe4\n"])
+def test_file_of_another_kind_beside_a_single_table_is_ignored(tmp_path, content):
+    files = {"events.csv": "person,value\n1,50\n", "notes": content}
+    assert import_values(tmp_path, AGE, files) == ["50"]
+
+
+def import_verbatim_units(directory, units, age, mapping=""):
+    columns = f"value = {{ type = {TEXT}, verbatim = true }}\nage = {{ type = {AGE} }}"
+    content = "person,value,age\n" + "".join(f"1,{unit},{age}\n" for unit in units)
+    report = import_export(directory, write_schema(directory, columns), content, mapping)
+    return set(read_snapshot(directory, report.snapshot_id)["value"].to_pylist())
+
+
+@pytest.mark.parametrize(
+    ("age", "mapping", "expected"),
+    [("NA", "", None), ("50", "", "NA"), ("NA", 'verbatim_columns = ["value"]', "NA")],
+    ids=["written by R", "without a marker", "listed by the operator"],
+)
+def test_null_marker_of_r_in_a_verbatim_column_of_the_schema(tmp_path, age, mapping, expected):
+    units = import_verbatim_units(tmp_path, ["kg", "None", "NA"], age, mapping)
+    assert units == {"kg", "None", expected}
+
+
+def test_null_marker_of_r_among_verbatim_symbols_is_refused(tmp_path):
+    with pytest.raises(InvalidRequestError, match="may be a text or a missing value"):
+        import_verbatim_units(tmp_path, ["K", "NA"], "NA")

@@ -1,5 +1,6 @@
 """A typed list whose separator is ambiguous is refused, before a run pays for it."""
 
+import pandas
 import pytest
 
 from riverbend.model.statistic import ParameterDomain, encode_parameters
@@ -23,3 +24,11 @@ def test_unambiguous_lists_are_accepted():
     assert encode_list("Type 2 diabetes, Asthma") == ["Type 2 diabetes", "Asthma"]
     assert encode_list('["A1 B2"]') == encode_list(["A1 B2"]) == ["A1 B2"]
     assert encode_list("a;b, c", values=("a;b", "c")) == ["a;b", "c"]
+
+
+def test_a_table_is_refused_and_its_column_accepted():
+    frame = pandas.DataFrame({"Code": ["E11.9", "I10"]})
+    assert encode_list(frame["Code"]) == encode_list(frame["Code"].to_numpy()) == ["E11.9", "I10"]
+    for table in (frame, frame.to_dict("list")):
+        with pytest.raises(InvalidRequestError, match="a list or one column"):
+            encode_list(table)

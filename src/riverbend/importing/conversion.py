@@ -71,7 +71,7 @@ class ColumnConverter:
         self._column = column
         self._mapping = mapping
         self._is_csv = bool(delimiter)
-        self._is_verbatim = column.name in mapping.verbatim_columns
+        self._is_verbatim = mapping.is_verbatim(column)
         self._may_round = mapping.round_decimals or column.import_rules.round_decimals
         self._evidence = evidence = evidence or Evidence(TableEvidence(self.read_values), tuple)
         self._dates = DateParser(column, evidence, mapping)
@@ -87,6 +87,15 @@ class ColumnConverter:
             if not self._is_verbatim and (delimiter or not self._is_open_text):
                 markers += _AMBIGUOUS_NULL_MARKERS
                 self._has_ambiguous_markers = self._is_open_text
+        # A schema's verbatim says nothing on how one hospital's program writes NULL.
+        self._may_have_na_marker = (
+            self._is_verbatim
+            and column.name not in mapping.verbatim_columns
+            and column.nullable
+            and self._is_open_text
+            and self._is_csv
+            and mapping.null_values is None
+        )
         self._has_exact_markers = self._is_open_text and mapping.null_values is None
         declared_values = set(map(fold_text, column.values))
         # None may be Python's NULL, or the declared value none.
@@ -229,11 +238,16 @@ class ColumnConverter:
             texts = problems.reject_texts(texts, is_undecodable, cause, is_ambiguous=True)
             is_unprintable = pc.match_substring_regex(texts, r"\p{Cc}")
             texts = problems.reject_texts(texts, is_unprintable, "contains a control character")
-        if self._has_ambiguous_markers:
-            is_na_null = pc.equal(texts, "NA").true_count and self._is_na_null()
+        ambiguous_markers = list(_AMBIGUOUS_NULL_MARKERS if self._has_ambiguous_markers else ())
+        if self._has_ambiguous_markers or self._may_have_na_marker:
+            is_na = pc.equal(texts, "NA").fill_null(False)
+            if is_na.true_count and self._may_have_na_marker and self._has_na_marker():
+                ambiguous_markers, is_missing = ["NA"], pc.or_(is_missing, is_na)
+            if is_na.true_count and ambiguous_markers and self._is_na_null():
+                ambiguous_markers.remove("NA")
             texts = problems.reject_texts(
                 texts,
-                pc.is_in(texts, pa.array(["None"] if is_na_null else _AMBIGUOUS_NULL_MARKERS)),
+                pc.is_in(texts, pa.array(ambiguous_markers, pa.string())),
                 "may be a text or a missing value; in a mapping, list the column in "
                 "verbatim_columns, or the value in null_values",
                 is_ambiguous=True,

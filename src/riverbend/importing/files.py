@@ -1,6 +1,5 @@
 """Finds the files of each table, and the parts within directories."""
 
-import contextlib
 import hashlib
 import os
 import re
@@ -9,7 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from riverbend.importing.sources import format_names
+from riverbend.importing.sources import UnreadableFileError, format_names
 from riverbend.model.schema import Schema
 from riverbend.system.errors import InvalidRequestError
 
@@ -85,9 +84,15 @@ def list_table_files(
 def _may_hold_table(entry: Path, name: str, has_columns: Callable[[DataFile], bool]) -> bool:
     if re.search(rf"(?i)[\W_]{name}([\W_].*)?\.(csv|tsv|parquet)", entry.name):
         return True
-    with contextlib.suppress(InvalidRequestError):
+    try:
         return any(map(has_columns, _list_data_files([entry])))
-    return False
+    except UnreadableFileError as error:
+        raise InvalidRequestError(
+            f"{error}. It may hold rows of the table {name}; repair or remove it, or name the "
+            "files to import instead of their directory"
+        ) from None
+    except InvalidRequestError:
+        return False
 
 
 def _get_table_name(entry: Path) -> str:
@@ -137,7 +142,7 @@ def _list_data_files(paths: Sequence[str | os.PathLike[str]]) -> list[DataFile]:
 
     def walk_path(path: Path, partition_values: dict[str, str]) -> Iterator[DataFile]:
         if not (path.is_file() or path.is_dir()):
-            raise InvalidRequestError(f"{path} does not exist or is not a regular file")
+            raise UnreadableFileError(f"{path} does not exist or is not a regular file")
         if path.resolve() in visited_paths:
             raise InvalidRequestError(f"{path} is listed twice, which would double its rows")
         visited_paths.add(path.resolve())
@@ -165,7 +170,7 @@ def list_directory(directory: Path) -> list[Path]:
     try:
         entries = sorted(directory.iterdir())
     except OSError as error:
-        raise InvalidRequestError(f"cannot read {directory}: {error.strerror}") from None
+        raise UnreadableFileError(f"cannot read {directory}: {error.strerror}") from None
     for entry in entries:
         if entry.name in _TRANSACTION_DIRECTORIES:
             raise InvalidRequestError(

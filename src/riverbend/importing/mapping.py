@@ -8,7 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from riverbend.model.schema import Schema
+from riverbend.model.schema import Column, Schema
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 from riverbend.system.toml_files import find_file, read_toml_file
@@ -67,10 +67,11 @@ class Mapping(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
                 options[key] = {name: shared_value[name] for name in shared_names} | value
             else:
                 options[key] = (*names.intersection(shared_value), *value)
-        options["verbatim_columns"] += tuple(
-            item.name for item in table.columns if item.import_rules.verbatim
-        )
         return Mapping(**options)
+
+    def is_verbatim(self, column: Column) -> bool:
+        """Return whether this mapping of one table, or the schema, keeps column's spellings."""
+        return column.import_rules.verbatim or column.name in self.verbatim_columns
 
     def get_source_names(self, schema: Schema) -> dict[str, list[str]]:
         """Return the possible source names of each schema column."""
@@ -109,7 +110,7 @@ def list_identifier_names(mapping: Mapping, schema: Schema, *, is_verbatim: bool
         for table in schema.list_tables()
         for column in table.columns
         if column.type == "identifier"
-        and is_verbatim == (column.name in mapping.select_table(table).verbatim_columns)
+        and is_verbatim == mapping.select_table(table).is_verbatim(column)
     )
 
 

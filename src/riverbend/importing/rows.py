@@ -25,6 +25,7 @@ from riverbend.importing.sources import (
     MAX_PROBLEM_COUNT,
     RecordError,
     SourceChunk,
+    UnreadableFileError,
     format_names,
     list_unused_names,
     normalize_name,
@@ -86,7 +87,7 @@ class TableReader:
             column.name: set()
             for column in schema.columns
             if column.type == "text"
-            and not (column.values or column.name in mapping.verbatim_columns)
+            and not (column.values or mapping.is_verbatim(column))
             and (column.import_rules.allows_other_text or not column.pattern)
         }
         self.byte_count = sum(file.byte_count for file in self._files)
@@ -300,6 +301,8 @@ def has_table_columns(file: DataFile, schema: Schema, mapping: Mapping) -> bool:
     """Return whether file can be opened as a part of the table schema."""
     try:
         _FileReader(file, schema, mapping, {})
+    except UnreadableFileError:
+        raise
     except InvalidRequestError:
         return False
     return True
@@ -311,4 +314,6 @@ def _translate_read_errors(path: Path) -> Iterator[None]:
         yield
     except _READ_ERRORS as error:
         cause = escape_for_terminal(str(error)[:300])
-        raise InvalidRequestError(f"cannot read {path}: {cause}") from None
+        is_other_format = isinstance(error, UnicodeError | csv.Error)
+        error_type = InvalidRequestError if is_other_format else UnreadableFileError
+        raise error_type(f"cannot read {path}: {cause}") from None

@@ -17,6 +17,10 @@ MAX_PROBLEM_COUNT = 20
 _MAX_LISTED_NAME_COUNT = 30
 
 
+class UnreadableFileError(InvalidRequestError):
+    """A file or directory is damaged or cannot be opened, so its columns are unknown."""
+
+
 class RecordError(Exception):
     """A fault after which no row of the file can be trusted."""
 

@@ -332,6 +332,11 @@ def _split_list(value: object, name: str) -> list[object]:
             raise InvalidRequestError(f"{name} is not a valid JSON array: {error}") from None
     if isinstance(value, set | frozenset):
         return sorted(value, key=str)
+    # Iterating over a table gives its column names, and over a mapping its keys.
+    if isinstance(value, Mapping) or len(getattr(value, "shape", ())) > 1:
+        raise InvalidRequestError(
+            f"{name} must be a list or one column, not a {type(value).__name__}"
+        )
     if isinstance(value, Iterable):
         return list(itertools.islice(value, MAX_LIST_ITEMS + 1))
     return [value]
