@@ -184,7 +184,7 @@ def test_export_that_lost_information_without_a_trace_is_refused(tmp_path, rows)
     [("ward.parquet", b"PAR1 truncated"), ("ward.csv.gz", b"\x1f\x8b\x08"), ("ward/a", b"PAR1")],
 )
 def test_unreadable_file_beside_a_single_table_is_not_ignored(tmp_path, name, content):
-    with pytest.raises(InvalidRequestError, match="cannot read .*ward"):
+    with pytest.raises(InvalidRequestError, match=r"cannot read .*ward"):
         import_values(tmp_path, AGE, {"events.csv": "person,value\n1,50\n", name: content})
 
 
