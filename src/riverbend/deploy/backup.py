@@ -6,6 +6,7 @@ replica is just a replica with an old disk, so it takes no part in a majority un
 
 import contextlib
 import datetime
+import glob
 import os
 import shutil
 import tarfile
@@ -38,6 +39,8 @@ _DESCRIPTION_NAME = "backup.json"
 _FILE_PATTERNS = ("manifest", "state-[0-9]*.sqlite", "state-[0-9]*.sqlite-wal", "log-*.segment")
 _BLOB_PATTERN = "*.blob"
 _COPY_ATTEMPT_COUNT = 5
+# The number of characters that tempfile appends to a prefix.
+_RANDOM_NAME_LENGTH = 8
 # A running voter fetches a chunk that it has missed within two maintenance passes.
 _REPAIR_POLL_COUNT, _REPAIR_POLL_SECONDS = 30, 0.1
 
@@ -86,8 +89,9 @@ def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
     if backup_path.exists():
         raise ConflictError(f"{backup_path} already exists and is not overwritten")
     backup_path.parent.mkdir(parents=True, exist_ok=True)
+    staging_prefix = f".backup-{backup_path.name}-"
     for _ in range(_COPY_ATTEMPT_COUNT):
-        with tempfile.TemporaryDirectory(prefix=".backup-", dir=backup_path.parent) as staging:
+        with _create_staging_directory(backup_path.parent, staging_prefix) as staging:
             copy = Path(staging, "consensus")
             copy.mkdir(mode=0o700)
             # The log may reference blobs that are archived and deleted, or extended, meanwhile.
@@ -126,7 +130,7 @@ def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescrip
     data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with (
         _lock_data_directory(config),
-        tempfile.TemporaryDirectory(prefix=".restore-", dir=data_directory) as staging,
+        _create_staging_directory(data_directory, ".restore-") as staging,
     ):
         copy = Path(staging, "consensus")
         description = _extract_archive(backup_path, copy)
@@ -147,6 +151,18 @@ def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescrip
         copy.rename(target)
         sync_path(data_directory)
     return description, replaced_path
+
+
+@contextlib.contextmanager
+def _create_staging_directory(parent: Path, prefix: str) -> Iterator[str]:
+    """Yield a temporary directory. Delete those that killed commands left, which hold secrets."""
+    earlier_paths = list(parent.glob(glob.escape(prefix) + "?" * _RANDOM_NAME_LENGTH))
+    with tempfile.TemporaryDirectory(prefix=prefix, dir=parent) as staging:
+        for path in earlier_paths:
+            # After the rename, a command that still uses path fails instead of omitting files.
+            with contextlib.suppress(OSError):
+                shutil.rmtree(path.rename(Path(staging, path.name)))
+        yield staging
 
 
 @contextlib.contextmanager
@@ -279,10 +295,12 @@ def _write_archive(directory: Path, backup_path: Path) -> None:
     os.chmod(archive_path, 0o600)
     sync_path(archive_path)
     try:
-        backup_path.touch(0o600, exist_ok=False)
+        backup_path.hardlink_to(archive_path)
     except FileExistsError:
         raise ConflictError(f"{backup_path} was created meanwhile and is not overwritten") from None
-    archive_path.rename(backup_path)
+    except OSError:
+        # The file system has no hard links. Linux reports an existing file first.
+        archive_path.rename(backup_path)
     sync_path(backup_path.absolute().parent)
 
 

@@ -1,0 +1,10 @@
+# A killed `node backup` left an empty backup, and copies of secrets
+
+**Found by** an independent model tester of interrupted procedures. The repeated command refused to overwrite the empty file, as it does a complete one.
+
+**Cause.** The command reserved the name with an empty file, and then renamed the archive onto it. Nothing removed a killed command's staging directory.
+
+**Fix.** The archive gets its name by one hard link, or by a rename on a file system without those. A restore, or a backup to the same file, removes the
+earlier staging directories.
+
+**Test.** `tests/deploy/test_killed_backups.py`.

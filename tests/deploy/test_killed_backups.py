@@ -1,0 +1,50 @@
+"""A backup or a restore that is killed at a change of a directory entry can be repeated."""
+
+import itertools
+import subprocess
+import sys
+
+from riverbend.deploy.backup import create_backup, restore_backup
+
+# Ends the process without any cleanup, at the given link, rename or removal of a tree.
+KILLED_COMMAND = """
+import os, sys
+from riverbend.cli.main import main
+remaining_count = int(sys.argv.pop(1))
+
+def exit_at_event(event, arguments):
+    global remaining_count
+    if event in ("os.link", "os.rename", "shutil.rmtree"):
+        remaining_count -= 1
+        if remaining_count < 0:
+            os._exit(9)
+
+sys.addaudithook(exit_at_event)
+main()
+"""
+
+
+def test_killed_commands_leave_no_partial_backup_and_no_copy(create_cluster, tmp_path):
+    cluster, name = create_cluster(hospital_count=1), "hospital-01-1"
+    cluster.stop(name)
+    config, backup_path = cluster.load_node_config(name), tmp_path / "backups/backup.tar"
+
+    def is_killed(command, event_index):
+        arguments = [str(event_index), "node", command, cluster.get_config_path(name), backup_path]
+        exit_code = subprocess.call([sys.executable, "-B", "-c", KILLED_COMMAND, *arguments])
+        assert exit_code in (0, 9)
+        return exit_code == 9
+
+    for event_index in itertools.count():
+        if not is_killed("backup", event_index):
+            break
+        if backup_path.exists():
+            restore_backup(config, backup_path)
+            backup_path.unlink()
+        create_backup(config, backup_path)
+        assert list(backup_path.parent.iterdir()) == [backup_path]
+        backup_path.unlink()
+    assert event_index > 1
+    assert is_killed("restore", 0)
+    restore_backup(config, backup_path)
+    assert not list(config.consensus_directory.parent.glob(".restore-*"))
