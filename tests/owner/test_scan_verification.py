@@ -78,6 +78,12 @@ def test_unverified_bytes_do_not_affect_a_part(schema_name, tmp_path, monkeypatc
         statistic = load_request_draft(path).statistic
         plan = compile_statistic(statistic, verifier.snapshot.schema)
         plan = replace(plan, duckdb_reason="test") if index % 12 == 11 else plan
+        if index % 6 == 2:
+            # A row limit changes the parts, also if it leaves out nobody.
+            limits = {"row_limits": ((0,),), "max_unchecked_rows": 8}
+            plan = replace(
+                plan, aggregations=tuple(replace(a, **limits) for a in plan.aggregations)
+            )
         prepared = prepare_statistic(plan, verifier.snapshot)
         for part_index in range(PART_COUNT):
             batch = [draw_parameters(statistic, random.Random(n)) for n in range(part_index + 1)]

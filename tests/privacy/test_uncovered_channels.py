@@ -1,7 +1,8 @@
-"""The ways in which one patient still changes a scan's time by more than padding covers."""
+"""Ways in which one patient could change a scan's time by more than padding covers."""
 
 import time
 
+import pyarrow as pa
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -10,10 +11,13 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.operators.storage import get_storage
 from riverbend.engine.recovery import execute_with_recovery
+from riverbend.engine.synthetic import generate_batches
 from riverbend.query.compiler import compile_statistic
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.writer import write_snapshot
 from tests.engine.test_error_recovery import inject_kernel_error
 from tests.privacy.test_large_patients import PAIR_SQL, SCHEMA, compile_plan
-from tests.privacy.test_stored_row_limits import write_patients
+from tests.privacy.test_stored_row_limits import COSTLY_SQL, write_patients
 from tests.query.harness import make_statistic
 
 
@@ -21,18 +25,18 @@ def mark_uncovered(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-def measure_seconds(plan, snapshot, part_count=1):
-    """Return the least CPU time of the first part, with its lookup tables."""
+def measure_seconds(plan, snapshot):
+    """Return the least CPU time of a scan, with its lookup tables."""
     durations = []
     for _ in range(2):
         statistic, start_time = prepare_statistic(plan, snapshot), time.thread_time()
-        execute_with_recovery(statistic, [{}], 0, part_count)
+        execute_with_recovery(statistic, [{}])
         durations.append(time.thread_time() - start_time)
     return min(durations)
 
 
-def assert_is_covered(plan, snapshot, other_snapshot, part_count=1):
-    durations = [measure_seconds(plan, item, part_count) for item in (snapshot, other_snapshot)]
+def assert_is_covered(plan, snapshot, other_snapshot):
+    durations = [measure_seconds(plan, item) for item in (snapshot, other_snapshot)]
     assert abs(durations[1] - durations[0]) < plan.patient_seconds
 
 
@@ -54,13 +58,39 @@ def test_padding_covers_a_patient_with_thousands_of_her_own_codes(tmp_path):
     assert_is_covered(plan, *snapshots)
 
 
-@mark_uncovered("parts have equal row counts, so she moves other patients between them")
-def test_padding_covers_a_patient_who_moves_the_boundary_between_parts(tmp_path):
-    snapshots = [write_patients(tmp_path, [1500] * 12 + [count]) for count in (1, 18_000)]
-    assert_is_covered(compile_plan(PAIR_SQL.format("avg")), *snapshots, part_count=2)
+@pytest.mark.parametrize("part_count", [2, 3, 7])
+@pytest.mark.parametrize(
+    ("sql", "row_counts"),
+    [(PAIR_SQL.format("avg"), [1500] * 12), (COSTLY_SQL, [10] * 3000)],
+    ids=["pairs", "functions"],
+)
+def test_patient_who_is_left_out_moves_at_most_her_limit_between_parts(
+    tmp_path, sql, row_counts, part_count
+):
+    plan, boundaries = compile_plan(sql), []
+    for counts in (row_counts, [*row_counts, 100_000]):
+        statistic = prepare_statistic(plan, write_patients(tmp_path, counts))
+        parts = [statistic.find_patients(index, part_count) for index in range(part_count)]
+        assert [index for part in parts for index in part] == list(range(len(counts)))
+        boundaries.append([part.start for part in parts])
+    moved_count = max(abs(first - second) for first, second in zip(*boundaries, strict=True))
+    assert moved_count * row_counts[0] <= plan.aggregations[0].max_unchecked_rows
 
 
-@mark_uncovered("the choice of an index follows the rounded row counts of its partitions")
+@mark_uncovered("an import groups hash buckets into segments by their row counts")
+def test_one_patient_moves_no_other_between_segments(tmp_path):
+    patient_counts = []
+    for row_count in (1, 2000):
+        table = pa.Table.from_batches(generate_batches(SCHEMA, 6000 + row_count, 0))
+        patients = pa.array([*range(6000), *[6000] * row_count], pa.int64())
+        table = table.set_column(table.column_names.index("patient_id"), "patient_id", patients)
+        snapshot_id = write_snapshot(table.to_batches(), SCHEMA, tmp_path, segment_row_count=5000)
+        patient_counts.append(
+            open_snapshot(tmp_path / snapshot_id).manifest.segments[0].patient_count
+        )
+    assert patient_counts[0] == patient_counts[1]
+
+
 def test_one_row_does_not_decide_whether_a_whole_scan_uses_an_index(tmp_path):
     plan = compile_plan("SELECT count(*) FROM visits WHERE diagnosis_code IN ('E11.9', 'I10')")
     partition_counts = []
@@ -69,7 +99,7 @@ def test_one_row_does_not_decide_whether_a_whole_scan_uses_an_index(tmp_path):
         snapshot = write_patients(tmp_path, [1] * len(codes), diagnosis_code=codes)
         prepare_statistic(plan, snapshot).execute({})
         partition_counts.append(len(get_storage(snapshot).selected_partitions))
-    assert partition_counts[0] == partition_counts[1]
+    assert partition_counts == [2, 2]
 
 
 @mark_uncovered("a block skips the bound on rows unless one of its patients passes it")

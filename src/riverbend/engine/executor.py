@@ -83,10 +83,7 @@ class PreparedStatistic:
 
     def find_patients(self, part_index: int, part_count: int) -> range:
         """Return the indexes of the patients of one part."""
-        ends = (part_index, part_index + 1)
-        if self.plan.duckdb_reason:
-            return range(*(self.snapshot.patient_count * index // part_count for index in ends))
-        return range(*(self._storage.find_boundary(index, part_count) for index in ends))
+        return find_part_patients(self.plan, self.snapshot, part_index, part_count)
 
     def clear_tables(self) -> None:
         """Discard the kept lookup tables, which an exception may have left incomplete."""
@@ -160,6 +157,21 @@ class PreparedStatistic:
             )
             for parameters in reversed(batch)
         ][::-1]
+
+
+def find_max_weight(plan: Plan) -> int | None:
+    """Return the most rows that one patient counts for in a part, if plan has a row limit."""
+    counts = (max(item.max_unchecked_rows, 1) for item in plan.aggregations if item.row_limits)
+    return min(counts, default=None)
+
+
+def find_part_patients(plan: Plan, snapshot: Snapshot, part_index: int, part_count: int) -> range:
+    """Return the indexes of the patients of one part."""
+    ends = (part_index, part_index + 1)
+    if plan.duckdb_reason or part_count == 1:
+        return range(*(snapshot.patient_count * index // part_count for index in ends))
+    storage, max_weight = get_storage(snapshot), find_max_weight(plan)
+    return range(*(storage.find_boundary(index, part_count, max_weight) for index in ends))
 
 
 def _list_distinct_runs(batch: Sequence[Parameters]) -> list[Parameters]:

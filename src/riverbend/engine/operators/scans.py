@@ -1,4 +1,4 @@
-"""Reads the stored rows that satisfy a filter, through the projection that holds fewest."""
+"""Reads the stored rows that satisfy a filter, through the most selective projection."""
 
 import math
 import weakref
@@ -29,18 +29,17 @@ from riverbend.engine.scalars.tables import match_table
 from riverbend.engine.scalars.text_facts import END_OF_TEXT, TextFacts, derive_facts
 from riverbend.engine.vectors import (
     AND,
-    UNSIGNED_TYPES,
     broadcast_vector,
-    find_bits,
-    from_numpy,
     is_full,
-    to_numpy,
 )
 from riverbend.model.schema import Index
 from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 
 # Above this share of all rows, a scan is faster than merging several partitions into a mask.
 MAX_MERGED_SHARE = 0.12
+# The assumed share of one key of a dictionary, and of one value of a large integer domain. Real
+# shares would let one patient's row decide the method, and so the time, of a whole scan.
+_KEY_SHARE, _VALUE_SHARE = 1 / 256, 1 / 4096
 # A run that filters a projection's entries merges fewer of them, so it takes this many such runs
 # to gain from one shared copy of all (journal/scan-cost-in-batches.md).
 MIN_FILTERING_READER_COUNT = 6
@@ -96,8 +95,7 @@ class Scan(Operator):
         self._record_access()
         answered = self._indexed_conjunct if access and access.is_exact else None
         self._residual = [item for item in self._conjuncts if item is not answered]
-        share = access.share if access else float(NEVER not in self._conjuncts)
-        self.cost = share * self._storage.row_share
+        self.cost = access.share if access else float(NEVER not in self._conjuncts)
         self.selectivity = self.cost * _UNKNOWN_SELECTIVITY ** len(self._residual)
 
     def _record_access(self) -> None:
@@ -205,31 +203,16 @@ def _find_tabulated_access(storage: Storage, predicate: Predicate) -> Access | N
         if declaration.values and not (keys and keys <= set(declaration.values)):
             return None
         is_exact = facts.decisive_length <= (declaration.prefix_length or math.inf)
-        is_single = len(keys) == 1
+        is_single, share = len(keys) == 1, len(keys) * _KEY_SHARE or 1
     else:
         ranges = [index.partitions[item] for item in partitions if item != empty]
         is_exact = sum(end - first for first, end in ranges) == len(code_partitions)
-        is_single = len(partitions) == 1
-    share = sum(map(index.shares.__getitem__, partitions))
+        is_single, is_text = len(partitions) == 1, source.encoding.dictionary is not None
+        share = len(code_partitions) * (1 / len(predicate.truth_table) if is_text else _KEY_SHARE)
     # NULL and the values that the index omits are in no partition.
     if empty in code_partitions or (not is_single and share > MAX_MERGED_SHARE):
         return None
     return Access(share, index.prefix, partitions, is_exact, is_single)
-
-
-class _IndexedValues(Rows):
-    """A row for each partition of an index on the integer `column`, and then one for any NULL."""
-
-    def __init__(self, index: ProjectionIndex, column: Operand) -> None:
-        super().__init__()
-        encoding = column.encoding
-        nulls = np.full(int(encoding.nullable), encoding.count, np.uint64)
-        self._codes = np.append(index.first_codes, nulls).astype(UNSIGNED_TYPES[encoding.bit_width])
-        self._null_code = encoding.count
-        self.length = len(self._codes)
-
-    def load_column(self, column: Operand) -> Vector:
-        return from_numpy(self._codes != self._null_code if column.is_bitmap else self._codes)
 
 
 def _find_integer_access(
@@ -240,18 +223,13 @@ def _find_integer_access(
     operand, low, high = predicate.value_range or (None, 0, 0)
     is_single = operand is column and low == high
     values = [low] if is_single else predicate.options if predicate.source is column else ()
-    if index.declaration.values and not (values and set(values) <= set(index.declaration.values)):
+    declared_values, share = index.declaration.values, len(values) * _VALUE_SHARE
+    if not 0 < share <= MAX_MERGED_SHARE or (
+        declared_values and set(values) - set(declared_values)
+    ):
         return None
-    if values:
-        partitions = index.find_partitions(value - column.encoding.base for value in values)
-    else:
-        matches = find_bits(_IndexedValues(index, column).get_vector(predicate))
-        partitions = to_numpy(matches).tolist()
-    empty = len(index.partitions)
-    share = sum(map(index.shares.__getitem__, partitions))
-    if empty in partitions or (not is_single and share > MAX_MERGED_SHARE):
-        return None
-    return Access(share, index.prefix, partitions or [empty], True, is_single)
+    partitions = index.find_partitions(value - column.encoding.base for value in values)
+    return Access(share, index.prefix, partitions or [len(index.partitions)], True, is_single)
 
 
 def _list_keys(facts: TextFacts, index: Index) -> set[str]:

@@ -24,7 +24,6 @@ from riverbend.engine.scalars.operands import (
     create_strict_operand,
 )
 from riverbend.engine.scalars.tables import match_table
-from riverbend.engine.vectors import to_numpy
 from riverbend.model.schema import Column, Index
 from riverbend.query.functions import NOMINAL_DICTIONARY_SIZE
 from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
@@ -44,8 +43,6 @@ from riverbend.storage.snapshot import Snapshot
 
 # The stored name of the row number, which only projections store.
 ROW_NAME = "rows"
-# A partition with fewer rows counts as empty when a plan is chosen.
-MIN_COUNTED_ROWS = 64
 _ALIGNMENT_WORD_COUNTS = 100, 1000, 6000
 _LOW_BITS = bytes(value & 1 for value in range(256))
 
@@ -119,6 +116,14 @@ class SegmentVectors:
             )
         return count
 
+    def weigh_patients(self, max_weight: int | None) -> tuple[int, int, int]:
+        """Return the patients with up to max_weight rows, their rows, and the weight of all."""
+        if not max_weight:
+            return self.patient_count, self.row_count, self.row_count
+        count = self.count_small_patients(max_weight)
+        row_count = self.integers["offsets"][count]
+        return count, row_count, row_count + (self.patient_count - count) * max_weight
+
     def clear_counts(self) -> None:
         """Discard the results of count_small_patients, which may come from unverified offsets."""
         self._small_patient_counts.clear()
@@ -149,25 +154,13 @@ class SegmentVectors:
 
 
 class ProjectionIndex:
-    """Which codes each partition of a projection holds, and about what share of the rows."""
+    """Which codes each partition of a projection holds."""
 
-    def __init__(
-        self,
-        projection: Projection,
-        declaration: Index,
-        code_count: int,
-        segments: list[SegmentVectors],
-    ) -> None:
+    def __init__(self, projection: Projection, declaration: Index, code_count: int) -> None:
         self.declaration = declaration
         self.prefix = f"{projection.column}/"
         self.partitions = projection.partitions
         self._code_count = code_count
-        row_counts = np.zeros(len(projection.partitions), np.int64)
-        for segment in segments:
-            row_counts += np.diff(to_numpy(segment.vectors[self.prefix + "offsets"]))
-        total = _round_counts(np.array(sum(segment.row_count for segment in segments)))
-        shares = np.where(row_counts < MIN_COUNTED_ROWS, 0, _round_counts(row_counts) / total)
-        self.shares: list[float] = [*shares.tolist(), 0.0]
 
     @cached_property
     def partition_of_code(self) -> Values:
@@ -176,11 +169,6 @@ class ProjectionIndex:
         for index, (low, high) in enumerate(self.partitions):
             indexes[low:high] = index
         return indexes
-
-    @cached_property
-    def first_codes(self) -> Values:
-        """The least code of each partition, which for an integer column is its only one."""
-        return np.array([low for low, _ in self.partitions], np.uint64)
 
     def find_partitions(self, codes: Iterable[int]) -> list[int]:
         """For an integer column, return the partitions of those of codes that have one."""
@@ -193,20 +181,11 @@ class ProjectionIndex:
         return {low: index for index, (low, _) in enumerate(self.partitions)}
 
 
-def _round_counts(row_counts: Values) -> Values:
-    """Round to four steps per octave, so that no sum of shares can be tuned to one patient."""
-    rounded: Values = 2 ** (np.round(4 * np.log2(np.maximum(row_counts, 1))) / 4)
-    return rounded
-
-
 class Storage:
     """What all statistics share of one snapshot, or of one of its several tables."""
 
     def __init__(self, snapshot: Snapshot, dataset: Snapshot) -> None:
         self.row_count = snapshot.row_count
-        own_count, total_count = _round_counts(np.array([self.row_count, dataset.row_count]))
-        # About what share of the dataset's rows it holds.
-        self.row_share = float(own_count / total_count)
         self.one_row_per_patient = snapshot.schema.one_row_per_patient
         self.tables = [
             Storage(snapshot.get_table(table.table), dataset) for table in snapshot.schema.tables
@@ -232,7 +211,7 @@ class Storage:
             ]
             self.projections = {
                 item.column: ProjectionIndex(
-                    item, indexes[item.column], self.encodings[item.column].size, self.segments
+                    item, indexes[item.column], self.encodings[item.column].size
                 )
                 for item in snapshot.manifest.projections
             }
@@ -270,15 +249,22 @@ class Storage:
             operand.validity = [match_table(is_valid, np.array([False, True]))]
         return operand
 
-    def find_boundary(self, part_index: int, part_count: int) -> int:
-        """Return the index of the first patient of a part. Parts have about equal row counts."""
-        row, patient = self.row_count * part_index // part_count, 0
-        for segment in self.segments:
-            if row < segment.row_count:
+    def find_boundary(self, part_index: int, part_count: int, max_weight: int | None) -> int:
+        """Return the index of the first patient of a part. Parts have about equal weights.
+
+        A patient's weight is her row count, up to max_weight. That bounds the work of the other
+        patients whom she moves between parts.
+        """
+        sizes = [segment.weigh_patients(max_weight) for segment in self.segments]
+        weight, patient = sum(size for _, _, size in sizes) * part_index // part_count, 0
+        for segment, (small_count, small_weight, size) in zip(self.segments, sizes, strict=True):
+            if max_weight and small_weight < weight < size:
+                return patient + small_count + -(-(weight - small_weight) // max_weight)
+            if weight < size:
                 return patient + (
-                    segment.find_patient(row - 1, 0, segment.patient_count) + 1 if row else 0
+                    segment.find_patient(weight - 1, 0, segment.patient_count) + 1 if weight else 0
                 )
-            row -= segment.row_count
+            weight -= size
             patient += segment.patient_count
         return patient
 

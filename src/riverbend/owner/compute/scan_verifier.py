@@ -20,6 +20,7 @@ from operator import itemgetter
 from pathlib import Path
 
 from riverbend.engine import _kernels as kernels
+from riverbend.engine.executor import find_max_weight, find_part_patients
 from riverbend.engine.operators.storage import get_storage
 from riverbend.model.relations import list_scans
 from riverbend.query.plan import Plan
@@ -134,6 +135,9 @@ class ScanVerifier:
         columns: dict[int, set[str]] = {}
         for scan in list_scans(*(aggregation.input for aggregation in plan.aggregations)):
             columns.setdefault(scan.table_index, set()).update(scan.sources)
+        if part_count > 1 and find_max_weight(plan):
+            for segment in self.snapshot.segments:
+                yield from _list_whole_arrays(segment, ("offsets", "ranks"))
         for index, first, end in self._list_segment_patients(plan, part_index, part_count):
             if self._storage.tables:
                 yield from _list_whole_arrays(self.snapshot.segments[index], _TABLE_ARRAYS)
@@ -154,15 +158,19 @@ class ScanVerifier:
     ) -> Iterator[tuple[int, int, int]]:
         """Yield the index of each segment of a part, with the range of its patients in the part.
 
-        Only the manifest selects the segments, since damaged offsets could move a part past one.
+        Damaged offsets could move a part past a segment. So only the manifest selects the segments,
+        unless the offsets of all are verified.
         """
         segments, boundaries = self.snapshot.manifest.segments, (part_index, part_index + 1)
-        # DuckDB's parts have equal patient counts, and it decodes whole segments.
-        sizes = [item.patient_count if plan.duckdb_reason else item.row_count for item in segments]
-        start, stop = (sum(sizes) * item // part_count for item in boundaries)
-        first, end = (self._storage.find_boundary(item, part_count) for item in boundaries)
+        patients = find_part_patients(plan, self.snapshot, part_index, part_count)
+        first, end = start, stop = patients.start, patients.stop
+        sizes = [item.patient_count for item in segments]
         if plan.duckdb_reason:
+            # DuckDB decodes whole segments.
             first, end = 0, self.snapshot.patient_count
+        elif not find_max_weight(plan):
+            sizes = [item.row_count for item in segments]
+            start, stop = (sum(sizes) * item // part_count for item in boundaries)
         for index, (segment, size) in enumerate(zip(segments, sizes, strict=True)):
             count = segment.patient_count
             if start < size and stop > 0:
