@@ -60,6 +60,7 @@ FUNCTION(compute_doubles) {
     REQUIRE(is_valid_program(program, instruction_count, input_count));
     for (size_t index = 0; index < input_count; index++)
         REQUIRE(Py_IS_TYPE(inputs[index], &VectorType) && inputs[index]->length == length);
+    size_t earlier_peak = peak_byte_count;
     COMPUTE_WITH_SCRATCH(length, width, instruction_count * DOUBLE_TILE_LENGTH, 64, {
         double(*slots)[DOUBLE_TILE_LENGTH] = scratch->data;
         for (size_t first = 0; first < length; first += DOUBLE_TILE_LENGTH) {
@@ -72,5 +73,7 @@ FUNCTION(compute_doubles) {
                 memcpy(output, slots[instruction_count - 1], size * sizeof(double));
         }
     });
+    /* The scratch does not grow with the rows, so it must not shrink the next block. */
+    peak_byte_count = MAX(earlier_peak, live_byte_count);
     return (PyObject *)result;
 }

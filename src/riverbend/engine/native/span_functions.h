@@ -91,18 +91,61 @@ FUNCTION(search_ranges) {
     return (PyObject *)result;
 }
 
+/* A table of zeros that is kept between calls, so that no call costs more than its rows. It is no
+ * vector, since a block's size follows the bytes of those. The GIL guards spare_stamps. */
+typedef struct {
+    u32 *data;
+    size_t count;
+} Stamps;
+
+static Stamps spare_stamps;
+
+static Stamps take_stamps(size_t count) {
+    Stamps stamps = spare_stamps;
+    spare_stamps = (Stamps){NULL, 0};
+    if (stamps.count >= count) return stamps;
+    free(stamps.data);
+    return (Stamps){calloc(count, sizeof(u32)), count};
+}
+
+/* Clears what a kernel has written for keys, which it reads in whole words of 64. */
+static void return_stamps(Stamps stamps, Argument keys, size_t key_count) {
+    if (key_count <= 8 * keys.length) {
+        memset(stamps.data, 0, key_count * sizeof(u32));
+    } else {
+        for (size_t first = 0; first < keys.length; first += 64) {
+            _Alignas(64) u64 codes[64];
+            get_typed(64)->convert[get_width_index(keys.bit_width)](
+                codes, get_address(keys.data, first, keys.bit_width), 64);
+            for (int index = 0; index < 64; index++)
+                stamps.data[MIN(codes[index], key_count - 1)] = 0;
+        }
+    }
+    free(spare_stamps.data);
+    spare_stamps = stamps;
+}
+
+/* Like COMPUTE for a bitmap, with `stamps` for `keys` and `key_count`. The result may be NULL. */
+#define COMPUTE_WITH_STAMPS(...)                                                                   \
+    Stamps stamps = take_stamps(key_count);                                                        \
+    Vector *result = stamps.data ? allocate_vector(length, 1) : (Vector *)PyErr_NoMemory();        \
+    if (result) {                                                                                  \
+        Py_BEGIN_ALLOW_THREADS                                                                     \
+        __VA_ARGS__;                                                                               \
+        Py_END_ALLOW_THREADS                                                                       \
+        clear_tail(result);                                                                        \
+    }                                                                                              \
+    if (stamps.data) return_stamps(stamps, keys, key_count)
+
 FUNCTION(mark_distinct) {
     PARSE("VBn");
     Argument keys = arguments[0];
     u64 key_count = arguments[2].number;
     REQUIRE(keys.bit_width > 1 && key_count > 0 && key_count <= MAX_LENGTH &&
             has_first_start(arguments[1]));
-    COMPUTE_WITH_SCRATCH(length, 1, key_count, 32, {
-        memset(scratch->data, 0, key_count * sizeof(u32));
-        get_typed(keys.bit_width)
-            ->mark_distinct(result->data, keys.data, arguments[1].data, length, scratch->data,
-                            key_count - 1);
-    });
+    COMPUTE_WITH_STAMPS(get_typed(keys.bit_width)
+                            ->mark_distinct(result->data, keys.data, arguments[1].data, length,
+                                            stamps.data, key_count - 1));
     return (PyObject *)result;
 }
 
@@ -110,15 +153,13 @@ FUNCTION(number_groups) {
     PARSE("VBn");
     Argument keys = arguments[0];
     u64 key_count = arguments[2].number;
-    REQUIRE(keys.bit_width > 1 && key_count > 0 && has_first_start(arguments[1]));
+    REQUIRE(keys.bit_width > 1 && key_count > 0 && key_count <= MAX_LENGTH &&
+            has_first_start(arguments[1]));
     Vector *numbers = allocate_vector(length, 32);
     if (!numbers) return NULL;
-    COMPUTE_WITH_SCRATCH(length, 1, key_count, 32, {
-        memset(scratch->data, 0, key_count * sizeof(u32));
-        get_typed(keys.bit_width)
-            ->number_groups(numbers->data, result->data, keys.data, arguments[1].data, length,
-                            scratch->data, key_count - 1);
-    });
+    COMPUTE_WITH_STAMPS(get_typed(keys.bit_width)
+                            ->number_groups(numbers->data, result->data, keys.data,
+                                            arguments[1].data, length, stamps.data, key_count - 1));
     return Py_BuildValue("NN", numbers, result);
 }
 
