@@ -36,6 +36,13 @@ def test_notice_follows_the_size_of_the_count(margin_count, expected):
     assert count.describe_count().startswith(expected)
 
 
+def test_a_count_that_small_discrete_noise_explains_is_not_detected():
+    """At a scale of 1/7, noise alone gives 1 with a probability of 0.0009."""
+    release = compile_sql("SELECT count(*) AS n FROM visits", 1).release
+    counts = [combine_cutoff_counts(release, [[0, count]], 70 * 10**9)[0] for count in (1, 2)]
+    assert [count.is_detected for count in counts] == [False, True]
+
+
 def test_selected_cells_have_an_interval_although_version_1_calls_them_public():
     release, values = compile_release("SELECT count(*) AS x FROM cells WHERE n > 50", [50] * 111)
     columns = (replace(release.columns[0], is_noised=False),)

@@ -92,9 +92,14 @@ def combine_cutoff_counts(
         estimate = max(total, 0)
         fields = component.cutoff_cause, component.label, component.affected_columns
         interval = max(total - margin, 0), estimate + margin
-        is_detected = total > compute_margin(scales[index], len(partials), detection_tail)
+        is_detected = total > _compute_threshold(scales[index], len(partials), detection_tail)
         counts.append(CutoffCount(*fields, estimate, *interval, is_detected))
     return counts
+
+
+def _compute_threshold(scale: float, owner_count: int, tail: float) -> float:
+    """Return a margin far into the tail, where compute_margin is too narrow below a scale of 1."""
+    return scale * compute_unit_margin(owner_count, tail)
 
 
 def list_version_notices(statistic: Statistic) -> list[str]:
@@ -112,10 +117,9 @@ def list_omission_notices(
     if not counts:
         return []
     scale, total = compute_omission_scale(release, epsilon), sum(counts.values())
-    # Below a scale of 1, compute_margin is too narrow this far into the tail.
-    own_margin = scale * compute_unit_margin(1, _FALSE_OMISSION_RATE)
+    own_margin = _compute_threshold(scale, 1, _FALSE_OMISSION_RATE)
     owners = [owner for owner, count in counts.items() if count > own_margin]
-    if total <= scale * compute_unit_margin(len(counts), _FALSE_OMISSION_RATE):
+    if total <= _compute_threshold(scale, len(counts), _FALSE_OMISSION_RATE):
         if not owners:
             return []
         total = sum(counts[owner] for owner in owners)
