@@ -1,13 +1,20 @@
 """Callers leave a hub machine whose gateways run while its replica does not."""
 
 import asyncio
+import collections
 import contextlib
+import functools
 import os
 import signal
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from riverbend import UnavailableError
+from riverbend.hub import messages
+from riverbend.hub.blobs import store
+from riverbend.hub.gateway.health import HealthChecks
 from riverbend.protocol import calls, hub_calls
 from riverbend.system.configuration import HUB_GROUP, Profile, load_config
 from riverbend.transport.endpoint import Endpoint
@@ -54,3 +61,39 @@ def test_a_gateway_refuses_calls_while_its_replica_has_no_leader(create_cluster)
     for name in ("hub-2", "hub-3"):
         os.kill(cluster.get_pid(name), signal.SIGCONT)
     wait_until(list_datasets)
+
+
+@pytest.mark.parametrize(
+    ("silent_names", "expected"), [(["hub-2"], ["admin", "owner"]), (["hub-2", "hub-3"], ["admin"])]
+)
+async def test_a_gateway_without_a_quorum_of_blob_stores_withholds_health_checks(
+    monkeypatch, silent_names, expected
+):
+    is_healed, roles = asyncio.Event(), []
+
+    def create_endpoint(address, *_):
+        async def call(*_):
+            if address in silent_names:
+                await is_healed.wait()
+
+        return Mock(address=address, call=call)
+
+    monkeypatch.setattr(store, "Endpoint", create_endpoint)
+    config = SimpleNamespace(name="hub-1", peer_proxy="")
+    blob_store = store.BlobStore(config, Mock(), Mock(), pytest.fail)
+    names = ("hub-1", "hub-2", "hub-3")
+    blob_store.set_map(messages.StoreMap({name: name for name in names}, 3, 1, 0))
+    peer_calls = asyncio.gather(*(peer.call(None) for peer in blob_store.peers.values()))
+    await asyncio.sleep(1.1)
+    link = Mock(handlers=collections.defaultdict(list), pass_barrier=lambda: asyncio.sleep(0))
+    checks = HealthChecks(link, blob_store)
+    [record_progress] = link.handlers[messages.AnnounceProgress]
+    for role in ("admin", "owner"):
+        connection = Mock(peer=SimpleNamespace(role=role), is_closed=False)
+        checks.handle_check(connection, functools.partial(roles.append, role))
+    record_progress()
+    assert roles == expected
+    is_healed.set()
+    await peer_calls
+    record_progress()
+    assert roles == ["admin", "owner"]

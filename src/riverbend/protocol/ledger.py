@@ -31,7 +31,7 @@ class Policy(msgspec.Struct, frozen=True):
 
     budget: Count = DEFAULT_BUDGET
     accountant: Literal["basic", "zcdp"] = "basic"
-    # None is the whole budget, so that no run is released strictly.
+    # None is a quarter of the budget.
     escrow_allowance: Count | None = None
     # The most that one request, or one researcher, may spend. None is no cap.
     request_cap: Count | None = None

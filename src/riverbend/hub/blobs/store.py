@@ -13,6 +13,7 @@ import collections
 import contextlib
 import errno
 import functools
+import math
 import os
 import zlib
 from collections.abc import Callable, Sequence
@@ -36,6 +37,8 @@ from riverbend.transport.identity import Credentials, Identity
 _CALL_TIMEOUT_SECONDS = 15.0
 # A machine that has left its calls unanswered for this long is used only if no other will do.
 _SUSPICION_SECONDS = 0.3
+# After this long it counts as unreachable. A loaded machine answers a probe sooner.
+_UNREACHABLE_SECONDS = 1.0
 _PROBE_INTERVAL_SECONDS = 0.1
 _MIN_HEDGE_SECONDS = 0.1
 # The low bits of a blob's id are a hash of its writer's name, which tells readers where to start.
@@ -80,6 +83,8 @@ class PeerStore:
         self._loop = asyncio.get_running_loop()
         # The start of the first call since the last reply.
         self._unanswered_time: float | None = None
+        # The same, but a failure does not move it.
+        self._silence_start_time = math.inf
         self.last_call_seconds = 0.0
         self._probe: asyncio.Task[None] | None = None
 
@@ -94,14 +99,20 @@ class PeerStore:
             )
         started_at = self._loop.time()
         if self._unanswered_time is None:
-            self._unanswered_time = started_at
+            self._unanswered_time = self._silence_start_time = started_at
         try:
             reply = await self.endpoint.call(call, _CALL_TIMEOUT_SECONDS)
         except RiverbendError as error:
             self._unanswered_time = self._loop.time() - _SUSPICION_SECONDS
             raise UnavailableError(str(error)) from None
         self._unanswered_time, self.last_call_seconds = None, self._loop.time() - started_at
+        self._silence_start_time = math.inf
         return reply
+
+    def is_unreachable(self) -> bool:
+        """Return whether neither a call nor a probe has succeeded for _UNREACHABLE_SECONDS."""
+        silence_seconds = self._loop.time() - self._silence_start_time
+        return self.check_suspicion() and silence_seconds >= _UNREACHABLE_SECONDS
 
     def check_suspicion(self) -> bool:
         """Return whether the store has failed or is silent, and if so probe it."""
@@ -229,6 +240,12 @@ class BlobStore:
             for name in candidates
             if name not in self.peers or not self.peers[name].check_suspicion()
         ]
+
+    def can_reach_quorum(self) -> bool:
+        """Return False if a write would have to wait for an unreachable voter."""
+        voter_names = self.peers.keys() - self._map.learner_names
+        unreachable_count = sum(self.peers[name].is_unreachable() for name in sorted(voter_names))
+        return 2 * unreachable_count < self._map.voter_count
 
     def create_builder(self, *, may_extend: bool = False) -> BlobBuilder:
         """Return the builder of a new blob or, if allowed and possible, of the last one's chunk."""

@@ -1,4 +1,7 @@
-"""Answers health checks only while the replica commits, so callers leave one that is cut off."""
+"""Answers health checks only while the replica commits, so callers leave one that is cut off.
+
+Reports and results also need the other blob stores, whose links can fail while the log's do not.
+"""
 
 import asyncio
 import contextlib
@@ -6,6 +9,7 @@ import math
 from collections.abc import Callable
 
 from riverbend.hub import messages
+from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.link import ReplicaLink
 from riverbend.system.errors import RiverbendError
 from riverbend.system.retries import retry_while_unavailable
@@ -17,8 +21,9 @@ _MAX_PROGRESS_AGE_SECONDS = 0.1
 class HealthChecks:
     """The checks that wait for the next feed or read barrier, at most one per connection."""
 
-    def __init__(self, link: ReplicaLink) -> None:
+    def __init__(self, link: ReplicaLink, store: BlobStore) -> None:
         self._link = link
+        self._store = store
         self._loop = asyncio.get_running_loop()
         self._progress_time = -math.inf
         self._replies: dict[Connection, Callable[[], None]] = {}
@@ -26,9 +31,14 @@ class HealthChecks:
         link.handlers[messages.Feed].append(self._record_progress)
         link.handlers[messages.AnnounceProgress].append(self._record_progress)
 
+    def can_serve(self, connection: Connection) -> bool:
+        """Return False for a hospital or researcher while no quorum of blob stores is reachable."""
+        return connection.peer.role not in ("owner", "researcher") or self._store.can_reach_quorum()
+
     def handle_check(self, connection: Connection, send_reply: Callable[[], None]) -> None:
         """Call send_reply once the replica is known to reach a majority."""
-        if self._loop.time() - self._progress_time < _MAX_PROGRESS_AGE_SECONDS:
+        is_fresh = self._loop.time() - self._progress_time < _MAX_PROGRESS_AGE_SECONDS
+        if is_fresh and self.can_serve(connection):
             send_reply()
             return
         self._replies[connection] = send_reply
@@ -46,6 +56,5 @@ class HealthChecks:
 
     def _record_progress(self, _message: object = None) -> None:
         self._progress_time = self._loop.time()
-        replies, self._replies = self._replies, {}
-        for send_reply in replies.values():
-            send_reply()
+        for connection in list(filter(self.can_serve, self._replies)):
+            self._replies.pop(connection)()

@@ -67,7 +67,7 @@ class Gateway:
         link.handlers[messages.AnnounceProgress].append(self._send_progress_notices)
         link.handlers[messages.SetOutage].append(self._set_outage)
         self._outage_reason = ""
-        self._health_checks = HealthChecks(link)
+        self._health_checks = HealthChecks(link, store)
         requests = RequestCache(link)
         self._throttle = SubmissionThrottle()
         runs = RunApi(link, store, requests, self._throttle, get_unix_milliseconds)
@@ -147,7 +147,7 @@ class Gateway:
             if call.notice_time <= now:
                 call.notice_time = now + _NOTICE_INTERVAL_SECONDS
                 connections[call.connection] = None
-        for connection in connections:
+        for connection in filter(self._health_checks.can_serve, connections):
             connection.send_progress_notice()
 
 
