@@ -102,6 +102,7 @@ def generate_command(rng, state):
         (commands.RaiseSlot(NOW, DATASET, b"digest", rng.randrange(10**6)), 1),
         (commands.RestorePartial(debit_position, b"commitment", b"partial"), 1),
         (commands.KeepRequest(NOW, Unsigned("request", request)), 1),
+        (commands.FinishRequestFetch(position), 1),
         (commands.KeepPartials(((debit_position, None),)), 1),
         (commands.ConfirmLedger(NOW, rng.randrange(4), open_runs, rng.randint(0, position)), 1),
         (StoreRevocations(RevocationList(rng.randrange(5), frozenset("23"), b"pem")), 1),
