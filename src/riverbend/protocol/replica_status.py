@@ -9,8 +9,8 @@ ReplicaRole = Literal[
 ]
 REPLACEMENT_ADVICE = (
     "If a machine is gone for good, start its replica elsewhere under the same name and address "
-    "with an empty data directory. If a restore has undone its removal, leave it stopped: vouch "
-    "if the group has no leader, and repeat `group add` and `group remove`."
+    "with an empty data directory. If a restore has undone its removal, leave it stopped, "
+    "finish the restore without it, and repeat `group add` and `group remove`."
 )
 
 
