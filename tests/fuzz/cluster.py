@@ -21,7 +21,7 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.identity import Credentials
 from riverbend.transport.sockets import dial
 from tests.fuzz import corpus
-from tests.fuzz.cluster_calls import CallGenerator
+from tests.fuzz.cluster_calls import ADDRESS_CALL_NAMES, CallGenerator
 from tests.fuzz.frames import generate_stream
 from tests.fuzz.mutation import INTEGERS, mutate_bytes, sign_documents
 from tests.fuzz.releases import show_request
@@ -96,7 +96,7 @@ class ClusterFuzzer:
             role = rng.choice(list(self._credentials))
         call = sign_documents(call, self._credentials[role])
         body = encode(call)
-        if name != "AddMember" and rng.random() < 0.1:
+        if name not in ADDRESS_CALL_NAMES and rng.random() < 0.1:
             body, call = mutate_bytes(body, rng), None
         try:
             reply = await self._send_call(role, group, rng.randrange(3), body)

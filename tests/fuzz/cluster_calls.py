@@ -23,6 +23,8 @@ STAGED_SNAPSHOT_ID = "0" * 64
 WORKER_CALL_TYPES = {tasks.VerifyIntegration, tasks.PlanStatistic, tasks.ComputePartials}
 # None is a valid host:port, so no node resolves or dials one.
 MALFORMED_ADDRESSES = ["", "host", "a..b:1", "x" * 64 + ":1", "127.0.0.1:" + "9" * 5000]
+# These are never mutated, so that they keep such an address.
+ADDRESS_CALL_NAMES = ("AddMember", "FetchSnapshots")
 
 
 class CallGenerator:
@@ -58,6 +60,8 @@ class CallGenerator:
             candidates += [("admin", "hub", call), ("operator", HOSPITAL, call)]
         member = Member(rng.choice(["extra", *TEXTS]), *[rng.choice(MALFORMED_ADDRESSES)] * 2)
         candidates.append(("operator", HOSPITAL, calls.AddMember(member)))
+        fetch = tasks.FetchSnapshots({"1" * 64: [member.address]})
+        candidates.append(("peer", HOSPITAL, fetch))
         missing_types = set(calls.Call.__subclasses__()) - {type(item[2]) for item in candidates}
         # Only a node's own children can send those of hub.messages.
         missing_types = {item for item in missing_types if item.__module__ != messages.__name__}
@@ -69,7 +73,7 @@ class CallGenerator:
         elif name == "SubmitRequest" and rng.random() < 0.9:
             request = Unsigned("request", generate_request(rng, (DATASET,)))
             return name, role, group, hub_calls.SubmitRequest(request)
-        if name != "AddMember":
+        if name not in ADDRESS_CALL_NAMES:
             call = mutate_repeatedly(call, rng, self._known_texts, (0, 1, 1, 1, 2))
         return name, role, group, call
 
