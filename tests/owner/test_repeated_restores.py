@@ -462,6 +462,29 @@ def test_the_partial_of_a_debit_that_is_open_at_the_upgrade_is_kept():
     assert released.list_positions(position) == [position]
 
 
+@pytest.mark.parametrize("is_receipted", [True, False])
+def test_the_partial_of_a_debit_that_is_held_in_the_backup_is_fetched(harness, is_receipted):
+    harness.run_session()
+    owner = harness.owner
+    owner.hold("run")
+    backup, position = owner.copy(), owner.state.ledger.position
+    if is_receipted:
+        # A void puts the whole batch of verdicts in a receipt.
+        owner.hold("voided")
+        verdicts = [(position, Outcome.ACCEPTED, True), (position + 1, Outcome.REFUSED, True)]
+        owner.apply(commands.Settle, verdicts, 0)
+    else:
+        owner.state.ledger.exclude_from_receipts(position)
+        owner.set_policy(budget=5 * UNIT)
+    harness.run_session()
+    harness.restore_hospital(backup)
+    harness.verdicts["run"] = Outcome.ACCEPTED
+    harness.run_session()
+    debits = harness.owner.state.debits
+    assert debits.find_state("run") == "settled"
+    assert (position, "run") in debits.released_partials.list_missing(10)
+
+
 def test_a_recovered_policy_from_after_the_upgrade_rescales_no_charge():
     harness = RestoreHarness(is_upgraded=False)
     harness.owner.set_policy(accountant="zcdp")

@@ -65,12 +65,14 @@ class HubSession:
     _reports: ReportStream | None = None
 
     def list_problems(self) -> list[str]:
-        """Return why the hub may lack receipts of this hospital."""
+        """Return why the hub may lack receipts of this hospital, or the hospital its verdicts."""
         if self._needs_sync is None:
             return ["the leader has no session with the hub"]
-        if self._needs_sync and not (self._reports and self._reports.is_complete):
+        if self._reports and self._reports.is_complete:
+            return []
+        if self._needs_sync:
             return ["the hub may have lost receipts, which are being sent again"]
-        return []
+        return ["the leader has yet to report its ledger and its held debits to the hub"]
 
     async def run_until_error(self) -> None:
         """Open the session and serve it. It starts from state, not from a cursor."""

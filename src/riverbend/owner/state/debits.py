@@ -231,6 +231,12 @@ class Debits:
             budget = replace(budget, debit_count=budget.debit_count + increment)
             self._budgets.statuses[entry.dataset, entry.year] = budget
 
+    def discard_partial(self, debit: Debit) -> None:
+        """Drop a debit's envelope, since a lost history may have delivered another or none."""
+        debit.partial = b""
+        if self._ledger.is_upgraded:
+            self.released_partials.mark_missing(debit.position, debit.entry.run_id)
+
     def keep_partial(self, position: int, partial: ReturnedPartial | None) -> None:
         """Apply one item of KeepPartials."""
         verdict_position = self._ledger.position

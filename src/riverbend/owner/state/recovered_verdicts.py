@@ -21,7 +21,7 @@ def recover_settlement(ledger: Ledger, debits: Debits, entry: SettlementEntry) -
             applied.settled.append(run_id)
             # The run may still await a strict envelope.
             if debit.entry.is_escrow:
-                del debits.outbox[debit.position]
+                debits.discard_partial(debits.outbox.pop(debit.position))
     for run_id in entry.voided:
         if (debit := debits.outbox.get(debits.find_position(run_id))) and not debit.is_settled:
             debits.void_debit(debits.outbox.pop(debit.position))

@@ -40,8 +40,10 @@ class ReleasedPartials:
         self._store.execute("DELETE FROM sealed_partials WHERE position = ?", (position,))
 
     def mark_missing(self, position: int, run_id: str) -> None:
-        """Note a recovered debit, whose partial is not kept here."""
-        self._store.execute("INSERT INTO missing_partials VALUES (?, ?)", (position, run_id))
+        """Note a debit of which only the hub knows the delivered partial, after a recovery."""
+        self.erase_partial(position)
+        query = "INSERT OR IGNORE INTO missing_partials VALUES (?, ?)"
+        self._store.execute(query, (position, run_id))
 
     def mark_all_missing(self) -> None:
         """Note the debits of releases 0.1 and 0.2, which kept no delivered partial."""

@@ -88,7 +88,7 @@ class Restoration:
             # Since the upgrade, another value of the run can have left only after its own receipt.
             is_allowed |= 0 < self._ledger.upgrade_position < debit.position
             if debit.position > command.resume_position and not is_allowed:
-                debit.partial = b""
+                self._debits.discard_partial(debit)
 
     def list_recomputable_debits(self) -> dict[str, int]:
         """Return the position of each recovered debit that has no partial, by run id."""
@@ -303,7 +303,7 @@ class Restoration:
             entry, position = record.entry, record.position
             if debit := self._debits.outbox.get(position):
                 # It may be an uncommitted Hold from the backup, whose budget others have spent.
-                debit.partial = b""
+                self._debits.discard_partial(debit)
             elif isinstance(entry, entries.EarlierChangesEntry | entries.EarlierDebitsEntry):
                 EarlierDebits(self._store, self._ledger).withdraw_entry(position)
             elif isinstance(entry, entries.DecisionEntry):
@@ -351,9 +351,7 @@ class Restoration:
             case entries.HoldEntry() if not self._debits.find_state(entry.run_id):
                 self._add_missing_budget(entry)
                 self._restore_accountant(entry, command.resume_position)
-                position = self._debits.add_debit(entry, None).position
-                if self._ledger.is_upgraded:
-                    self._debits.released_partials.mark_missing(position, entry.run_id)
+                self._debits.discard_partial(self._debits.add_debit(entry, None))
             case entries.SettlementEntry():
                 recovered_verdicts.recover_settlement(self._ledger, self._debits, entry)
             case entries.UnsentEntry():
