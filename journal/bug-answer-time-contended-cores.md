@@ -15,6 +15,9 @@ wait after it had the wrong sign here.
 **What remains.** A scan that waits for a core for longer than its padding still shows its cost. So do the other [uncovered
 channels](../docs/privacy.md#answer-time): above all evidence over many statistics.
 
+Multiplying the padded time by the scan's own ratio of elapsed to CPU time was tried on a core shared with nine busy processes, for scans of 20 and 22 ms that are padded to 84 ms.
+It made the leak worse: the AUC of 60 scans each went from 0.40 to 0.01, where 0.5 hides her. Waits come in whole time slices, so the ratio shows the CPU time.
+
 Holding a starved result until the next multiple of its padded time would pass the test, but a researcher who moves the scan's cost to such a multiple
 sees the same difference. Counting the wait as an overrun would let other programs inflate the padding for the year. Evidence over statistics adds up under any
 noise of finite width. One count of overruns per dataset would bound it, but then one researcher's overruns would make every statistic miss its deadline.

@@ -41,16 +41,24 @@ states it, and a new revision gets the row limit instead. Less padding would rev
 `tests/privacy/test_code_lists.py`. A later change of the
 estimate must keep the limits of version 3, since they are part of a release.
 
-**What remains.** A request from 0.1 over pairs would be padded for hours, and a limit would change what was approved. The other uncovered
-channels have expected failures in `tests/privacy/test_uncovered_channels.py`, except the processor's caches, which no deterministic test shows.
-None of these options was built:
+**Third fix.** Two more channels were thought too costly to close. That was a wrong guess for both.
 
-| Channel | Option | Why not |
+- Rounded row counts chose the index, the order of a join and the block size, so one row at a rounding edge changed a whole scan. Every listed key now counts as a fixed share of
+  the rows, and a filter that lists none, such as a range, uses no index. On a busy machine, the examples and the unseen statistics on 16 million rows took the same mean time, and the worst 1.5 times as long. OMOP's examples were no slower.
+- Parts had equal row counts, so a patient whom the plan left out still moved up to 100,000 rows of others between them. She now weighs at most the plan's row limit.
+
+**What remains.** Each has an expected failure in `tests/privacy/test_uncovered_channels.py`, except the processor's caches, which no deterministic test shows. Late runs are of a modelled burst of 500 at one hospital, which the default deadline has to hold.
+
+| Channel | Option | Result |
 |---|---|---|
-| Her own codes | Pad for 100,000 further entries of each table | Every statistic with a code list would become a long job, and a burst of 500 would miss its deadline |
-| | Limit a patient's distinct codes at import | It rejects supported data, and covers no stored snapshot |
-| Boundaries between parts | Equal patient counts | A segment is sorted by row count, so the last part would hold most rows |
-| An index's or a block's method | Always use the general method | Without indexes, selective statistics read every row. The measured effect is at most 0.6 ms. |
-| Recovery from an engine error | Pad every plan for DuckDB | At least 0.9 s per run, for an error that no known SQL causes |
+| Her own codes | Pad for 100,000 of them | They added 13 ms to a regular expression and 52 ms to `left(code, 3) IN`. With p at 30 ms, 147 runs were late on 24 workers, and 455 on three. |
+| | Limit a patient's distinct codes at import | Not built: it rejects supported data, and covers no stored snapshot |
+| A block's method | Add its 0.6 ms to p | With p at 1.7 ms and three overruns, 253 runs were late on three workers, and none at 1.1 ms |
+| Recovery from an engine error | Pad every plan for DuckDB, whose p is at least 20 ms | At 10 ms, 363 runs were late on three workers. No known SQL causes such an error. |
+| She moves others between segments | Segments of fixed hash ranges | Not built: it covers no stored snapshot, and their number would be a threshold too |
+| A subquery of 0.1 over pairs | The row limit of a join | Not built, see below |
 
-**Tests.** `tests/privacy/test_large_patients.py` and `tests/privacy/test_stored_row_limits.py`.
+Take a dataset, and the same with a patient of 100,000 rows. An exact answer to the second needs 10^10 pairs, which take minutes. So equal answer times need either minutes for the first too, which makes the approved
+request miss its deadline everywhere, or leaving her out, which changes what was approved without a count that says so. A new revision has the limit and its count. A costly request of 0.2 has the same three choices, and takes the longer time.
+
+**Tests.** `tests/privacy/test_large_patients.py`, `tests/privacy/test_uncovered_channels.py` and `tests/privacy/test_stored_row_limits.py`.

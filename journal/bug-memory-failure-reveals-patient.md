@@ -21,6 +21,11 @@ reads its resource limits before its first scan, since the memory that a scan re
 An independent model tester found that runs over pairs could take all of the few large workers, and that an example needed 7 MiB more than the others had. Every worker now
 gets 384 MiB, and long jobs leave a third of the large ones free.
 
-**What remains.** Other programs can take memory that no control group reserves. `tests/privacy/test_large_patients.py` has an expected failure for it.
+**Second fix.** Shares were fixed at the node's start, so a machine that other programs had filled since still admitted every plan. They now follow the available memory, measured at most
+0.1 s before a job and rounded to 256 MiB. What the node's workers hold counts as available. Otherwise one run's large patient would decide whether another run is refused. A wide plan is therefore
+refused, on any data, while other programs hold its memory.
+
+**What remains.** Other programs can take memory during a scan. Only limits on those programs, or holding the whole share all the time, prevent that. Leaving out the patient whose
+allocation fails would put the same noise on two exact values, and the kernel usually kills the worker instead. `tests/privacy/test_large_patients.py` has an expected failure for it.
 
 **Tests.** `tests/owner/test_worker_limits.py`.

@@ -18,4 +18,9 @@ really overran. The verifier kept a first scan's partitions for the sake of filt
 each, until they were late. It now starts at 6 h and grows 16 times, so one leader spends at most four a year. In 15 modelled workloads near capacity, the twelfth daily burst then ended 0 to 4 levels higher, with up to 12 more late runs of 250. Within that time a burst of short runs can still be late,
 which has an expected failure: only a trial tells the two kinds of burst apart. Lone runs stay slow, below 64 margins.
 
+**A failed attempt at that remainder.** Skipping the trial in a burst that has itself raised the slot saves the trial for later. In the model, short runs an hour after one long burst were then all in time, for 443 late
+of 500. But 363 of 499 short runs were late if one long run arrived with them, where none had been, and after two long bursts 446 still were. The scheduler may not read a scan's time, so the two kinds of burst give it the same history until a trial.
+
+A range of values [no longer uses an index](bug-answer-time-large-patient.md), so the first trigger above is gone.
+
 **Test.** `test_burst_of_short_runs_completes_after_one_long_run` in `tests/owner/test_padding_recovery.py`, and the last test of `tests/owner/test_scan_verification.py`.

@@ -18,7 +18,7 @@ from riverbend.owner.compute.memory_shares import (
     divide_memory,
 )
 from riverbend.storage.snapshot import open_snapshot
-from riverbend.system.memory_limits import read_memory_bytes
+from riverbend.system.memory_limits import read_available_bytes, read_memory_bytes
 from tests.owner.test_queued_runs import start_run
 from tests.owner.test_workers import study as study
 from tests.privacy.test_large_patients import PAIR_SQL, compile_plan
@@ -65,6 +65,33 @@ def test_plan_that_may_not_fit_is_refused_without_a_large_patient(
     assert compute_values(study, study.build_task())
     with pytest.raises(tasks.ExecutionError, match=r"the plan may need [\d,]+ MiB"):
         compute_values(study, study.build_task(sql=MEDIAN_SQL))
+
+
+def test_plan_is_refused_only_while_other_programs_hold_its_memory(study, monkeypatch):
+    monkeypatch.setattr(supervisor, "read_memory_bytes", lambda: 16 * GIB)
+    monkeypatch.setattr(supervisor, "read_available_bytes", read := Mock(return_value=15 * GIB))
+    monkeypatch.setattr(supervisor, "_MEASUREMENT_SECONDS", 0)
+    small_task, large_task = study.build_task(), study.build_task(sql=MEDIAN_SQL)
+
+    async def run_worker():
+        async with study.run_workers(1) as workers:
+            expected = await study.compute_values(workers, large_task)
+            read.return_value = GIB
+            assert await study.compute_values(workers, small_task)
+            with pytest.raises(tasks.ExecutionError, match="stop other programs"):
+                await study.compute_values(workers, large_task)
+            read.return_value = 15 * GIB
+            assert await study.compute_values(workers, large_task) == expected != []
+
+    asyncio.run(run_worker())
+
+
+def test_memory_that_the_workers_hold_counts_as_available(tmp_path):
+    assert read_available_bytes([7], tmp_path) == float("inf")
+    (tmp_path / "proc/7").mkdir(parents=True)
+    (tmp_path / "proc/meminfo").write_text("MemFree: 1 kB\nMemAvailable:  20 kB\nHugePages_Free: 0")
+    (tmp_path / "proc/7/statm").write_text("900 50 20 1 0 60 0")
+    assert read_available_bytes([7, 8], tmp_path) == 20 * 1024 + 30 * resource.getpagesize()
 
 
 def scan_with_min_memory(sql, directory):

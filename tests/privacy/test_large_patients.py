@@ -148,7 +148,7 @@ def try_scan_with_little_memory(directories):
     return outcomes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="memory can shrink after admission")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="memory can shrink during a scan")
 def test_lack_of_memory_does_not_reveal_a_patient(tmp_path):
     directories = [write_patient(tmp_path, row_count) for row_count in (1, 1500)]
     with multiprocessing.get_context("spawn").Pool(1) as pool:

@@ -55,13 +55,17 @@ class PreparedStatistic:
             raise SnapshotError(f"{snapshot.directory} has more than {MAX_PATIENT_COUNT} patients")
         self.plan = plan
         self.snapshot = snapshot
-        self.memory_share = min(memory_bytes / FULL_MEMORY_BYTES, 1)
+        self.limit_memory(memory_bytes)
         self._storage = get_storage(snapshot)
         self._key_indexes = [create_key_indexes(item.table) for item in plan.aggregations]
         self._static_cache: StaticCache = {}
         # The row count of a first block, by the index of the aggregation, its cost class, and
         # whether several runs share the block.
         self._block_row_counts: dict[tuple[int, int, bool], int] = {}
+
+    def limit_memory(self, memory_bytes: int) -> None:
+        """Fit later executions into a process that may use memory_bytes."""
+        self.memory_share = min(memory_bytes / FULL_MEMORY_BYTES, 1)
 
     def execute(
         self, parameters: Parameters, part_index: int = 0, part_count: int = 1

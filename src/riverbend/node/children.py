@@ -53,6 +53,10 @@ class ChildTemplate:
         process_id, stream = await self._server.fork_child(shared_sockets)
         return await attach_socket(stream, set_up)
 
+    def get_process_id(self, connection: Connection) -> int:
+        """Return the process id of the child at connection."""
+        return self._process_ids[connection]
+
     def kill_child(self, connection: Connection) -> None:
         """End a child that no longer reads its connection."""
         self._send_signal(connection, signal.SIGKILL)

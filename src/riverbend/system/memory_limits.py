@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import resource
+from collections.abc import Iterable
 from pathlib import Path
 
 # By the controllers of a line of /proc/self/cgroup, which version 2 leaves empty.
@@ -26,6 +27,21 @@ def read_memory_bytes(root: Path = Path("/")) -> int:
                         path = root / "sys/fs/cgroup" / mount / directory / file_name
                         byte_counts.append(int(path.read_text()))
     return min(byte_counts)
+
+
+def read_available_bytes(process_ids: Iterable[int], root: Path = Path("/")) -> float:
+    """Return the memory that the machine could give those processes, with what they hold now."""
+    try:
+        lines = (root / "proc/meminfo").read_text().splitlines()
+    except OSError:
+        return math.inf
+    fields = dict(line.split()[:2] for line in lines)
+    byte_count = 1024 * float(fields.get("MemAvailable:", math.inf))
+    for process_id in process_ids:
+        with contextlib.suppress(OSError):
+            _, resident, shared, *_ = (root / f"proc/{process_id}/statm").read_text().split()
+            byte_count += (int(resident) - int(shared)) * resource.getpagesize()
+    return byte_count
 
 
 def read_spare_bytes(resource_limit: int) -> float:

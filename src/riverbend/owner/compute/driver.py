@@ -97,7 +97,7 @@ class ComputeDriver:
         """Tell the scheduler which workers there are now, this replica's first."""
         worker_count = self._workers.worker_count * self._workers.is_ready()
         replicas = [("", worker_count, self._snapshots.list_snapshot_ids())]
-        self._scheduler.memory_shares = shares = {"": self._workers.memory_shares}
+        shares = {"": self._workers.memory_shares}
         for peer in self._peers.list_peers():
             if status := peer.status:
                 shares[peer.endpoint.address] = status.memory_shares
@@ -107,6 +107,9 @@ class ComputeDriver:
             for replica, count, ids in replicas
             for index in range(count)
         }
+        if shares != self._scheduler.memory_shares:
+            self._scheduler.memory_shares = shares
+            self._timer.schedule_soon()
         if snapshot_ids != self._scheduler.workers:
             self._scheduler.workers = snapshot_ids
             self.cancel_obsolete_work()

@@ -17,6 +17,7 @@ _ORDINARY_PLAN_BYTES = 384 << 20
 _WORKERS_SHARE = 7 / 8
 # The address space of the libraries that a worker loads only when a plan needs them.
 _LIBRARY_BYTES = 512 << 20
+_STEP_BYTES = 256 << 20
 
 
 def divide_memory(memory_bytes: int, worker_count: int) -> tuple[int, ...]:
@@ -30,6 +31,16 @@ def divide_memory(memory_bytes: int, worker_count: int) -> tuple[int, ...]:
     return tuple(shares)
 
 
+def divide_available_memory(
+    memory_bytes: int, available_bytes: float, worker_count: int
+) -> tuple[int, ...]:
+    """Like divide_memory, if other programs leave the workers only available_bytes."""
+    if available_bytes < memory_bytes * _WORKERS_SHARE:
+        # Rounded, so that no plan's need can be tuned to a small change of available_bytes.
+        memory_bytes = int(available_bytes // _STEP_BYTES * _STEP_BYTES / _WORKERS_SHARE)
+    return divide_memory(memory_bytes, worker_count)
+
+
 def choose_worker_count(memory_bytes: int, core_count: int) -> int:
     """Return the default worker_count. Beyond two, the first worker keeps enough for any plan."""
     max_count = min(core_count, max(memory_bytes // _DEFAULT_BYTES_PER_WORKER, 1))
@@ -41,7 +52,8 @@ def describe_shortage(min_bytes: int, memory_bytes: int) -> str:
     """Return why a plan that may need min_bytes is not started."""
     return (
         f"the plan may need {min_bytes >> 20:,} MiB, and a worker has at most "
-        f"{max(memory_bytes, 0) >> 20:,} MiB; allow the node more memory, or lower worker_count"
+        f"{max(memory_bytes, 0) >> 20:,} MiB; allow the node more memory, stop other programs, "
+        "or lower worker_count"
     )
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from riverbend.engine.executor import PreparedStatistic, prepare_statistic
-from riverbend.engine.memory import FULL_MEMORY_BYTES, compute_min_memory_bytes
+from riverbend.engine.memory import compute_min_memory_bytes
 from riverbend.engine.version import ENGINE_VERSION
 from riverbend.model.expressions import Call
 from riverbend.model.schema import Schema
@@ -48,10 +48,7 @@ def compile_code(encoded_code: bytes, schema: Schema, directory: Path) -> tuple[
 class PlanCache:
     """The most recently used statistics of one snapshot, which stays mapped while this exists."""
 
-    def __init__(
-        self, snapshot: Snapshot, plan_directory: Path, memory_bytes: int = FULL_MEMORY_BYTES
-    ) -> None:
-        self.memory_bytes = memory_bytes
+    def __init__(self, snapshot: Snapshot, plan_directory: Path) -> None:
         self._plan_directory = plan_directory
         self.snapshot = snapshot
         self._statistics = LruCache[bytes, PlannedStatistic](_MAX_PLAN_COUNT)
@@ -78,5 +75,5 @@ class PlanCache:
         run_count = 1 if plan.cost_class == "duckdb" else max(run_count, 1)
         min_bytes = compute_min_memory_bytes(plan.patient_bytes)
         limits = tasks.PlanLimits(plan.patient_seconds, run_count, min_bytes)
-        prepared = prepare_statistic(plan, self.snapshot, self.memory_bytes)
+        prepared = prepare_statistic(plan, self.snapshot)
         return PlannedStatistic(code, plan, prepared, limits, generation)

@@ -3,6 +3,8 @@
 import asyncio
 import functools
 import logging
+import math
+import time
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -10,10 +12,10 @@ from msgspec.structs import replace
 from riverbend.node.children import RESTART_DELAY_SECONDS, ChildTemplate
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
-from riverbend.owner.compute.memory_shares import divide_memory
+from riverbend.owner.compute.memory_shares import divide_available_memory
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import UnavailableError
-from riverbend.system.memory_limits import read_memory_bytes
+from riverbend.system.memory_limits import read_available_bytes, read_memory_bytes
 from riverbend.transport.rpc import Connection
 
 _logger = logging.getLogger(__name__)
@@ -21,6 +23,8 @@ _logger = logging.getLogger(__name__)
 _SILENCE_SECONDS, _SILENCE_FACTOR = 10.0, 4
 # The CPU limit that is assumed for verification and planning.
 _PLANNING_SECONDS = 5.0
+# A measurement of the available memory serves for this long.
+_MEASUREMENT_SECONDS = 0.1
 
 
 class WorkerSupervisor:
@@ -31,13 +35,27 @@ class WorkerSupervisor:
 
     def __init__(self, template: ChildTemplate, code: ApprovedCode, worker_count: int) -> None:
         self.worker_count = worker_count
-        self.memory_shares = divide_memory(read_memory_bytes(), worker_count)
+        self._memory_bytes = read_memory_bytes()
+        self._memory_shares: tuple[int, ...] = ()
+        self._measurement_time = -math.inf
         self.on_change: Callable[[], None] = lambda: None
         self.on_damage: Callable[[str], None] = lambda _: None
         self.on_crash: Callable[[str], None] = lambda _: None
         self._template = template
         self._code = code
         self._connections: dict[int, Connection] = {}
+
+    @property
+    def memory_shares(self) -> tuple[int, ...]:
+        """Each worker's bytes of the memory that other programs leave.
+
+        What the workers hold counts as available, since it depends on the rows of earlier scans.
+        """
+        if (now := time.monotonic()) >= self._measurement_time + _MEASUREMENT_SECONDS:
+            process_ids = map(self._template.get_process_id, self._connections.values())
+            sizes = self._memory_bytes, read_available_bytes(process_ids), self.worker_count
+            self._memory_shares, self._measurement_time = divide_available_memory(*sizes), now
+        return self._memory_shares
 
     def is_ready(self) -> bool:
         """Tell whether any worker runs."""

@@ -171,13 +171,12 @@ class _Worker:
                 compile_code(encode(tasks.extract_code(request)), task.schema, plan_directory)
             return None
         try:
-            verifier, plans = self._open_snapshot(
-                task.dataset, task.snapshot_id, assignment.memory_bytes
-            )
+            verifier, plans = self._open_snapshot(task.dataset, task.snapshot_id)
             if isinstance(task, tasks.PlanStatistic):
                 with limit_compilation(task.max_compilation_seconds):
                     return plans.get_statistic(code).limits
-            return self._compute_partials(task, code, verifier, plans)
+            memory_bytes = self._memory.limit_share(assignment.memory_bytes, verifier.mapped_bytes)
+            return self._compute_partials(task, code, verifier, plans, memory_bytes)
         except (SnapshotError, OSError, MemoryError, UnavailableError) as error:
             # These are faults of this replica. Its plans may hold values from unverified bytes.
             self._snapshots.pop(task.dataset, None)
@@ -186,26 +185,29 @@ class _Worker:
                 raise tasks.DamagedSnapshotError(message) from None
             raise UnavailableError(message) from None
 
-    def _open_snapshot(
-        self, dataset: str, snapshot_id: str, memory_bytes: int
-    ) -> tuple[ScanVerifier, PlanCache]:
+    def _open_snapshot(self, dataset: str, snapshot_id: str) -> tuple[ScanVerifier, PlanCache]:
         verifier, _ = self._snapshots.get(dataset, (None, None))
         if verifier is None or verifier.snapshot.id != snapshot_id or verifier.has_changed():
             directory = self._config.verification_directory
             checksum_path = get_checksum_path(directory, snapshot_id)
             verifier = ScanVerifier(self._config.snapshot_directory / snapshot_id, checksum_path)
-            memory_bytes = self._memory.limit_share(memory_bytes, verifier.mapped_bytes)
-            plans = PlanCache(verifier.snapshot, directory, memory_bytes)
-            self._snapshots[dataset] = verifier, plans
+            self._snapshots[dataset] = verifier, PlanCache(verifier.snapshot, directory)
         return self._snapshots[dataset]
 
     def _compute_partials(
-        self, task: tasks.ComputePartials, code: bytes, verifier: ScanVerifier, plans: PlanCache
+        self,
+        task: tasks.ComputePartials,
+        code: bytes,
+        verifier: ScanVerifier,
+        plans: PlanCache,
+        memory_bytes: int,
     ) -> tasks.Computed:
         with limit_compilation(task.max_compilation_seconds):
             statistic = plans.get_statistic(code, task.plan_generation)
-        if (min_bytes := statistic.limits.min_memory_bytes) > plans.memory_bytes:
-            raise tasks.ExecutionError(describe_shortage(min_bytes, plans.memory_bytes))
+        # Adding the parts reads no rows.
+        if (min_bytes := statistic.limits.min_memory_bytes) > memory_bytes and not task.exact_parts:
+            raise tasks.ExecutionError(describe_shortage(min_bytes, memory_bytes))
+        statistic.prepared.limit_memory(memory_bytes)
         release = statistic.code.release
         runs = [self._check_run(signed, statistic.code) for signed in task.runs]
         cpu_seconds = wall_seconds = 0.0
