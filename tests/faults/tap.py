@@ -6,9 +6,9 @@ import time
 
 import msgspec
 
-from riverbend.protocol.documents import PartialDocument
+from riverbend.protocol.documents import PartialDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.hub_calls import Outcome, Report
+from riverbend.protocol.hub_calls import Answer, Outcome, Report
 from riverbend.transport.rpc import FrameKind
 from tests.faults import history
 
@@ -36,10 +36,15 @@ class Tap:
         self._owner_bytes += data
         for call_id, kind, body in _extract_frames(self._owner_bytes):
             if kind == FrameKind.MESSAGE and msgspec.msgpack.decode(body)[0] == Report.__name__:
-                answers = decode(body, Report).answers
-                self._run_ids_by_call[call_id] = [answer.run_id for answer in answers]
-                for answer in answers:
+                report = decode(body, Report)
+                self._run_ids_by_call[call_id] = [answer.run_id for answer in report.answers]
+                for answer in report.answers:
                     self._record_answer(answer)
+                # An unconfirmed strict envelope may first leave as a record for a restored hub.
+                records = report.lost_records
+                for returned in records.partials if records.is_unconfirmed else ():
+                    run_id = decode(returned.run.payload, RunDocument).compute_id()
+                    self._record_answer(Answer(run_id, partial=returned.partial))
 
     def observe_hub(self, data):
         self._hub_bytes += data
