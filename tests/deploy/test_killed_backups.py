@@ -48,3 +48,12 @@ def test_killed_commands_leave_no_partial_backup_and_no_copy(create_cluster, tmp
     assert is_killed("restore", 0)
     restore_backup(config, backup_path)
     assert not list(config.consensus_directory.parent.glob(".restore-*"))
+
+
+def test_failed_write_leaves_no_empty_key(tmp_path):
+    command = [sys.executable, "-B", "-m", "riverbend", "certificate", "request", "rika"]
+    command += ["--role", "researcher", "--output-directory", tmp_path]
+    process = subprocess.run(["prlimit", "--fsize=0", *command], capture_output=True)
+    assert b"too large" in process.stderr
+    assert not list(tmp_path.iterdir())
+    subprocess.run(command, check=True)

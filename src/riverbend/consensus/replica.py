@@ -300,7 +300,10 @@ class Replica:
         await asyncio.sleep(CONTACT_DELAY_SECONDS - core.clock.now)
         self._node.check_vouch()
         position = core.log.get_last_position()
-        await asyncio.to_thread(self._storage.record_vouch, operator_name, position)
+        try:
+            await asyncio.to_thread(self._storage.record_vouch, operator_name, position)
+        except OSError as error:
+            raise UnavailableError(f"{core.name} cannot write vouch.log: {error}") from None
         self._node.check_vouch()
         fields = {"operator": operator_name, "last_index": position.index}
         _logger.warning("an operator vouched for this disk", extra=fields)

@@ -22,6 +22,7 @@ from riverbend.consensus.epochs import get_epoch, is_history_lost
 from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.storage import RESTORE_MARKER_NAME, Storage
 from riverbend.consensus.witness import Witness
+from riverbend.deploy.files import link_new_file
 from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.blobs.format import Extent, measure_intact_prefix
 from riverbend.hub.state.machine import HubState
@@ -294,13 +295,7 @@ def _write_archive(directory: Path, backup_path: Path) -> None:
             archive.add(path, path.name)
     os.chmod(archive_path, 0o600)
     sync_path(archive_path)
-    try:
-        backup_path.hardlink_to(archive_path)
-    except FileExistsError:
-        raise ConflictError(f"{backup_path} was created meanwhile and is not overwritten") from None
-    except OSError:
-        # The file system has no hard links. Linux reports an existing file first.
-        archive_path.rename(backup_path)
+    link_new_file(archive_path, backup_path)
     sync_path(backup_path.absolute().parent)
 
 
