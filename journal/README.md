@@ -168,10 +168,12 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A hub backup from during a removal turned `rejected` into `integrated`](bug-backup-during-removal-reverses-outcome.md)
 - [A hub backup could keep a refused envelope](bug-backup-keeps-refused-envelope.md)
 - [A hub backup of an abandoned history turned a result that was read into `failed`](bug-backup-of-abandoned-history.md)
+- [At an epsilon above 50, noise alone could make a result say "biased"](bug-bias-claim-at-small-scales.md)
 - [Rows cut off from a few patients move a total beyond its interval (open)](bug-bias-outside-intervals.md)
 - [The blocking client was not thread-safe, and a callback could deadlock it](bug-blocking-client-threads.md)
 - [A bounded mean across patients was refused as an overflow](bug-bounded-mean-refused.md)
 - [The simulator reported an integration "after an acknowledged rejection"](bug-checker-repeats-outcome-check.md)
+- [The checkers excused every result of a restored hospital](bug-checkers-excuse-restored-hospitals.md)
 - [A clock that jumped a year for seconds gave a second budget](bug-clock-jump-renews-budget.md)
 - [Long code lists missed every deadline, and an 8 GB node refused short ones](bug-code-list-regressions.md)
 - [A colluding hub and researcher got epsilon 11 on a budget of 10](bug-collusion-exceeds-budget.md)
@@ -181,13 +183,14 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [After Back, ticks moved to other requests](bug-console-selection-after-back.md)
 - [A stale tab, Back or "Send it again" undid a newer policy](bug-console-stale-policy.md)
 - [The bound on memory omitted the lookup tables of each constant row](bug-constant-join-table-memory.md)
-- [Correcting a slow hub clock across a restart of the whole hub closes open runs early (open)](bug-corrected-clock-closes-run-early.md)
+- [Correcting a slow hub clock across a restart of the whole hub closed open runs early](bug-corrected-clock-closes-run-early.md)
 - [Padding excluded an idle hospital from costly runs](bug-costly-runs-exclude-hospital.md)
 - [A count of the cells in a subquery was refused as too large](bug-count-of-cells-refused.md)
 - [Damaged copies of a blob counted as good, and were never repaired or dropped](bug-damaged-blob-copies.md)
 - [One running replica's damaged snapshot gave wrong, charged results](bug-damaged-snapshot.md)
 - [Damage in a running replica's database or WAL was read, and spread](bug-damaged-state-pages.md)
 - [Any exception that depended on the data was a free, exact bit](bug-data-dependent-errors.md)
+- [A data frame as a list parameter paid for its column names](bug-data-frame-as-list.md)
 - [A data frame merged 17-digit keys beside a NULL key](bug-data-frame-rounds-keys.md)
 - [A hub restore lost a result that listed a hospital as `restored`](bug-decline-restored-loses-result.md)
 - [Reading a paid result raised RecursionError](bug-deep-output-plan.md)
@@ -201,6 +204,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Averages and windows over cells read empty public cells as 0](bug-empty-cells-in-aggregates.md)
 - [An empty record crashed the list of members and every revocation of a group](bug-empty-certificate-record.md)
 - [An envelope left before any receipt recorded its debit](bug-envelope-without-receipt.md)
+- [The console misstated the default escrow allowance](bug-escrow-hint.md)
 - [`escrow_voided` overflowed, and no replica of the hospital started again](bug-escrow-voided-overflow.md)
 - [What restores and strict release can still lose](bug-exceptions-of-strict-release-and-restores.md)
 - [A hub restore ignored the witnessed exclusion of a hospital that was absent since a reboot](bug-exclusion-of-unsynced-hospital-is-lost.md)
@@ -209,17 +213,22 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [`EXTRACT(DOW FROM ...)` was refused](bug-extract-day-of-week.md)
 - [A blob whose fsync had failed counted as a verified copy](bug-failed-blob-sync-counts-as-copy.md)
 - [After a failed fsync, the next reboot lost the log or the database](bug-failed-fsync-leaves-hole.md)
+- [A hub restore turned a failed run into `ConflictError`](bug-failed-run-is-lost.md)
 - [Noise alone made results state that they were biased](bug-false-bias-notice.md)
 - [A lost admission from a fast clock undid a removal after a restore and a reboot](bug-fast-clock-undoes-removal.md)
-- [A restored hospital's fetch of its partials is late to show, and delays runs (open)](bug-fetch-of-partials.md)
+- [A restored hospital's fetch of its partials was late to show, and delayed runs](bug-fetch-of-partials.md)
 - [A hub that was restored from a backup of 0.1 awaited no absent hospital](bug-first-release-backup-awaits-nobody.md)
 - [One follower's clock jump made its hospital decline valid runs](bug-follower-error-declines-runs.md)
 - [COALESCE of patient ids after two full joins lost patients](bug-full-join-coalesce.md)
+- [Below a FULL JOIN of cells, LIMIT and DISTINCT ON picked empty cells](bug-full-join-fills-empty-cells.md)
 - [One row decided whether a run with a global replacement missed its deadline](bug-global-replacement-time.md)
 - [`group remove` shrank a group to two replicas](bug-group-shrinks-to-two.md)
 - [`group wait` passed while a replica's disk hung](bug-group-wait-ignores-hung-disk.md)
+- [`group wait` could pass while a resumed hub replica lacked blobs](bug-group-wait-passes-without-blobs.md)
 - [A grown group re-formed from its earlier members, and lost data](bug-grown-group-refounds-itself.md)
 - [A hedge that timed out could reveal whether a scan had finished by its deadline](bug-hedge-at-deadline.md)
+- [A debit that was held in a hospital's backup lost its result at a later hub restore](bug-held-debit-in-backup-loses-result.md)
+- [A hub leader that reached no other blob store stalled all runs](bug-hub-leader-without-blob-links.md)
 - [After restarts of hub replicas, a run closed early or late](bug-hub-replicas-disagree-on-deadlines.md)
 - [After a hub restore, results, reasons, decisions and `max_runs` changed](bug-hub-restore-changes-results.md)
 - [A restored hub forgot hospital removals and certificate revocations](bug-hub-restore-forgets-removals.md)
@@ -257,9 +266,10 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The interval of a row joined on a noised maximum missed its count](bug-join-on-maximum-interval.md)
 - [Reading an aggregate over a large join took over 3 GiB](bug-join-result-memory.md)
 - [`revoke --keep-newest-key` revoked the new key](bug-keep-newest-key.md)
+- [A killed `node backup` left an empty backup, and copies of secrets](bug-killed-backup-leaves-empty-file.md)
 - [Keys of 17 or 18 digits came back as other numbers](bug-large-keys-rounded.md)
 - [One researcher's valid runs or requests made the hub unavailable](bug-large-submissions-stall-hub.md)
-- [After a hub restore, an approval without effect is shown (open)](bug-late-approval-after-restore.md)
+- [After a hub restore, an approval without effect was shown](bug-late-approval-after-restore.md)
 - [One late run reserved a default dataset's whole budget](bug-late-run-reserves-whole-budget.md)
 - ["The latest matching visit" returned the wrong row, and one patient switched that on for all](bug-latest-match.md)
 - [A hospital whose leader alone could not reach the hub was excluded without limit](bug-leader-cut-off-from-hub.md)
@@ -269,6 +279,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Two new limits stopped requests that 0.1 or 0.2 had approved](bug-limits-stop-approved-requests.md)
 - [`E11.9 I10` ran as one code, and was paid for](bug-list-parameter-separators.md)
 - [A command could ignore Ctrl-C or SIGTERM](bug-lost-signal.md)
+- [With over 8,192 codes, blocks shrank to one patient](bug-many-codes-shrink-blocks.md)
 - [A median of decimal sums crashed the compiler, and hid a paid result of 0.2](bug-median-of-unbounded-decimals.md)
 - [A failed write of `NAME.membership` was neither retried nor reported](bug-membership-write-not-retried.md)
 - [Running out of memory was a free, exact bit about one patient](bug-memory-failure-reveals-patient.md)
@@ -279,6 +290,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A hospital that was down at New Year declined runs as `budget_exhausted`](bug-new-year-declines-queued-runs.md)
 - [Intervals ignored that noise chose the ranks, partitions and neighbors of cells](bug-noised-order-intervals.md)
 - [Intervals of extremes, deviations and clamped curves over cells almost never covered](bug-nonlinear-intervals.md)
+- [A NULL in a subtotal lost its key's type](bug-null-loses-type.md)
+- [R's NA was stored as text in the verbatim columns of the shipped schemas](bug-null-marker-in-verbatim-column.md)
 - [A NULL option of a regular expression failed a run exactly when a row matched](bug-null-regex-option.md)
 - [A NULL that inference had excluded skipped the clamp](bug-null-skips-clamp.md)
 - [One replica's clock jump refused callers as expired, without failover](bug-one-clock-refuses-callers.md)
@@ -288,10 +301,12 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [SQL that mixed patients through an outer or ASOF join was answered as other SQL](bug-outer-join-links.md)
 - [After a hub restore, a request that was submitted again changed from `integrated` to `rejected`](bug-outside-integration-is-dropped.md)
 - [After a hub power loss, an absent hospital that was not in a run kept it open](bug-outside-witness-stalls-run.md)
+- [In a network of four or more, an exclusion had no record if two other hospitals were down](bug-outside-witnesses-are-down.md)
 - [An overflow in BETWEEN and other implicit casts silently gave NULL](bug-overflow-in-implicit-casts.md)
 - [Overlapping `certificate revoke` commands lost confirmed revocations](bug-overlapping-certificate-revocations.md)
 - [A key in parentheses became NULL in a grouping set that has it](bug-parenthesized-grouping-key.md)
 - [A scan of under a second was padded to 29 s, and padding never recovered](bug-parts-multiply-setup-time.md)
+- [A pasted parameter with a trailing space was paid for, and counted nobody](bug-pasted-parameter-has-space.md)
 - [A patient's mean of 6.4, 6.4 and 6.4 was less than 6.4](bug-patient-mean-of-decimals.md)
 - [Answer time revealed any patient whose row caused a pattern to be compiled](bug-pattern-compilation-time.md)
 - [With the hub down, the revocation of a pending request recorded nothing](bug-pending-revocation-needs-hub.md)
@@ -302,20 +317,23 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [One rare category made all empty cells count again](bug-rare-category-fills-empty-cells.md)
 - [A ratio of two separately bounded counts was biased](bug-ratio-of-separate-counts.md)
 - [Three spellings of a ratio kept different rows](bug-ratio-spellings.md)
+- [One read error at a start hid that a disk was old](bug-read-error-hides-old-disk.md)
 - [A rebooted majority waits while one replica is down](bug-rebooted-majority-waits.md)
 - [A rebuilt result lost a contributor, or gave another reason](bug-rebuilt-result-guesses-exclusions.md)
 - [A rebuilt result included a partial whose debit was voided](bug-rebuilt-result-has-voided-partial.md)
+- [On a slow hub, the receipts of expired runs starved every new hold](bug-receipts-starve-holds.md)
 - [Recovered policies and removals of data owners never reached a restored hub](bug-recovered-changes-not-resent.md)
 - [A recovery dropped half of a policy change, or left a budget below what was spent](bug-recovery-drops-half-of-a-change.md)
 - [After a recovery, the next import published a withheld column](bug-recovery-keeps-wrong-schema.md)
 - [An approval that was refused applied when a paused follower resumed](bug-refused-approval-applies-later.md)
 - [Runs that got a definite refusal were executed and charged](bug-refused-runs-are-charged.md)
 - [A hub restore lost the results that a removal had ended while they were `delivering`](bug-removal-during-delivery-loses-result.md)
-- [A removal just after a deadline gives an exclusion two records (open)](bug-removal-during-expiry.md)
+- [A removal just after a deadline gave an exclusion two records](bug-removal-during-expiry.md)
 - [After a hub restore, a removal or a power loss refunded a partial that had been read](bug-removal-refunds-released-partial.md)
 - [`group remove` could take away the only copies of a dataset](bug-removal-takes-snapshot-copies.md)
 - [A removal that preceded every answer of a run had no witness](bug-removal-without-witness.md)
 - [After a restore, a removed data owner could export the ledger](bug-removed-data-owner-exports-after-restore.md)
+- [A removed hospital's approval integrates a request (not a bug)](bug-removed-hospital-approval.md)
 - [A removed hospital's import failed after 30 s](bug-removed-hospital-cannot-import.md)
 - [A restored hub refused a removed hospital's sync, and that hospital's next restore lost its debits](bug-removed-hospital-cannot-sync.md)
 - [The recovery of a removed hospital stopped the hub for 7 to 18 s](bug-removed-hospital-recovery-stalls-hub.md)
@@ -348,9 +366,11 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Queued runs of a revoked key were computed and charged](bug-revoked-key-is-charged.md)
 - [A revoked member could read requests from a restored hub](bug-revoked-member-reads-during-recovery.md)
 - [Queued runs of a revoked request kept executing](bug-revoked-runs-execute.md)
+- [Two checks saw only a revocation's serial numbers](bug-revoked-signer-compared-by-serial.md)
 - [On a slow link, revoking a signer made a large earlier result unreadable](bug-revoked-signer-on-slow-link.md)
 - [With the hub down, revoking several requests left some releasing](bug-revoking-several-without-hub.md)
 - [A rolling restart failed a lone costly run](bug-rolling-restart-long-job.md)
+- [round(double, n) put apparent ties in another group than DuckDB](bug-round-of-double.md)
 - [A self-join under ROW_NUMBER() lost its later rows](bug-row-number-join-rewrite.md)
 - [ORDER BY (a, b) DESC kept another row if an item was NULL](bug-row-value-order.md)
 - [One `list_runs` crashed every gateway in a loop](bug-run-list-crashes-gateways.md)
@@ -363,12 +383,13 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [One wide run made most of a later burst fail, for the year](bug-setup-time-never-recovers.md)
 - [Totals shared their simulated noise](bug-shared-replicates.md)
 - [A shared scan revealed whether it had finished by its deadline](bug-shared-scan-interrupt.md)
-- [A data owner can see the value of a strict debit that is then refunded](bug-shown-strict-value-is-refunded.md)
+- [A data owner could see the value of a strict debit that was then refunded](bug-shown-strict-value-is-refunded.md)
 - [One seed of the network campaign never ended](bug-simulated-restores-never-end.md)
 - [A patient's slope of eGFR was refused as too complex](bug-slope-too-complex.md)
 - [With slow hub disks, one finished run blocked its hospital until that run's deadline](bug-slow-hub-repeats-envelope.md)
 - [A slow link reserved the budget, run after run](bug-slow-link-reserves-budget.md)
 - [On a slow link, pulls, reports and results were repeated without end](bug-slow-links-repeat-transfers.md)
+- [Three small faults of lists, charts and LAG](bug-small-faults-of-lists-charts-and-lag.md)
 - [The difference of two small groups' means had the interval (0, 0)](bug-small-group-intervals.md)
 - [At epsilon 7, the interval of a total over many cells covered 25% of the time](bug-small-noise-interval.md)
 - [A stream of small runs kept a larger one from being sent](bug-small-runs-starve-large-run.md)
@@ -377,22 +398,31 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The estimate of sorts crashed the compiler, and limited distinct visits](bug-sort-estimate-errors.md)
 - [The interval of a quantile of sparse values covered in half of the runs](bug-sparse-quantile-interval.md)
 - [Two checker rules reported correct histories](bug-stale-supersession-and-budget-checks.md)
+- [A start under disk faults ended in a traceback](bug-start-ends-in-traceback.md)
+- [After a restore, `group status` advised starting a removed machine](bug-status-advises-removed-machine.md)
+- [A restored hospital gave up an accepted strict claim before its rows were imported again](bug-strict-claim-lost-before-import.md)
 - [A restore and a removal refunded a strict envelope that had left](bug-strict-envelope-precedes-receipt.md)
 - [A subquery over noised cells made every interval infinite](bug-subquery-infinite-intervals.md)
+- [A subquery over cells was charged, and its result could not be read](bug-subquery-over-cells-unreadable.md)
 - [A sum of no values counted as 0 in aggregates over cells](bug-sum-of-no-values.md)
+- [After the loss of every disk, a hospital forgot its datasets while every check passed](bug-total-loss-hides-datasets.md)
 - [A call outlasted `timeout_seconds` while its connection was transferring](bug-transfer-outlasts-timeout.md)
 - [IN over a series used only its first 2,001 terms](bug-truncated-series.md)
+- [TRY_CAST kept values that do not fit its type](bug-try-cast-keeps-large-values.md)
 - [A hospital's restore, and later the hub's, lost a paid result](bug-two-restores-lose-result.md)
 - [Types and functions differed from DuckDB](bug-types-and-functions.md)
 - [Uncommitted entries hid a disk from before a growth](bug-uncommitted-entries-hide-old-disk.md)
+- [A hub restore lost a strict result whose hospital still had the envelope](bug-unconfirmed-strict-delivery.md)
 - [The undo of a revoked certificate's changes left grants, and raised a budget](bug-undo-of-revoked-changes-grants.md)
 - [The undo of a revoked operator's change repeated the change that it had replaced](bug-undo-repeats-replaced-change.md)
 - [The undo brought back a named cap that a revoked data owner had removed](bug-undo-restores-named-cap.md)
 - [The hub listed the schema of an import that had been undone](bug-undone-import-is-listed.md)
 - [Stacking two counts with UNION ALL made them share the row bound](bug-union-shares-sample.md)
+- [An unquoted "Last, First" shifted the columns of a CSV file](bug-unquoted-name-shifts-columns.md)
 - [One added or reordered column excluded a hospital from every request](bug-unread-column.md)
 - [One unreadable blob ended a hub node at every start](bug-unreadable-blob-stops-node.md)
 - [An unreadable database ended a node at every start](bug-unreadable-database-stops-node.md)
+- [An import ignored a second file that it could not read](bug-unreadable-part-ignored.md)
 - [A hospital passed `group wait` before a restored hub had its receipts](bug-unsynced-hospital-is-healthy.md)
 - [Runs that were open at the upgrade of a 0.1 hub never ended while a hospital ran 0.1](bug-upgrade-leaves-runs-open.md)
 - [A patient's only value was above her own mean](bug-value-above-own-mean.md)
@@ -403,8 +433,10 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Vouches elected an empty log although the intact replica answered again](bug-vouch-passes-over-resumed-voter.md)
 - [Every replica refused a vouch that `group status` asked for](bug-vouch-refused-for-added-replica.md)
 - [Warnings used only the first hospital's schema](bug-warnings-of-one-schema.md)
+- [One patient's sum overflowed to NULL, and a tiny variance lost its digits](bug-wide-sums-and-tiny-variances.md)
 - [A request that was withdrawn after its hospitals' removal was integrated after a hub restore](bug-withdrawal-without-witness.md)
 - [A reboot left the sender's witness corrupt](bug-witness-not-truncated.md)
+- [More memory could give a node fewer workers](bug-worker-count-falls-with-memory.md)
 - [Costly runs, large results or one approval took every worker](bug-workers-all-taken.md)
 - [A budget year opened up to 5 s late](bug-year-opens-late.md)
 - [Under zCDP, a budget change rescaled past spending and reopened an exhausted cap](bug-zcdp-budget-change-rescales-spending.md)

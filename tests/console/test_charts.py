@@ -11,6 +11,7 @@ import pytest
 from playwright.sync_api import expect
 
 from riverbend.views.charts import build_chart, list_shapes
+from riverbend.views.svg import render_chart
 from tests.console.studies import approve_study, run_study, submit_study
 
 SURVIVAL_PATH = Path(__file__).parents[2] / "examples/temporal/kaplan_meier.toml"
@@ -114,3 +115,11 @@ def test_survival_curve_is_first_and_stepped(cluster, open_console, check_page, 
     for vertices in (read_lines(rika)[0], axes.lines[0].get_xydata()):
         assert all(a[0] == b[0] or a[1] == b[1] for a, b in itertools.pairwise(vertices))
         assert vertices[1][0] == vertices[2][0]
+
+
+def test_a_chart_omits_values_whose_range_overflows():
+    rows = [
+        {"k": key, "x": value} for key, value in zip("abc", (1.7e308, -1.7e308, 5), strict=True)
+    ]
+    intervals = [{"x": (row["x"], row["x"])} for row in rows]
+    assert "<svg" in render_chart(build_chart("x", rows, intervals))

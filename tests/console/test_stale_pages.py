@@ -178,3 +178,20 @@ def test_cleared_request_stays_cleared_without_the_hub(create_cluster, open_cons
     owner.get_by_label("Study b.").uncheck()
     expect(owner.locator("main")).to_contain_text("The hub did not answer", timeout=90_000)
     assert list_selected_ids(owner) == [requests[2].id]
+
+
+def test_a_pasted_parameter_is_trimmed_and_a_listed_one_is_kept(cluster, open_console):
+    parameters = {
+        "code": {"type": "text", "min": "A", "max": "Z"},
+        "prefix": {"type": "text", "values": ["E "]},
+    }
+    sql = "SELECT count(*) FROM visits WHERE diagnosis_code IN ($code, $prefix)"
+    request = approve_study(cluster, submit_study(cluster, sql=sql, parameters=parameters))
+    rika = open_console(cluster.get_profile_path("rika"))
+    rika.goto(f"requests/{request.id}")
+    rika.fill("[name='parameter:code']", "E11.9 ")
+    click_button(rika, "Start run")
+    rika.wait_for_url("**/runs/*")
+    with cluster.connect("rika") as client:
+        (run,) = client.list_runs(request_id=request.id)
+    assert run.parameters == {"code": "E11.9", "prefix": "E "}

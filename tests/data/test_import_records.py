@@ -168,6 +168,7 @@ def test_backslash_escape_in_an_imported_value_is_refused(tmp_path):
     [
         pytest.param("1,2024-01-31,A1,50\n2,2024-01-31,A1,6", id="truncated within 60"),
         pytest.param("1,2024-01-31,100,50\n", id="00100 without its zeros"),
+        pytest.param("1,2024-01-31,A1,50,\n", id="the unquoted code A1,50 and no age"),
         pytest.param("1,2024-01-31,NA,NA\n", id="sodium beside a missing number"),
         pytest.param("1,2024-01-31T23:41:07Z,A1,50\n", id="1 February in Berlin"),
     ],
@@ -214,3 +215,11 @@ def test_null_marker_of_r_in_a_verbatim_column_of_the_schema(tmp_path, age, mapp
 def test_null_marker_of_r_among_verbatim_symbols_is_refused(tmp_path):
     with pytest.raises(InvalidRequestError, match="may be a text or a missing value"):
         import_verbatim_units(tmp_path, ["K", "NA"], "NA")
+
+
+def test_unquoted_delimiter_is_not_taken_for_a_trailing_one(tmp_path):
+    content = "person,physician,value,comment\n1,{0},A1,{1}\n2,{0},A1,{1}\n"
+    assert import_values(tmp_path, TEXT, content.format("Smith", ",")) == ["A1", "A1"]
+    assert import_values(tmp_path, TEXT, content.format('"Smith, Ann"', ",")) == ["A1", "A1"]
+    with pytest.raises(InvalidRequestError, match="expected 4 fields, found 5"):
+        import_values(tmp_path, TEXT, content.format("Smith, Ann", ""))

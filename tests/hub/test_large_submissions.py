@@ -32,6 +32,8 @@ def test_a_run_list_is_read_in_pages_of_bounded_size(create_cluster):
         run_ids = [rika.submit_run(request_id, {"codes": codes}).id for _ in range(40)][::-1]
         assert [run.id for run in rika.list_runs()] == run_ids
         assert [run.id for run in rika.list_runs(before=run_ids[1], limit=30)] == run_ids[2:32]
+        assert [run.id for run in rika.list_runs(before=run_ids[1][:12], limit=1)] == [run_ids[2]]
+        assert not rika.list_requests(before=request_id[:12])
 
 
 def test_a_page_of_runs_has_about_one_mebibyte():

@@ -68,3 +68,10 @@ def test_a_rounded_double_is_a_key(sql, snapshot):
 )
 def test_a_null_keeps_its_type(sql, snapshot):
     assert_equals_duckdb(sql, compile_sql(sql, 1000), snapshot)
+
+
+@pytest.mark.parametrize("arguments", ["age > 0, 1, 5", "age, 1, true"])
+def test_the_default_of_lag_takes_the_type_of_its_value(arguments, snapshot):
+    sql = f"""SELECT count_if(x::INT = 1) FROM
+        (SELECT lag({arguments}) OVER (PARTITION BY patient_id ORDER BY visit_id) x FROM visits)"""
+    assert_equals_duckdb(sql, compile_sql(sql), snapshot)

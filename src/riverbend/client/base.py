@@ -249,6 +249,7 @@ class BaseClient:
         """
         check_count(limit, "limit", hub_calls.MAX_PAGE_SIZE)
         author = author and author.lower()
+        before = before and await self.resolve_id("request", before)
         rows = await self.call_hub(
             hub_calls.ListRequests(state, author, decision, before, limit, search)
         )

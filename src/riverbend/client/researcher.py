@@ -393,6 +393,7 @@ class ResearcherClient(BaseClient):
         """Return one's runs, newest first. before is the last id of the previous page."""
         check_count(limit, "limit", hub_calls.MAX_PAGE_SIZE)
         request_id = request_id and await self.resolve_id("request", request_id)
+        before = before and await self.resolve_id("run", before)
         rows = self._iterate_runs(request_id, before, limit)
         return models.ModelList(
             [models.build_run(row.id, decode(row.run, RunDocument), row) async for row in rows]

@@ -79,6 +79,12 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
         for name, value in form.items()
         if name.startswith(_PARAMETER_PREFIX)
     }
+    if padded_names := [name for name, value in parameters.items() if value != value.strip()]:
+        # Import trims every text, so a pasted space would match nothing. A listed value is exact.
+        domains = (await page.client.get_request(request_id)).document.draft.statistic.parameters
+        for name in padded_names:
+            if name in domains and domains[name].values is None:
+                parameters[name] = parameters[name].strip()
     question = (request_id, parameters, None, form.get("epsilon") or None)
     # The form has a nonce, so sending the same form again returns the same run.
     key = hashlib.sha256(encode(form)).hexdigest()

@@ -152,12 +152,20 @@ def _count_fields(header: list[str], delimiter: str, first_rows: str) -> int:
     records = list(itertools.islice(reader, _HEADER_SEARCH_RECORD_COUNT))
     field_counts = {len(record) for record in records if "".join(record).strip("- ")}
     if len(header) not in field_counts:
-        last_fields = {record[-1].strip() for record in records if len(record) == len(header) + 1}
-        if last_fields == {""}:
+        long_records = [record for record in records if len(record) == len(header) + 1]
+        last_fields = {record[-1].strip() for record in long_records}
+        if last_fields == {""} and not _has_split_text(header, long_records):
             return len(header) + 1
         if len(header) - 1 in field_counts and not header[-1].strip():
             return len(header) - 1
     return len(header)
+
+
+def _has_split_text(header: list[str], records: list[list[str]]) -> bool:
+    """Return whether each record seems to have an unquoted delimiter, as in `Smith, Ann`."""
+    return not any(name.startswith(" ") for name in header) and all(
+        any(re.match(r" [^\W\d]", field) for field in record[1:]) for record in records
+    )
 
 
 def _transcode_stream(stream: Any, encoding: str) -> pa.NativeFile:

@@ -248,7 +248,8 @@ def _clip_intervals(
 
 
 def _is_finite(value: object) -> bool:
-    return isinstance(value, int | float) and not isinstance(value, bool) and math.isfinite(value)
+    """Return whether value is a number around which an axis does not overflow."""
+    return isinstance(value, int | float) and not isinstance(value, bool) and abs(value) < 1e300
 
 
 def _is_ordered(values: Sequence[object]) -> bool:
