@@ -428,7 +428,7 @@ class HubLossInjector(NetworkFaultInjector):
 
     def restore_random_owner(self):
         owner = self._random.choice(self._deployment.owners)
-        self._deployment.restore_backup(owner, self._backups[owner][0])
+        self._deployment.restore_backup(owner, self._random.choice(self._backups[owner]))
 
     def restore_first_hub_backup(self):
         self._simulation.path_counts["hub restored after a hospital had recovered"] += 1

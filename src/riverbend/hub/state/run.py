@@ -78,5 +78,5 @@ def build_loss_error(run_id: str) -> ConflictError:
     """Return the refusal to read or repeat a run whose result the hub has lost."""
     return ConflictError(
         f"{LOST_RESULT_MESSAGE} that run {run_id} may have had, and does not compute it again; "
-        "its debits stay charged, and a run with another idempotency_key is charged anew"
+        "any debits stay charged, and a run with another idempotency_key is charged anew"
     )
