@@ -125,6 +125,9 @@ class FakeWorkerTemplate:
     async def start_child(self):
         return FakeWorker()
 
+    def get_process_id(self, worker):
+        return 0
+
     def kill_child(self, worker):
         asyncio.get_running_loop().simulation.path_counts["worker killed"] += 1
         worker.close()

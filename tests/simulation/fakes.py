@@ -196,6 +196,7 @@ def install_fakes(simulation):
         "owner.node.SnapshotStore": FakeSnapshotStore,
         "owner.compute.driver.random": SimpleNamespace(SystemRandom=lambda: simulation.random),
         "owner.compute.driver.time": SimpleNamespace(monotonic=lambda: simulation.now),
+        "owner.compute.supervisor.read_available_bytes": lambda _: float("inf"),
         "owner.node.ChildTemplate": FakeWorkerTemplate,
         # A simulation is shorter than the real timeout.
         "owner.compute.supervisor._SILENCE_SECONDS": 1.0,
