@@ -24,7 +24,10 @@ before the kept one stay revoked by a limit of the present time. Cost: the refus
 into the restored directory, as the procedure now says, prevents it. Without that step it is an expected failure: a key signed after a lost revocation has the same bytes
 as one signed before it under another clock, and access control ranks above availability.
 
-If that step is skipped, the lost history has both revoked and signed again, and the clock is behind that revocation, the key is still spared. The authority then has
+A further tester found that `--keep-newest-key` then revoked the key in use if the directory had no record of it. So a rotation's limit is written only once, and only if the record
+has an earlier key and the kept one is not revoked. A backup from within an unfinished rotation still takes that rotation's key for the newest.
+
+If the copy of the list is skipped, the lost history has both revoked and signed again, and the clock is behind that revocation, the key is still spared. The authority then has
 no byte that tells how high the lost limit was.
 
 **Test.** `tests/deploy/test_revocation_finality.py`:

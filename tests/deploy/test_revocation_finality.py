@@ -293,3 +293,21 @@ def test_a_rotation_works_after_the_authority_has_lost_others(
     revocations = merge_lists(authority, *lists)
     outcomes = [revocations.is_revoked(read_identity(item)) for item in certificates]
     assert outcomes == [True] * lost_rotation_count + [False]
+
+
+@pytest.mark.parametrize("earlier_rotation_count", [0, 1])
+@pytest.mark.parametrize("has_published_list", [False, True])
+def test_a_rotation_without_a_record_of_the_new_key_spares_that_key(
+    authority, tmp_path, earlier_rotation_count, has_published_list
+):
+    for index in range(earlier_rotation_count + 1):
+        authority.sign_request(create_request(tmp_path / str(index)), allow_new_key=True)
+        authority.revoke_certificates("rika", keep_newest_key=True)
+    lost = copy_authority(authority, tmp_path / "lost")
+    current = lost.sign_request(create_request(tmp_path / "current"), allow_new_key=True)
+    if has_published_list:
+        lost.revoke_certificates("rika", keep_newest_key=True)
+        shutil.copy(lost.revocation_list_path, authority.revocation_list_path)
+    assert authority.revoke_certificates("rika", keep_newest_key=True) == 0
+    revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
+    assert not revocations.is_revoked(read_identity(current))

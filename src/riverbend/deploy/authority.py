@@ -289,7 +289,8 @@ class CertificateAuthority:
             if not (member_names := [item.name for item in members if item.group == group]):
                 raise NotFoundError(f"no certificate was issued to a member of {group!r}")
             names, subjects = (*names, *member_names), [*subjects, f"O={group}"]
-        additions, revocations, limit_by_subject = [], self._read_revocations(), {}
+        additions, revocations = [], self._read_revocations()
+        limit_by_subject: dict[str, int] = {}
         # An unrecorded certificate may have been issued at an earlier limit.
         earlier_limit = max(revocations.issue_limits.values(), default=0)
         issue_limit = max(time.time_ns() + _CLOCK_MARGIN_NANOSECONDS, earlier_limit + 1)
@@ -300,11 +301,7 @@ class CertificateAuthority:
             issue_limit = max(issue_limit, *(read_issue_time(c.serial_number) + 1 for c in issued))
             kept_key = _get_newest_key(name, issued) if keep_newest_key else None
             if kept_key:
-                kept = [item for item in issued if read_identity(item).public_key == kept_key]
-                issue_times = [read_issue_time(item.serial_number) for item in kept]
-                # No later rotation overrides this limit.
-                limit_by_subject[f"CN={name}"] = min(time.time_ns(), *issue_times)
-                limit_by_subject[format_rotation_subject(name, kept_key)] = issue_limit
+                limit_by_subject |= _build_rotation_limits(issued, revocations, issue_limit)
             for certificate in issued:
                 if (key := read_identity(certificate).public_key) == kept_key:
                     continue
@@ -422,6 +419,24 @@ def _get_newest_key(name: str, issued: list[x509.Certificate]) -> bytes:
             "again; sign a new key with --new-key first"
         )
     return keys[-1]
+
+
+def _build_rotation_limits(
+    issued: list[x509.Certificate], revocations: RevocationList, issue_limit: int
+) -> dict[str, int]:
+    """Return the issue limits that complete the rotation to the last key of issued.
+
+    Without an open rotation there are none: a restored directory can lack the key that is in use.
+    """
+    newest = read_identity(issued[-1])
+    kept = [item for item in issued if read_identity(item).public_key == newest.public_key]
+    first_time = min(read_issue_time(item.serial_number) for item in kept)
+    subject = format_rotation_subject(newest.name, newest.public_key)
+    is_open = len(kept) < len(issued) and subject not in revocations.issue_limits
+    if not is_open or not first_time or newest.public_key in revocations.public_keys:
+        return {}
+    # No later rotation overrides the first limit.
+    return {f"CN={newest.name}": min(time.time_ns(), first_time), subject: issue_limit}
 
 
 def _build_revoked_key_error(name: str) -> ConflictError:
