@@ -15,7 +15,10 @@ of squares, which cancel. Only doubles in a group were shifted toward 0 first.
   The sum itself is then the largest value of its type, which compares and clamps as the true sum does.
 - A window shifts and scales by its partition. Its offset is the partition's value nearest 0, or 0 between signs: the minimum would cost every frame its digits
   after one negative outlier.
-- Integers and decimals whose products can pass 5.5e11 units are shifted like doubles.
+- In a group, an integer or a decimal that can pass 2^20 units has its minimum subtracted, exactly.
+
+**A regression of that fix.** It first converted such decimals to doubles, and covered joins too. An independent model tester of SQL found that a deviation of OMOP's laboratory values over a
+join then ran in DuckDB, and missed the default deadline. Over pairs of rows, only a sum or mean of doubles now gets the fix; the rest still provides for 4,096 terms and is not shifted.
 
 **What remains.** Each has an expected failure in `tests/query/test_sql_known_differences.py`. Arithmetic on a sum or count of over 4,096 rows can still pass 64 bits, and is then NULL.
 
@@ -26,9 +29,10 @@ of squares, which cancel. Only doubles in a group were shifted toward 0 first.
 | Leave out patients with more rows | It changes answers that are right now |
 | A double beside every exact expression, or 128-bit kernels | It would be right, and was not built |
 
-A variance still loses its digits in a correlated subquery, and in a frame whose spread is a millionth of its distance from the partition's offset. An offset for each frame needs
+A variance still loses its digits in a correlated subquery, for decimals also in a window or over pairs, and in a frame whose spread is a millionth of its distance from the partition's offset. An offset for each frame needs
 every pair of rows, which is padded to seconds. DuckDB's own method depends on the order of its terms, and so on other patients.
 
-**Cost.** Two or three more sums for such a sum or mean, and two window functions for such a variance.
+**Cost.** Two or three more sums for such a sum or mean, and one or two window functions for such a variance. That lowers the limit on stored rows of 6 of that tester's
+107 statistics, all with a variance or regression in a window or a subquery, to 32,768 or 16,384.
 
 **Tests.** `tests/query/test_sql_wide_sums.py`.

@@ -15,6 +15,7 @@ from riverbend.owner.compute import supervisor, tasks
 from riverbend.owner.compute.memory_shares import (
     MAX_WORKER_BYTES,
     choose_worker_count,
+    divide_available_memory,
     divide_memory,
 )
 from riverbend.storage.snapshot import open_snapshot
@@ -84,6 +85,11 @@ def test_plan_is_refused_only_while_other_programs_hold_its_memory(study, monkey
             assert await study.compute_values(workers, large_task) == expected != []
 
     asyncio.run(run_worker())
+
+
+@pytest.mark.parametrize("available_bytes", [0, GIB, 10 * GIB])
+def test_full_machine_leaves_every_worker_enough_for_an_ordinary_plan(available_bytes):
+    assert min(divide_available_memory(128 * GIB, available_bytes, 32)) == 384 << 20
 
 
 def test_memory_that_the_workers_hold_counts_as_available(tmp_path):

@@ -25,3 +25,17 @@ def test_review_states_a_deadline_exactly_if_the_default_is_too_short(is_version
     match = re.search(r"deadline of at least (\d+) s", " ".join(review_plan(plan, SCHEMA).warnings))
     assert bool(match) == (wait_seconds > 30) == is_version_1
     assert not match or wait_seconds + 1 < int(match[1]) < wait_seconds + 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a hospital knows its slot")
+def test_review_states_a_deadline_if_one_hospitals_padding_has_outgrown_the_default():
+    plan = compile_statistic(make_statistic(PAIR_SQL.format("median")), SCHEMA)
+    answers = []
+    for overrun_count in (0, 2):
+        hospital = HospitalModel()
+        work = hospital.submit_run(Slot(plan.patient_seconds, 1, overrun_count=overrun_count), 0.01)
+        hospital.run_for(30)
+        answers.append(hospital.get_wait(work) < 30)
+    # Otherwise the first is charged for a result that lacks the second.
+    is_stated = "deadline of at least" in " ".join(review_plan(plan, SCHEMA).warnings)
+    assert answers[0] == answers[1] or is_stated

@@ -45,6 +45,13 @@ def test_exact_arithmetic_on_a_sum_past_64_bits(tmp_path):
     assert_same_patients("sum(total_cost * 2000000) + 1 > 0", write_patient(5000, tmp_path))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pairs get no second sum")
+def test_an_overflow_of_an_exact_sum_over_many_pairs(tmp_path):
+    sql = """SELECT count(*) FROM (SELECT 1 FROM visits a JOIN visits b USING (patient_id)
+        GROUP BY patient_id HAVING sum((a.total_cost + b.total_cost) * 1000000) > 0)"""
+    assert_equals_duckdb(sql, compile_sql(sql), write_patient(100, tmp_path))
+
+
 def test_an_overflow_of_a_sum_over_many_rows(tmp_path):
     assert_same_patients("sum(total_cost * 2000000) > 0", write_patient(5000, tmp_path))
 

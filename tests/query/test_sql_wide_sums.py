@@ -4,8 +4,11 @@ from decimal import Decimal
 
 import pytest
 
+from riverbend.model.schema import load_schema
+from riverbend.query.analysis.patient_time import compute_min_deadline_seconds
+from riverbend.query.compiler import compile_statistic
 from tests.query.generator import generate_rows, write_rows
-from tests.query.harness import compile_sql
+from tests.query.harness import compile_sql, make_statistic
 from tests.query.test_sql_known_differences import assert_same_patients, write_patient
 from tests.query.test_sql_shapes import assert_equals_duckdb
 
@@ -32,6 +35,7 @@ def large_snapshot(tmp_path_factory):
         "sum(total_cost * 2e8 - hba1c) > 9.9e18",
         "var_pop(age * 43000000 // 46 + (hba1c > 6.4)::INT) BETWEEN 0.2 AND 0.3",
         "covar_pop(total_cost, hba1c * 2000) = 0",
+        "covar_pop(total_cost - hba1c, hba1c / 7e3) BETWEEN -3.572e-7 AND -3.571e-7",
     ],
 )
 def test_aggregate_over_many_rows_passes_64_bits(condition, large_snapshot):
@@ -48,6 +52,16 @@ def test_sum_of_doubles_over_many_pairs(tmp_path):
     sql = """SELECT count(*) FROM (SELECT 1 FROM visits a JOIN visits b USING (patient_id)
         GROUP BY patient_id HAVING sum((a.total_cost + b.total_cost) * 3e6 - a.hba1c) > 5e19)"""
     assert_equals_duckdb(sql, compile_sql(sql), write_patient(1000, tmp_path))
+
+
+@pytest.mark.parametrize("function", ["sum", "avg", "stddev"])
+def test_aggregate_of_a_wide_decimal_over_pairs_fits_the_default_deadline(function):
+    sql = f"""SELECT count(*) FROM (SELECT {function}(value_as_number) AS x
+        FROM drug_exposure d JOIN measurement m USING (person_id)
+        WHERE measurement_date >= drug_exposure_start_date
+        GROUP BY person_id, drug_exposure_start_date) WHERE x > 1"""
+    plan = compile_statistic(make_statistic(sql), load_schema("omop"))
+    assert not plan.duckdb_reason and compute_min_deadline_seconds(plan.patient_seconds) < 25
 
 
 def test_bounds_clamp_a_sum_past_64_bits(large_snapshot):

@@ -34,11 +34,15 @@ def divide_memory(memory_bytes: int, worker_count: int) -> tuple[int, ...]:
 def divide_available_memory(
     memory_bytes: int, available_bytes: float, worker_count: int
 ) -> tuple[int, ...]:
-    """Like divide_memory, if other programs leave the workers only available_bytes."""
+    """Like divide_memory, if other programs leave the workers only available_bytes.
+
+    Each worker keeps enough for an ordinary plan, so that a full machine still answers those.
+    """
+    min_bytes = min(*divide_memory(memory_bytes, worker_count), _ORDINARY_PLAN_BYTES)
     if available_bytes < memory_bytes * _WORKERS_SHARE:
         # Rounded, so that no plan's need can be tuned to a small change of available_bytes.
         memory_bytes = int(available_bytes // _STEP_BYTES * _STEP_BYTES / _WORKERS_SHARE)
-    return divide_memory(memory_bytes, worker_count)
+    return tuple(max(share, min_bytes) for share in divide_memory(memory_bytes, worker_count))
 
 
 def choose_worker_count(memory_bytes: int, core_count: int) -> int:

@@ -19,7 +19,7 @@ from riverbend.model.expressions import (
 from riverbend.model.relations import Aggregate, SortKey, WindowFunction
 from riverbend.model.schema import MAX_SCALE
 from riverbend.query import builders as build
-from riverbend.query.analysis.cardinality import evaluate_bound
+from riverbend.query.analysis.cardinality import ROW_COUNT, evaluate_bound
 from riverbend.query.analysis.domains import Domain
 from riverbend.query.analysis.overflow import CHECKED_ROW_COUNT
 from riverbend.query.binder.aggregate_calls import AggregateCall
@@ -34,10 +34,12 @@ _MIN_SUM_SCALE, _MAX_SUM_SCALE = 6, 60
 _MAX_TERM = 5e11
 # A limb of 46 bits cannot overflow over MAX_PATIENT_ROW_COUNT rows. Limbs cover values up to 2e55.
 _LIMB_BITS, _MAX_SUMMED_BITS = 46, 184
-# Before version 3, the highest limb may be this much larger, which suffices for 4,096 rows.
+# The highest limb may be this much larger in a sum over CHECKED_ROW_COUNT rows.
 _MAX_LIMB_EXCESS = 32
 # An interpolated quantile of decimals is rounded to this many more places than they have.
 _INTERPOLATED_PLACES = 6
+# Up to this many units, a square's rounding error is below 1e-4 square units.
+_MIN_SHIFTED_MAGNITUDE = 2**20
 _UNITS = ValueType("decimal", 0)
 
 
@@ -157,7 +159,9 @@ class AggregateLowering:
             order_by = (SortKey(frequency, descending=True), *order_by)
         return self.add_aggregate("first", value, condition=condition, order_by=order_by)
 
-    def _add_sum(self, value: Expression, condition: Expression | None) -> Expression:
+    def _add_sum(
+        self, value: Expression, condition: Expression | None, covers_pairs: bool = False
+    ) -> Expression:
         if value.type != DOUBLE or self._block.level != "patient":
             return self.add_aggregate("sum", value, condition=condition)
         compilation = self._block.compilation
@@ -168,11 +172,13 @@ class AggregateLowering:
         if (scale := _choose_scale(magnitude)) >= _MIN_SUM_SCALE:
             return self._add_fixed_point_sum(value, condition, scale)
         estimate = compilation.checks.overflow.find_magnitude(value, self._block.relation)
-        return self._add_limb_sums(value, condition, min(magnitude, estimate))
+        return self._add_limb_sums(
+            value, condition, min(magnitude, estimate), self._count_max_rows(covers_pairs)
+        )
 
-    def _count_max_rows(self) -> int:
+    def _count_max_rows(self, covers_pairs: bool = False) -> int:
         """Return the most terms of one sum that the compiler provides for."""
-        if self._block.is_before_version_3:
+        if self._block.is_before_version_3 or (self._has_pairs() and not covers_pairs):
             return CHECKED_ROW_COUNT
         bound = self._block.compilation.cardinalities.count_rows(self._block.relation)
         return min(evaluate_bound(bound, MAX_PATIENT_ROW_COUNT), MAX_PATIENT_RELATION_ROWS)
@@ -199,12 +205,12 @@ class AggregateLowering:
         return result
 
     def _add_limb_sums(
-        self, value: Expression, condition: Expression | None, magnitude: float
+        self, value: Expression, condition: Expression | None, magnitude: float, row_count: int
     ) -> Expression:
         """Sum a double whose range suits no one scale, as 64-bit limbs and a fraction."""
         totals, bits, excess = [], _LIMB_BITS, _MAX_LIMB_EXCESS
-        if not self._block.is_before_version_3:
-            bits, excess = min(bits, 63 - (self._count_max_rows() - 1).bit_length()), 1
+        if row_count > CHECKED_ROW_COUNT:
+            bits, excess = min(bits, 63 - (row_count - 1).bit_length()), 1
         units = (2.0**exponent for exponent in reversed(range(bits, _MAX_SUMMED_BITS, bits)))
         for unit in (build.make_constant(item) for item in units if item * excess < magnitude):
             limb = build.make_operation("round", DOUBLE, build.make_divide(value, unit))
@@ -241,7 +247,7 @@ class AggregateLowering:
             if self._block.level == "patient":
                 raise RefusalError("for one patient's rows, write exp(sum(ln(value)))")
             return self.add_aggregate(name, build.make_cast(value, DOUBLE), condition=condition)
-        total = self._add_sum(value, condition)
+        total = self._add_sum(value, condition, covers_pairs=True)
         if name == "sum" and self._rounds_terms(value):
             product = build.make_multiply(
                 self.add_aggregate("min", value, condition=condition),
@@ -355,13 +361,31 @@ class AggregateLowering:
 
         inference.known_ranges[result] = infer_range
 
+    def _shift_exact_value(self, value: Expression, condition: Expression | None) -> Expression:
+        """Subtract its group's minimum from an integer or a decimal whose square would round."""
+        block, overflow = self._block, self._block.compilation.checks.overflow
+        if block.level != "patient" or block.is_before_version_3 or self._keys is None:
+            return value
+        magnitude = overflow.find_magnitude(value, block.relation)
+        if self._has_pairs() or not _MIN_SHIFTED_MAGNITUDE < magnitude < build.MAX_INTEGER / 2:
+            return value
+        output = block.compilation.create_column("min", value.type)
+        low = block.add_window(WindowFunction(output, "min", value, condition), self._keys)
+        return build.make_subtract(value, low)
+
+    def _has_pairs(self) -> bool:
+        """Tell whether the rows are pairs, for which further operators take seconds of padding."""
+        return (
+            self._block.compilation.cardinalities.count_rows(self._block.relation) >= ROW_COUNT**2
+        )
+
     def _normalize_value(
         self, value: Expression, condition: Expression | None
     ) -> tuple[Expression, Expression | None]:
         """Shift a double to 0 to avoid cancellation. Also return each group's unit, if any."""
         block = self._block
         if not self._rounds_terms(value):
-            return value, None
+            return self._shift_exact_value(value, condition), None
         domain = block.compilation.inference.infer_domain(value, block.relation, condition)
         keys = self._partition_by if self._keys is None else self._keys
         if keys is None:
@@ -400,18 +424,13 @@ class AggregateLowering:
     ) -> Expression:
         count = self._count_values(first, condition)
         block, overflow = self._block, self._block.compilation.checks.overflow
-        is_large = overflow.may_sum_overflow(
-            build.make_multiply(first, second), block.relation, MAX_PATIENT_RELATION_ROWS
-        )
-        if is_large and block.level == "patient" and not block.is_before_version_3:
-            # Their products could overflow or cancel, so they are normalized like doubles.
-            first, second = build.make_cast(first, DOUBLE), build.make_cast(second, DOUBLE)
         first, first_unit = self._normalize_once(first, condition)
         second, second_unit = self._normalize_once(second, condition)
         # Doubles keep n * sum(x * y) - sum(x) * sum(y) from overflowing; it is exact below 2**53.
         # Decimals enter it as their integer representations, so that equal values give exactly 0.
         product = build.make_multiply(first, second)
-        if block.checks_overflow and overflow.may_sum_overflow(product, block.relation):
+        row_count = max(self._count_max_rows(), CHECKED_ROW_COUNT)
+        if block.checks_overflow and overflow.may_sum_overflow(product, block.relation, row_count):
             first, second = build.make_cast(first, DOUBLE), build.make_cast(second, DOUBLE)
             product = build.make_multiply(first, second)
         sums = [self._add_sum(value, condition) for value in (first, second, product)]
