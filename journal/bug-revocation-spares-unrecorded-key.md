@@ -25,7 +25,8 @@ into the restored directory, as the procedure now says, prevents it. Without tha
 as one signed before it under another clock, and access control ranks above availability.
 
 A further tester found that `--keep-newest-key` then revoked the key in use if the directory had no record of it. So a rotation's limit is written only once, and only if the record
-has an earlier key and the kept one is not revoked. A backup from within an unfinished rotation still takes that rotation's key for the newest.
+has an earlier key and the kept one is not revoked. A backup from within an unfinished rotation still takes that rotation's key for the newest. A renewal also
+records the certificate that it was given, which the kept key's limit would otherwise revoke.
 
 If the copy of the list is skipped, the lost history has both revoked and signed again, and the clock is behind that revocation, the key is still spared. The authority then has
 no byte that tells how high the lost limit was.

@@ -311,3 +311,13 @@ def test_a_rotation_without_a_record_of_the_new_key_spares_that_key(
     assert authority.revoke_certificates("rika", keep_newest_key=True) == 0
     revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
     assert not revocations.is_revoked(read_identity(current))
+
+
+def test_a_rotation_spares_the_unrecorded_certificate_that_was_renewed(authority, tmp_path):
+    authority.sign_request(create_request(tmp_path / "old"))
+    lost = copy_authority(authority, tmp_path / "lost")
+    installed = lost.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
+    authority.renew_certificate(installed)
+    assert authority.revoke_certificates("rika", keep_newest_key=True) == 1
+    revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
+    assert not revocations.is_revoked(read_identity(installed))

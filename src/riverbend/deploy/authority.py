@@ -269,9 +269,7 @@ class CertificateAuthority:
         if self._read_revocations().is_revoked(read_identity(certificate)):
             raise _build_revoked_key_error(subject.name)
         self._check_key_is_not_revoked(subject.name, public_key)
-        # A restored directory can lack the issue limit that certificate was signed above.
-        min_issue_time = read_issue_time(certificate.serial_number)
-        return self._issue_certificate(subject, public_key, validity_days, min_issue_time)
+        return self._issue_certificate(subject, public_key, validity_days, certificate)
 
     @_hold_lock
     def revoke_certificates(
@@ -356,7 +354,7 @@ class CertificateAuthority:
         subject: Subject,
         public_key: Ed25519PublicKey,
         validity_days: int,
-        min_issue_time: int = 0,
+        renewed: x509.Certificate | None = None,
     ) -> x509.Certificate:
         if not 0 < validity_days <= _ROOT_VALIDITY.days:
             raise InvalidRequestError(
@@ -369,7 +367,9 @@ class CertificateAuthority:
         # A clock that was set back must not issue a certificate that is already revoked.
         revocations, key = self._read_revocations(), public_key.public_bytes_raw()
         issue_limit = revocations.get_issue_limit(subject.name, subject.group, key)
-        issue_time = max(time.time_ns(), issue_limit, min_issue_time)
+        # A restored directory can lack both renewed and the issue limit that it was signed above.
+        renewed_time = read_issue_time(renewed.serial_number) if renewed else 0
+        issue_time = max(time.time_ns(), issue_limit, renewed_time)
         certificate = (
             _start_certificate(
                 _encode_subject(subject), self._certificate.subject, public_key, validity
@@ -385,7 +385,9 @@ class CertificateAuthority:
         issued = self.list_certificates(subject.name)
         # A renewal does not make its key the newest.
         ends = [index + 1 for index, item in enumerate(issued) if item.public_key() == public_key]
-        issued.insert(max(ends, default=len(issued)), certificate)
+        index = max(ends, default=len(issued))
+        unrecorded = [renewed] if renewed and renewed not in issued else []
+        issued[index:index] = [*unrecorded, certificate]
         record = b"".join(item.public_bytes(_PEM) for item in issued)
         replace_file(self._get_record_path(subject.name), record)
         return certificate
