@@ -13,6 +13,7 @@ Two independent model testers found that decided requests were lost in the same 
 Another found it of the debits that were open at the upgrade from 0.1 or 0.2, so those are fetched as well. Earlier settled ones were left out at first,
 since the backup that the upgrade requires has them, but an older backup then lost them. They are now fetched too, newest first. That is a warning and not a problem,
 so that a year of results does not delay an upgrade. An escrow debit's copy is dated by its settlement, or a hub restored to the upgrade would get all of them back.
+A model reviewer found that search quadratic after a recovery under 0.2, whose settlements follow all of its debits. It now skips recovered debits and reads at most 1,000 records.
 On real processes, 30 of 30 results of 0.2 survived a restore of an older backup.
 
 **What remains.** A restore of the hub before that has finished. No disk then has the partial.

@@ -11,7 +11,10 @@ gave `ConflictError` for good, and the debit stayed.
 earlier leader can have it refunded. A run waits for an accepted strict claim until it arrives or its owner is excluded. So the hub uses the partial unless a witness has
 that exclusion or the owner is removed. Unlike a confirmed partial, it refutes no result.
 
-**Cost.** If a leader that never sent the envelope was replaced, and the hospital was removed before the restore, the debit is no longer refunded.
+**Wrong guess.** At first every envelope of another process counted as sent. A model reviewer showed that this sent one that had never left, and kept a removed hospital charged.
+The leader now asks the running replicas first (`test_a_hub_restore_sends_no_strict_envelope_that_an_earlier_leader_withheld`).
+
+**Cost.** If the only replica that knows is down then, the envelope may be in a result that was read, or may never have left. The result ranks first, so a removed hospital stays charged.
 
 **Why not for escrow.** A held escrow debit's envelope may have been accepted, or have been late and excluded before a witness committed that. Every disk is
 equal in the two histories, and a rebuilt result would change in one of them. That run stays lost.

@@ -450,6 +450,24 @@ def test_the_partial_of_a_debit_that_was_settled_before_the_upgrade_is_kept(is_s
     assert released.list_positions(later_position) == [position] * is_strict
 
 
+def test_keeping_an_earlier_partial_takes_no_longer_with_a_distant_settlement():
+    def count_steps(debit_count):
+        owner, steps = RestoreHarness(is_upgraded=False).owner, []
+        position = owner.state.ledger.position + 1
+        for index in range(debit_count):
+            assert owner.hold(str(index), 1) == "held"
+        owner.answer_claims()
+        owner.apply(commands.UpgradeRules)
+        partial = ReturnedPartial(Signed(b"run", b"", b""), 1, b"partial")
+        database = owner.state.store.execute("SELECT 1").connection
+        database.set_progress_handler(lambda: steps.append(1), 100)
+        owner.state.apply(0, encode(commands.KeepPartials(((position, partial),))))
+        assert owner.state.debits.released_partials.list_positions(position) == [position]
+        return len(steps)
+
+    assert count_steps(4000) < 1.5 * count_steps(1200)
+
+
 def test_the_partial_of_a_debit_that_is_open_at_the_upgrade_is_kept():
     owner = RestoreHarness(is_upgraded=False).owner
     owner.hold("run")

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from riverbend import ConflictError, UnavailableError
 from riverbend.owner.leader.hub_link import FRESHNESS_SECONDS
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import compute_request_id
-from riverbend.protocol.encoding import encode
+from riverbend.protocol.encoding import decode, encode
 from tests.simulation.fakes import SNAPSHOT_IDS, FakeCredentials
 from tests.simulation.hub_loss_campaign import HubLossChecker, HubLossWorkload
 from tests.simulation.network_campaign import wait_until
@@ -19,6 +20,7 @@ from tests.simulation.test_envelope_scenarios import (
     OWNER,
     has_answer,
     has_envelope,
+    is_report,
     open_scenario,
 )
 
@@ -109,6 +111,38 @@ def test_a_strict_result_survives_a_restore_before_its_delivery_is_confirmed(
     status = call_hub(scenario, *read)
     assert (status.answers, status.partials) == (expected.answers, expected.partials)
     assert not deployment.get_leader_state(OWNER).debits.outbox
+
+
+def test_a_hub_restore_sends_no_strict_envelope_that_an_earlier_leader_withheld(scenario):
+    deployment, workload = scenario.deployment, scenario.workload
+    scenario.run_task(workload.set_policy(OWNER, {"escrow_allowance": 0}))
+    backup, group = deployment.create_backup("hub"), deployment.groups[OWNER]
+
+    def has_settled_debit():
+        outboxes = (node.state.debits.outbox for node in deployment.list_nodes(OWNER))
+        return any(debit.is_settled for outbox in outboxes for debit in outbox.values())
+
+    scenario.is_lost = lambda body: is_report(body) and has_settled_debit()
+    _, read = execute_run(scenario, (DATASET,))
+    assert has_settled_debit()
+    leader, sent_bodies = group.find_leader(), []
+    for node in deployment.list_nodes(OWNER):
+        node.hub.call = AsyncMock(side_effect=UnavailableError("the hospital is cut off"))
+    leader.pause()
+    scenario.simulation.run_for(3)
+    leader.resume()
+    scenario.is_lost = sent_bodies.append
+    scenario.simulation.run_for(1)
+    assert group.find_leader() is not leader
+    scenario.run_task(workload.set_membership(OWNER, is_removed=True))
+    scenario.simulation.run_for(10)
+    deployment.restore_backup("hub", backup)
+    for node in deployment.list_nodes(OWNER):
+        del node.hub.call
+    scenario.simulation.run_for(30)
+    reports = [decode(body, hub_calls.Report) for body in sent_bodies if is_report(body)]
+    assert not any(report.lost_records.is_unconfirmed for report in reports)
+    assert deployment.get_leader_state(OWNER).debits.find_state(read.run_id) == "voided"
 
 
 def test_a_hospital_is_unhealthy_until_it_has_fetched_its_partials(scenario, monkeypatch):

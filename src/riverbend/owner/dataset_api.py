@@ -191,6 +191,7 @@ class DatasetApi:
             time.time(),
             self._workers.memory_shares,
             self._peers.reaches_hub(),
+            self._peers.list_own_unsent_positions(),
         )
 
     async def _read_chunk(self, _caller: Identity, call: tasks.ReadSnapshotChunk) -> bytes:

@@ -74,6 +74,7 @@ class OwnerNode(Node):
         )
         self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
         self.peers.reaches_hub = self._reaches_hub
+        self.peers.list_own_unsent_positions = self.debit_queue.list_unsent_positions
         self._api = OwnerApi(self.state, self.replica, self.credentials)
         self._api.register_calls(self.service)
         self._dataset_api = DatasetApi(
@@ -263,7 +264,7 @@ class OwnerNode(Node):
             self.credentials,
             self.compute,
             self.debit_queue,
-            self.peers.list_clocks,
+            self.peers,
             self._run_results,
             answered_at,
         )

@@ -128,6 +128,13 @@ class DebitQueue:
             self._replica.propose(encode(command)).add_done_callback(discard_outcome)
         self._deferred_commands.clear()
 
+    def list_unsent_positions(self) -> tuple[int, ...]:
+        """Return the strict debits whose envelope this replica knows not to have left."""
+        debits = (
+            debit for debit in self._state.debits.outbox.values() if not debit.entry.is_escrow
+        )
+        return tuple(debit.position for debit in debits if not self.sender.may_have_left(debit))
+
     def check_refusals(self) -> None:
         """Answer for the envelopes of this process whose refusal another leader has committed."""
         position = next(reversed(self._state.debits.refused_senders), 0)

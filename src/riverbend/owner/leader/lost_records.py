@@ -6,8 +6,8 @@ from typing import TypeVar
 
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import record_command
-from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.leader.hub_link import HubLink
+from riverbend.owner.peers import Peers
 from riverbend.owner.state.commands import Settle
 from riverbend.owner.state.debits import ANY_SENDER
 from riverbend.owner.state.machine import OwnerState
@@ -76,14 +76,18 @@ async def return_records(
 
 
 async def return_unconfirmed_partials(
-    state: OwnerState, replica: Replica, link: HubLink, session: Session, sender: Sender
+    state: OwnerState, replica: Replica, link: HubLink, session: Session, peers: Peers
 ) -> None:
     """Send the strict envelopes that a lost history may have put in a result, without a reply."""
     outbox, released = state.debits.outbox, state.debits.released_partials
+    if not any(debit.is_settled for debit in outbox.values()):
+        return
+    # An envelope that never left is in no result, and its debit may yet be refunded.
+    unsent_positions = await peers.fetch_unsent_positions()
     verdicts = [
         (position, Outcome.OPEN, True)
         for position, debit in outbox.items()
-        if debit.is_settled and sender.may_have_left(debit) and released.has_partial(position)
+        if debit.is_settled and position not in unsent_positions and released.has_partial(position)
     ]
     if not verdicts:
         return

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from riverbend.consensus.replica import Replica
@@ -21,6 +21,7 @@ from riverbend.owner.leader.recovery import Recovery
 from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.leader.runs import RunServer
 from riverbend.owner.leader.years import choose_next_year, get_clock_year
+from riverbend.owner.peers import Peers
 from riverbend.owner.state import commands
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
@@ -54,7 +55,7 @@ class HubSession:
     _credentials: Credentials
     _compute: ComputeDriver
     _queue: DebitQueue
-    _list_clocks: Callable[[bool], list[float]]
+    _peers: Peers
     # Counts by RUN_RESULTS, which this session adds to.
     _run_results: dict[str, int]
     # When the hub last answered a pull of this leader, on the event loop's clock.
@@ -119,7 +120,7 @@ class HubSession:
             receipts.watched_run_ids = session.open_run_ids + run_ids + claimed_ids
             receipts.needs_sync = True
             if await return_records(state, link, session, position):
-                await return_unconfirmed_partials(state, self._replica, link, session, queue.sender)
+                await return_unconfirmed_partials(state, self._replica, link, session, self._peers)
             if (revocations := state.store.revocations).number:
                 with contextlib.suppress(RiverbendError):
                     await link.call_hub(hub_calls.PublishRevocations(revocations.encoded))
@@ -209,14 +210,14 @@ class HubSession:
     def _start_year_if_due(self, hub_clock: float) -> bool:
         """Return whether a year is opening, or may open once more peers have sent their clocks."""
         open_year, replica_count = self._state.budgets.year, len(self._replica.members)
-        clocks = self._list_clocks(False)
+        clocks = self._peers.list_clocks(False)
         self._queue.clock_year = get_clock_year(hub_clock, clocks)
         year = choose_next_year(open_year, hub_clock, clocks, replica_count)
         if year and not self._is_opening_year:
             self._is_opening_year = True
             self._link.tasks.create_task(self._open_year(year))
         # Only reported clocks open a year. Runs wait for those that are about to report it.
-        clocks = self._list_clocks(True)
+        clocks = self._peers.list_clocks(True)
         if self._link.get_time() < self._opened_at + _YEAR_TIMEOUT_SECONDS:
             clocks = clocks + [hub_clock] * (replica_count - len(clocks))
         return bool(choose_next_year(open_year, hub_clock, clocks, replica_count))

@@ -242,9 +242,9 @@ class Debits:
         verdict_position = self._ledger.position
         if partial and position < self._ledger.upgrade_position:
             # Otherwise a hub that is restored to the upgrade would get every earlier partial.
-            entry = self.read_debit(position).entry
-            if entry.is_escrow:
-                verdict_position = self._ledger.find_settlement(entry.run_id, position)
+            debit = self.read_debit(position)
+            if debit.entry.is_escrow and not debit.is_recovered:
+                verdict_position = self._ledger.find_settlement(debit.entry.run_id, position)
         self.released_partials.keep_partial(position, partial, verdict_position)
 
     def settle_debit(self, debit: Debit) -> None:

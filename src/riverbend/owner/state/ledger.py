@@ -18,6 +18,8 @@ from riverbend.protocol.ledger import (
 )
 
 TABLES = "CREATE TABLE ledger (position INTEGER PRIMARY KEY, is_reported INTEGER, record BLOB);"
+# The records that find_settlement reads. It runs for each earlier debit, while the log is applied.
+_MAX_SEARCH_COUNT = 1000
 
 
 class Ledger:
@@ -89,13 +91,14 @@ class Ledger:
         return next((entry for entry in policies if entry.dataset == dataset), None)
 
     def find_settlement(self, run_id: str, debit_position: int) -> int:
-        """Return the position of the SettlementEntry of a debit, or else the last position."""
+        """Return the position of the SettlementEntry soon after a debit, or else the last one."""
         query = (
-            "SELECT position FROM ledger WHERE position > ? AND instr(record, ?)"
-            " AND instr(record, ?) ORDER BY position LIMIT 1"
+            "SELECT position FROM ledger WHERE position > ?1 AND position < ?1 + ?2"
+            " AND instr(record, ?3) AND instr(record, ?4) ORDER BY position LIMIT 1"
         )
         patterns = (encode(run_id), encode(SettlementEntry.__name__))
-        return self._store.fetch_value(query, debit_position, *patterns) or self.position
+        position = self._store.fetch_value(query, debit_position, _MAX_SEARCH_COUNT, *patterns)
+        return position or self.position
 
     def list_records(
         self, entry_types: tuple[type, ...], after_position: int
