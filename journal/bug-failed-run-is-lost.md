@@ -1,17 +1,14 @@
-# A hub restore turned a failed run into `ConflictError`
+# A hub restore turns a failed run into `ConflictError` (open)
 
-**Found by** an independent model tester of histories. Nothing was charged, and every exclusion had a record.
+**Found by** an independent model tester of histories. Nothing is charged, and every exclusion has a record.
 
 **Cause.** A run is rebuilt from its signed document, which only a contributor keeps.
 
-**Fix.** A recovery keeps the exclusions of each lost run that can have had no partial. When the researcher submits the run again, with the same
-hospitals, the hub ends it with those exclusions at once. It counts once toward `max_runs`.
+**A failed attempt.** A recovery kept the exclusions of such a run, and ended a new submission of its key with them. A model reviewer submitted that key with a lower epsilon:
+the run then read `budget_exhausted` although it fitted, and the original call was refused. No record has the run's fingerprint. A run that excluded a hospital at its admission
+also stayed lost. A false reason is worse than a refusal, so the attempt was reverted.
 
-**What remains.** Until then, reading the run by its id gives `ConflictError`. If no hospital pulled the run, two runs that differ only in their parameters leave
-equal disks, and a result shows its parameters. An outside witness must not get the document, since a run is private to its researcher and its hospitals.
-A declining hospital could keep it, at a run's size for each decline. That was not tried.
-A failed run stays lost if it excluded a hospital at its admission, as `removed` or `revoked`, since only a contributor records that. If a contributor was abandoned,
-the same key with only the other datasets gives `failed` instead of `ConflictError`. Neither is charged.
+**What is left to try.** If no hospital pulled the run, two runs that differ only in their parameters leave equal disks. Each decline and each witness's entry
+would have to carry the fingerprint, and a read by id needs the whole document, which an outside witness must not get.
 
-**Tests.** `test_a_run_that_every_hospital_has_missed_is_not_computed_again` and the following test in `tests/hub/test_lost_results.py`,
-`test_a_run_that_every_hospital_declined_is_never_charged` in `tests/faults/test_hub_restores.py`, and an expected failure in `tests/hub/test_restore_limits.py`.
+**Test.** `test_a_failed_run_since_the_backup_stays_readable` in `tests/hub/test_restore_limits.py`, as an expected failure.

@@ -10,6 +10,8 @@ The backup lacks the revocation, and the hub served requests before any hospital
 
 During a recovery, users read no request until one hospital has synced. A hospital publishes its revocation list first.
 Requests are listed only once the recovery has ended, since any list could omit one that an absent hospital will return. Cost: one absent hospital stops the lists, as it does runs.
+A model reviewer showed that the console then had no page from which to revoke. So the data owners of a synced hospital still get their list. It has every request that their hospital has decided,
+and can omit one that only an absent hospital has.
 
 ## What remains
 

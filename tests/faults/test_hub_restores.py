@@ -234,10 +234,11 @@ def test_a_run_that_every_hospital_declined_is_never_charged(network, is_run_in_
     network.restore_hub(backup_paths)
     for name in (A, B):
         network.wait_until_synced(name)
-    if not is_run_in_backup:
-        options = {"idempotency_key": "key", "deadline_seconds": 3600}
-        assert rika.submit_run(request_id, **options).state == "failed"
-    assert rika.wait_for_result(run.id).excluded == expected
+    if is_run_in_backup:
+        assert rika.wait_for_result(run.id).excluded == expected
+    else:
+        with pytest.raises(ConflictError, match="lost the result"):
+            rika.submit_run(request_id, idempotency_key="key", deadline_seconds=3600)
     assert network.get_spent() == spent
 
 

@@ -288,30 +288,8 @@ def test_a_run_that_every_hospital_has_missed_is_not_computed_again(absent_owner
     hub.reconnect("b", outcomes=outcomes)
     for owner in absent_owners:
         hub.reconnect(owner)
-    hub.reopen()
-    for _ in range(2):
-        run = hub.admit_run()
-        assert (run.state, run.answers) == ("failed", ["deadline", "deadline"])
+    assert isinstance(hub.admit_run(), ConflictError)
     assert hub.report("a", answers=build_query(run)) == [Outcome.REFUSED]
-    assert hub.state.requests.load_quota(hub.request_id).run_count == 1
-
-
-@pytest.mark.parametrize("record", ["decline", "none", "held debit", "settled debit"])
-def test_a_lost_run_is_rebuilt_as_failed_only_if_every_hospital_is_known_to_be_excluded(record):
-    hub, run = lose_run("before the run")
-    hub.reconnect("a", answers=[Answer(run.id, "request_cap")])
-    fields = {
-        "decline": {"answers": [Answer(run.id, "budget_exhausted")]},
-        "held debit": {"answers": build_query(run)},
-        "settled debit": {"verdicts": {run.id: True}},
-    }
-    hub.reconnect("b", **fields.get(record, {}))
-    if record.endswith("debit"):
-        assert isinstance(hub.admit_run(datasets=("a/visits",)), ConflictError)
-    if record == "decline":
-        assert hub.admit_run().answers == ["request_cap", "budget_exhausted"]
-    else:
-        assert isinstance(hub.admit_run(), ConflictError)
 
 
 def test_a_result_survives_the_removal_of_a_hospital_whose_strict_debit_is_settled():
@@ -413,3 +391,29 @@ def test_the_approval_of_a_removed_hospital_counts_and_gives_it_no_run():
     hub.report("b", endorsements=hub.endorse("b", "approve"))
     hub.record_outcomes("a")
     assert hub.admit_run().answers == ["pending", "removed"]
+
+
+def test_a_query_on_an_expired_run_does_not_overtake_the_witness_of_a_removal():
+    hub = HubHarness().integrate()
+    run = hub.admit_run()
+    backup = hub.create_backup()
+    hub.answer("a", run, partial=b"a")
+    hub.set_membership("b", is_removed=True)
+    outcomes = hub.record_outcomes("a")
+    hub.restore(backup)
+    hub.apply_batch(expired_run_ids=[run.id])
+    assert hub.reconnect("b", answers=[Answer(run.id, is_query=True)]) == [Outcome.REFUSED]
+    return_partial(hub, "a", run, outcomes=outcomes)
+    assert not hub.state.verdicts.is_lost(run.id)
+    assert hub.get_run(run).answers == ["delivered", "removed"]
+
+
+def test_a_deferred_exclusion_at_the_deadline_gets_a_witness():
+    hub = HubHarness().integrate()
+    hub.answer("a", run := hub.admit_run(), partial=b"a")
+    hub.restore(hub.create_backup())
+    hub.apply_batch(expired_run_ids=[run.id])
+    hub.reconnect("b", answers=[Answer(run.id, is_query=True)])
+    hub.reconnect("a")
+    assert hub.get_run(run).answers == ["delivered", "deadline"]
+    assert OutcomeEntry(f"{run.id}/b", "expired", ("b",)) in hub.list_notices("a")

@@ -8,7 +8,7 @@ from riverbend import ConflictError, UnavailableError
 from riverbend.hub.catalog import Catalog
 from riverbend.hub.state import commands
 from riverbend.node.store import StoreRevocations
-from riverbend.protocol.hub_calls import ListRequests, Outcome
+from riverbend.protocol.hub_calls import ListRequests, LostRecords, Outcome
 from riverbend.transport.identity import Identity, RevocationList
 from tests.hub.harness import STORE, HubHarness
 from tests.hub.test_lost_history import build_query
@@ -41,7 +41,7 @@ def test_a_result_survives_although_a_hospital_has_not_committed_its_verdict():
 
 
 @mark_known_issue("no hospital keeps the document of a run to which it gave no partial")
-def test_a_failed_run_since_the_backup_is_readable_without_another_submission():
+def test_a_failed_run_since_the_backup_stays_readable():
     hub = HubHarness().integrate()
     backup = hub.create_backup()
     hub.close_run(run := hub.admit_run())
@@ -133,9 +133,22 @@ def test_a_revoked_member_reads_no_request_while_the_witnesses_are_absent(synced
         assert hub.state.store.revocations.is_revoked(caller)
 
 
-def test_a_list_omits_no_request_that_an_absent_hospital_will_return():
-    hub, caller = HubHarness().integrate(), Identity("admin", "admin", "", b"key", "1", 0)
+@pytest.mark.parametrize(("role", "group"), [("admin", ""), ("data_owner", "a")])
+def test_a_list_omits_no_request_that_an_absent_hospital_will_return(role, group):
+    hub, caller = HubHarness().integrate(), Identity("user", role, group, b"key", "1", 0)
     hub.restore(hub.empty_backup)
     hub.reconnect("c")
     with contextlib.suppress(UnavailableError):
         assert Catalog(hub.state).list_requests(caller, ListRequests(None, None, None, None, 10))
+
+
+@pytest.mark.parametrize(
+    "is_returned",
+    [True, pytest.param(False, marks=mark_known_issue("she must be able to revoke meanwhile"))],
+)
+def test_a_data_owner_of_a_synced_hospital_lists_its_requests_during_a_recovery(is_returned):
+    hub, caller = HubHarness(), Identity("user", "data_owner", "a", b"key", "1", 0)
+    hub.decide("a" if is_returned else "b", "approve")
+    hub.restore(hub.empty_backup)
+    hub.reconnect("a", lost_records=LostRecords(requests=((hub.request, 0),) * is_returned))
+    assert Catalog(hub.state).list_requests(caller, ListRequests(None, None, None, None, 10))

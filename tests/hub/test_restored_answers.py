@@ -2,7 +2,7 @@
 
 import pytest
 
-from riverbend import UnavailableError
+from riverbend import ConflictError, UnavailableError
 from riverbend.hub.catalog import Catalog
 from riverbend.hub.state import commands
 from riverbend.protocol.hub_calls import Answer, Outcome
@@ -37,7 +37,7 @@ def test_a_repeated_key_waits_for_the_outside_witness_of_a_failed_run():
     hub.reconnect("a")
     assert type(hub.admit_run(datasets=("a/visits",))) is UnavailableError
     hub.reconnect("b", outcomes=outcomes)
-    assert hub.admit_run(datasets=("a/visits",)).answers == ["deadline"]
+    assert isinstance(hub.admit_run(datasets=("a/visits",)), ConflictError)
 
 
 def test_a_slow_clock_lets_no_claim_overtake_the_witness_of_its_exclusion():

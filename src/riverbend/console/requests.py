@@ -87,7 +87,9 @@ async def show_request(http_request: web.Request) -> web.Response:
 
 async def load_reviews(page: Page, requests: Sequence[Request]) -> dict[str, Review]:
     """Return the review of each request by its id."""
-    datasets = await page.client.list_datasets() if requests else []
+    # A hub that recovers from a restore lists only datasets that are named.
+    names = sorted({name for request in requests for name in request.datasets})
+    datasets = await page.client.list_datasets(names) if requests else []
     group = page.client.group
     return {r.id: await asyncio.to_thread(review_request, r, datasets, group) for r in requests}
 

@@ -104,8 +104,13 @@ class Catalog:
     def list_requests(
         self, caller: Identity, call: hub_calls.ListRequests
     ) -> list[hub_calls.RequestRow]:
-        """Answer ListRequests. During a recovery, any list could omit a lost request."""
-        if error := self._state.owners.find_recovery_error():
+        """Answer ListRequests. During a recovery, a list could omit a lost request.
+
+        A synced hospital has returned all that it has decided, which its data owners may revoke.
+        """
+        owners = self._state.owners
+        may_revoke = caller.role == "data_owner" and owners.has_reported(caller.group)
+        if (error := owners.find_recovery_error()) and not may_revoke:
             raise error
         before = self.find_request(caller, call.before) if call.before else 2**62
         rows = self._query_known_decisions(

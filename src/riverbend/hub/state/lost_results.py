@@ -1,8 +1,7 @@
 """Rebuilds the results of a lost history from the partials that the hospitals return.
 
 During a recovery, the hub collects every record of each owner's answer to a run. At its end, a lost
-run is rebuilt if those determine all of its answers. Otherwise it stays lost. No hospital keeps the
-document of a failed run, so that one is rebuilt when its researcher submits it again.
+run is rebuilt if those determine all of its answers. Otherwise it stays lost.
 """
 
 import enum
@@ -12,7 +11,7 @@ from riverbend.hub.state.blobs import BlobTable
 from riverbend.hub.state.commands import Admission
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.requests import RequestTable
-from riverbend.hub.state.run import ACCEPTED, CHARGED_ANSWERS, DELIVERED, PENDING, VALUE_LOST, Run
+from riverbend.hub.state.run import ACCEPTED, DELIVERED, PENDING, VALUE_LOST, Run
 from riverbend.hub.state.runs import RunTable
 from riverbend.node.store import Store
 from riverbend.protocol.documents import RunDocument
@@ -26,7 +25,6 @@ _TABLES = (
     " (id TEXT PRIMARY KEY, admitted_at INTEGER, admission BLOB)",
     "CREATE TABLE IF NOT EXISTS returned_answers (run_id TEXT, owner TEXT, certainty INTEGER,"
     " answer TEXT, item BLOB, UNIQUE (run_id, owner, certainty, answer))",
-    "CREATE TABLE IF NOT EXISTS lost_failures (run_id TEXT PRIMARY KEY, reasons BLOB)",
 )
 _UNKNOWN, _VOIDED = "", "voided debit"
 # These answers can follow a contribution, or name no reason.
@@ -54,7 +52,7 @@ class _Certainty(enum.IntEnum):
 
 
 class LostResults:
-    """Only lost_failures has rows outside a recovery. Each item holds a blob reference."""
+    """Its rows exist only while OwnerTable.is_recovering. Each item holds a blob reference."""
 
     def __init__(
         self,
@@ -95,10 +93,6 @@ class LostResults:
         """Return False if a lost run is certain to stay lost."""
         query = "SELECT 1 FROM returned_runs WHERE id = ? AND admission IS NULL"
         return self._owners.is_recovering and not self._store.fetch_value(query, run_id)
-
-    def prevent_rebuild(self, run_id: str) -> None:
-        """Keep a run lost whose submission has been refused for good during this recovery."""
-        self._store.execute("INSERT OR IGNORE INTO returned_runs VALUES (?, 0, NULL)", (run_id,))
 
     def add_partial(
         self, owner: str, returned: ReturnedPartial, item: Item | None, answer: str
@@ -174,9 +168,6 @@ class LostResults:
         for (run_id,) in execute(query).fetchall():
             if admission := self._find_admission(run_id):
                 self._rebuild_run(admission)
-        query = "SELECT DISTINCT run_id FROM returned_answers WHERE run_id IN lost_runs ORDER BY 1"
-        for (run_id,) in execute(query).fetchall():
-            self._save_failure(run_id)
         self._blobs.release_items(self.list_items().values())
         self._blobs.advance_generation()
         execute("DELETE FROM returned_answers")
@@ -199,42 +190,6 @@ class LostResults:
                 run_id, owner, _Certainty.COMMITTED, DELIVERED, item
             ):
                 self._blobs.release_items([item])
-
-    def _save_failure(self, run_id: str) -> None:
-        """Keep the exclusions of a run that this recovery found, unless it may have a partial."""
-        fetch_value = self._store.fetch_value
-        if fetch_value("SELECT 1 FROM returned_runs WHERE id = ?", run_id):
-            return
-        query = "SELECT DISTINCT owner FROM returned_answers WHERE run_id = ? ORDER BY owner"
-        owners = [owner for (owner,) in self._store.execute(query, (run_id,)).fetchall()]
-        reasons = {owner: self._find_answer(run_id, owner)[0] for owner in owners}
-        has_unrefuted_debit = fetch_value(
-            "SELECT 1 FROM returned_answers LEFT JOIN lost_verdicts USING (run_id, owner)"
-            " WHERE run_id = ? AND certainty = ? AND is_accepted IS NOT 0",
-            run_id,
-            int(_Certainty.DEBIT),
-        )
-        if not has_unrefuted_debit and {_UNKNOWN, *CHARGED_ANSWERS}.isdisjoint(reasons.values()):
-            row = (run_id, encode(reasons))
-            self._store.execute("INSERT OR REPLACE INTO lost_failures VALUES (?, ?)", row)
-
-    def find_failure_reasons(self, admission: Admission) -> dict[str, str] | None:
-        """Return each owner's exclusion if a lost run had exactly these owners, and has failed."""
-        encoded = self._store.fetch_value(
-            "SELECT reasons FROM lost_failures WHERE run_id = ?1"
-            " AND NOT EXISTS (SELECT 1 FROM runs WHERE id = ?1)"
-            " AND NOT EXISTS (SELECT 1 FROM lost_verdicts WHERE run_id = ?1 AND is_accepted)",
-            admission.run_id,
-        )
-        reasons = decode_union(encoded, dict[str, str]) if encoded else {}
-        return reasons if reasons.keys() == set(admission.owners) else None
-
-    def rebuild_failure(self, run: Run, reasons: dict[str, str]) -> None:
-        """End a new admission of a lost run with the result of find_failure_reasons."""
-        for owner, reason in reasons.items():
-            self._runs.record_answer(run, owner, reason)
-        self._store.execute("DELETE FROM lost_runs WHERE id = ?", (run.id,))
-        self._store.execute("DELETE FROM lost_failures WHERE run_id = ?", (run.id,))
 
     def _find_admission(self, run_id: str) -> Admission | None:
         query = "SELECT admission FROM returned_runs WHERE id = ?"

@@ -235,12 +235,10 @@ class HubState:
         quotas: dict[str, requests.RunQuota],
         are_all_synced: bool,
     ) -> RunEntry:
-        reasons = None
         if self.verdicts.is_lost(admission.run_id):
             if self.lost_results.may_rebuild(admission.run_id):
                 self._check_recovery(admission)
-            if not (reasons := self.lost_results.find_failure_reasons(admission)):
-                raise build_loss_error(admission.run_id)
+            raise build_loss_error(admission.run_id)
         if entry := self.runs.find_entry(admission.run_id):
             if entry.fingerprint != admission.fingerprint:
                 raise ConflictError(
@@ -258,18 +256,11 @@ class HubState:
             self._check_owners_synced(admission)
         if admission.attempt_id:
             self.requests.check_attempt(admission.attempt_id, quota.state)
-        is_counted = reasons and self.requests.has_counted_lost_run(
-            admission.request_id, admission.run_id
-        )
-        if not is_counted:
-            quota.count_run()
+        quota.count_run()
         run = self.runs.add_run(admission, quota.sequence)
-        if reasons:
-            self.lost_results.rebuild_failure(run, reasons)
-        else:
-            self.runs.exclude_owners(run, quota.revoked_owners, self.owners.removed_names)
-            for owner in run.list_owners("removed")[:1] if run.is_final else ():
-                self.verdicts.announce_removal(run, owner)
+        self.runs.exclude_owners(run, quota.revoked_owners, self.owners.removed_names)
+        for owner in run.list_owners("removed")[:1] if run.is_final else ():
+            self.verdicts.announce_removal(run, owner)
         return RunEntry(run.sequence, run.researcher, admission.fingerprint, run, None, [])
 
     def _check_owners_synced(self, admission: commands.Admission) -> None:
@@ -301,7 +292,6 @@ class HubState:
         has_reported = self.owners.has_reported
         if all(map(has_reported, admission.owners)) and not all(map(has_reported, witnesses)):
             self.verdicts.mark_lost(run_id)
-            self.lost_results.prevent_rebuild(run_id)
             raise build_loss_error(run_id)
         raise error
 

@@ -510,11 +510,6 @@ class RequestTable:
             query = "UPDATE requests SET run_count = run_count + 1 WHERE id = ?"
             self._execute(query, (request_id,))
 
-    def has_counted_lost_run(self, request_id: str, run_id: str) -> bool:
-        """Return whether count_lost_run has counted the run."""
-        query = "SELECT 1 FROM lost_admissions WHERE request_id = ? AND run_id = ?"
-        return bool(self._store.fetch_value(query, request_id, run_id))
-
     def release_excess_run(self, request_id: str) -> bool:
         """Subtract one run from a count above max_runs, and return whether it was above."""
         query = "UPDATE requests SET run_count = run_count - 1 WHERE id = ?"

@@ -241,6 +241,10 @@ class VerdictRule:
             return Outcome.REFUSED
         if not reason and (owner in self._owners.removed_names or run.stage == Stage.SUSPENDED):
             return Outcome.UNDECIDED
+        is_late = run.stage == Stage.EXPIRED and not (reason or is_doubtful)
+        if is_late and self._must_defer_answer(run, owner):
+            self._defer_decline(run, owner, "deadline")
+            return Outcome.REFUSED
         if reason or run.stage or (answer.is_query and not is_doubtful):
             return None
         if self._must_defer_answer(run, owner):
@@ -399,6 +403,8 @@ class VerdictRule:
                 if self._must_defer_answer(run, owner):
                     continue
                 self.record_answer(run, owner, Answer(run_id, reason), None)
+                if reason == "deadline":
+                    self._announce_exclusion(run, owner, "expired")
             query = "DELETE FROM deferred_declines WHERE run_id = ? AND owner = ?"
             self._store.execute(query, (run_id, owner))
         for run in list(filter(self._is_inherited, self._runs.unfinished.values())):

@@ -1,0 +1,10 @@
+# After a hub restore, a late query gave an exclusion a second reason
+
+**Found by** seed 96 of `hub_loss_campaign`, once its excuses were narrowed. A result that excluded a hospital as `removed` was lost, and the contributor's debit stayed.
+
+**Cause.** The run was open in the backup, and past its deadline. The removed hospital synced first, and asked about its held strict debit. The hub recorded `deadline`
+at once, although the witness of the removal had yet to sync. The rebuild then gave up at the two reasons.
+
+**Fix.** The claim is still refused at once, but its reason waits for the witnesses, as that of a decline does. A deferred `deadline` is announced when it is recorded.
+
+**Tests.** `test_a_query_on_an_expired_run_does_not_overtake_the_witness_of_a_removal` and the following test in `tests/hub/test_lost_results.py`.
