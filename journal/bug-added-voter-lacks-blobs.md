@@ -13,7 +13,8 @@ The call succeeds only once a majority of the larger group has verified every bl
 
 At first that was the only check, since 3 of 3 copies before the addition would keep a dead member from being replaced. The tester showed that a refused call
 then left a group of four with two copies. Now the present voters are checked first too: the larger group's majority must have the
-blobs, or all that answer if those are fewer. Cost: a paused voter delays the call by 2 s.
+blobs, or all that answer if those are fewer. Cost: a paused voter delays the call by 2 s. A further tester showed that a slow voter under load always lacks the newest
+blobs, and so blocked its own replacement. The repetitions within 30 s therefore check the first one's blobs, and leave the later ones to the check after the addition.
 
 The same rule failed at a hospital, in the tester's script: the voter without the rows was still starting, so it counted as dead. There the new replica now fetches the
 rows first, and is added only once the larger group's majority has them. Cost: with a dead member, a dataset that no running replica has must be imported first. That refusal,

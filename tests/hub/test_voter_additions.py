@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from riverbend.hub import messages
-from riverbend.hub.blobs.maintenance import check_removal, check_store
+from riverbend.hub.blobs.maintenance import AdditionListing, check_removal, check_store
 from riverbend.hub.node import HubNode
 from riverbend.protocol import calls
 from riverbend.protocol.encoding import encode
@@ -68,3 +68,21 @@ async def test_a_store_is_unhealthy_until_it_has_fetched_the_chunks_that_it_miss
     await machine.run_passes()
     assert (reported_counts, machine.missing_count) == ([1], 0)
     await check_store(machine, machine.store)
+
+
+async def test_a_repeated_addition_does_not_wait_for_chunks_since_the_first(machines):
+    first, _, slow = machines
+    for machine in machines[1:]:
+        first.store.peers[machine.name] = mock.Mock(call=machine.store.list_missing_blobs)
+    call = messages.CheckRemoval([machine.name for machine in machines], None)
+    await append_chunks(machines, 0)
+    content, listing = slow.path.read_bytes(), AdditionListing()
+    slow.path.unlink()
+    with pytest.raises(UnavailableError, match="1 blobs have fewer than 3"):
+        await check_removal(first, first.store, call, listing)
+    slow.path.write_bytes(content)
+    await append_chunks(machines, 1)
+    slow.path.write_bytes(content)
+    await check_removal(first, first.store, call, listing)
+    with pytest.raises(UnavailableError, match="1 blobs have fewer than 3"):
+        await check_removal(first, first.store, call, AdditionListing())

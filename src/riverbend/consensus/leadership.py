@@ -570,7 +570,7 @@ class Leadership:
 
     def _describe_failed_records(self) -> str | None:
         names = ", ".join(key for key, index in self._list_recorded_indexes().items() if index < 0)
-        reason = f"{names} cannot store NAME.membership; see `riverbend group status`"
+        reason = f"{names} cannot store NAME.membership; repair its directory, or stop it"
         return reason if names else None
 
     def describe_incomplete_growth(self) -> str:

@@ -6,7 +6,12 @@ import socket
 
 from riverbend.hub import messages
 from riverbend.hub.blobs.files import BlobFiles
-from riverbend.hub.blobs.maintenance import StoreMaintenance, check_removal, check_store
+from riverbend.hub.blobs.maintenance import (
+    AdditionListing,
+    StoreMaintenance,
+    check_removal,
+    check_store,
+)
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.gateway.server import Gateway
 from riverbend.hub.link import ReplicaLink
@@ -34,8 +39,11 @@ class HubChild:
         store = BlobStore(config, credentials, files, link.report_disk_failure)
         link.handlers[messages.StoreMap].append(store.set_map)
         self._service = Service(credentials)
+        listing = AdditionListing()
         self._service.register(
-            messages.CheckRemoval, ["hub"], lambda _, call: check_removal(link, store, call)
+            messages.CheckRemoval,
+            ["hub"],
+            lambda _, call: check_removal(link, store, call, listing),
         )
         self._service.register(messages.CheckStore, ["hub"], lambda *_: check_store(link, store))
         node.on_message = self._handle_node_message

@@ -265,7 +265,8 @@ class HubNode(Node):
             try:
                 await self._call_maintenance(messages.CheckRemoval(names, None))
             except UnavailableError as error:
-                raise UnavailableError(f"{name} cannot be added yet: {error}") from None
+                advice = "to replace a voter that cannot catch up, stop it first"
+                raise UnavailableError(f"{name} cannot be added yet: {error}; {advice}") from None
 
     async def _check_progress(self, caller: Identity, call: calls.CheckProgress) -> None:
         await super()._check_progress(caller, call)

@@ -33,6 +33,7 @@ ORPHAN_PASS_COUNT = 3
 _RETRY_SECONDS = 0.1
 _CONCURRENT_FETCH_COUNT = 4
 _CHECK_ATTEMPT_COUNT = 5
+_ADDITION_LISTING_SECONDS = 30.0
 _VERIFIED_BYTES_PER_PASS = 16 * 2**20
 _VERIFICATION_INTERVAL_SECONDS = 86_400
 _Argument = TypeVar("_Argument")
@@ -255,11 +256,34 @@ async def check_store(link: ReplicaLink, store: BlobStore) -> None:
     raise UnavailableError(f"the blob store lacks {len(sizes)} blobs")
 
 
-async def check_removal(link: ReplicaLink, store: BlobStore, call: messages.CheckRemoval) -> None:
+class AdditionListing:
+    """The blobs at the first attempt to add a voter. A slow store always lacks the newest."""
+
+    def __init__(self) -> None:
+        self._sizes: dict[int, int] = {}
+        self._expiry_time = 0.0
+
+    def limit_sizes(self, sizes: list[tuple[int, int]]) -> list[tuple[int, int]]:
+        """Return the part of sizes that the first recent call had too."""
+        now = asyncio.get_running_loop().time()
+        if now >= self._expiry_time:
+            self._sizes, self._expiry_time = dict(sizes), now + _ADDITION_LISTING_SECONDS
+        return [(key, min(size, self._sizes[key])) for key, size in sizes if key in self._sizes]
+
+
+async def check_removal(
+    link: ReplicaLink,
+    store: BlobStore,
+    call: messages.CheckRemoval,
+    addition_listing: AdditionListing | None = None,
+) -> None:
     """Raise UnavailableError unless every blob is intact on call.copy_count of store_names."""
     listing = await link.call(messages.ListBlobs())
-    query = calls.ListMissingBlobs(listing.sizes, listing.erasures)
-    blob_ids = {blob_id for blob_id, _ in listing.sizes}
+    sizes = listing.sizes
+    if addition_listing and call.copy_count is None:
+        sizes = addition_listing.limit_sizes(sizes)
+    query = calls.ListMissingBlobs(sizes, listing.erasures)
+    blob_ids = {blob_id for blob_id, _ in sizes}
     copy_counts = collections.Counter(dict.fromkeys(blob_ids, 0))
     answering_names = []
 
