@@ -81,12 +81,17 @@ class HubLossChecker(PromiseChecker):
         self._contributions, self._late_pairs = {}, {}
         # The reason of each pair that was shown as declined by its owner.
         self._declines = {}
-        # The runs of each owner's held debits, and the (run id, owner) pairs of those at a loss.
-        self._claimed_ids, self._unconfirmed_pairs = {}, set()
+        # Whether each debit of an owner's outbox is settled, by run id.
+        self._outboxes = {}
+        # The (run id, owner) pairs of the debits that were held at a loss, and of the settled
+        # strict ones. Those join the first if a recovery finds their owner removed.
+        self._unconfirmed_pairs, self._settled_pairs = set(), set()
 
     def observe_hub_loss(self):
-        for owner, run_ids in self._claimed_ids.items():
-            self._unconfirmed_pairs.update((run_id, owner) for run_id in run_ids)
+        for owner, outbox in self._outboxes.items():
+            for run_id, is_settled in outbox.items():
+                pairs = self._settled_pairs if is_settled else self._unconfirmed_pairs
+                pairs.add((run_id, owner))
         self._applied_indexes["hub"] = 0
         self._unsynced_owners = set(self._deployment.owners)
         for owner in self._unrecovered_owners | self._fetching_owners:
@@ -111,6 +116,9 @@ class HubLossChecker(PromiseChecker):
         if result is True:
             self._path_counts["blob lost on every disk"] += 1
             self._blob_loss_time = self._simulation.now
+        if self._unsynced_owners:
+            names = state.owners.removed_names
+            self._unconfirmed_pairs.update(pair for pair in self._settled_pairs if pair[1] in names)
         if self._unsynced_owners and not state.owners.is_recovering:
             # A replica opens its store only after it has replayed the backup's log.
             nodes = self._deployment.list_nodes("hub")
@@ -142,8 +150,8 @@ class HubLossChecker(PromiseChecker):
     def observe_owner_state(self, owner, state, command=None):
         model = self.ledgers[owner]
         if state.ledger.position >= model.position:
-            debits = [item for item in state.debits.outbox.values() if not item.is_settled]
-            self._claimed_ids[owner] = {item.entry.run_id for item in debits}
+            debits = state.debits.outbox.values()
+            self._outboxes[owner] = {item.entry.run_id: item.is_settled for item in debits}
         if state.ledger.position > model.position:
             for encoded_record, _ in state.debits.read_ledger(model.position + 1, 2**62):
                 entry = model.append_record(encoded_record).entry

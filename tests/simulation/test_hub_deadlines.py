@@ -7,10 +7,15 @@ from tests.simulation.network_campaign import wait_until
 from tests.simulation.test_envelope_scenarios import DATASET, OWNER, open_scenario
 
 DEADLINE_SECONDS = 60
+_EARLY_CLOSURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="after a restore, the fastest clock decides"
+)
 
 
 @pytest.mark.parametrize("skew_seconds", [0, 600, -600])
-@pytest.mark.parametrize("fault", ["rolling restart", "pause and restarts", "power loss"])
+@pytest.mark.parametrize(
+    "fault", ["rolling restart", "pause and restarts", "power loss", "pause and power loss"]
+)
 def test_a_run_closes_at_its_deadline(fault, skew_seconds):
     with open_scenario(0) as scenario:
         deployment, simulation = scenario.deployment, scenario.simulation
@@ -19,14 +24,14 @@ def test_a_run_closes_at_its_deadline(fault, skew_seconds):
         deployment.clock_offsets[replicas[0].name] = skew_seconds
         for replica in deployment.groups[OWNER].replicas.values():
             replica.pause()
-        if fault == "pause and restarts":
+        if fault.startswith("pause"):
             replicas[0].pause()
         expiry_time = simulation.now + DEADLINE_SECONDS
         run_id = scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
         simulation.run_for(10)
         replicas[0].resume()
         simulation.run_for(2)
-        for replica in replicas if fault == "power loss" else ():
+        for replica in replicas if fault.endswith("power loss") else ():
             replica.lose_power()
         for replica in replicas[fault == "pause and restarts" :]:
             replica.crash()
@@ -69,8 +74,12 @@ def test_the_slow_clock_of_an_absent_replica_closes_no_run_early():
         assert run_id not in deployment.get_leader_state("hub").runs.running
 
 
-def test_the_correction_of_one_slow_clock_during_an_outage_closes_no_run_early():
-    with open_scenario(0) as scenario:
+@pytest.mark.parametrize(
+    "is_restored",
+    [False, pytest.param(True, marks=_EARLY_CLOSURE)],
+)
+def test_the_correction_of_one_slow_clock_during_an_outage_closes_no_run_early(is_restored):
+    with open_scenario(0, *(HubLossChecker, HubLossWorkload) * is_restored) as scenario:
         deployment, simulation = scenario.deployment, scenario.simulation
         replicas = list(deployment.groups["hub"].replicas.values())
         for replica in deployment.groups[OWNER].replicas.values():
@@ -84,12 +93,16 @@ def test_the_correction_of_one_slow_clock_during_an_outage_closes_no_run_early()
             deployment.clock_offsets[replica.name] = 0
         open_ids = set(deployment.get_leader_state("hub").runs.running)
         deployment.checker.is_hub_healthy = deployment.checker.are_clocks_accurate = False
-        for replica in replicas:
-            replica.crash()
-        for replica in replicas:
-            replica.start()
+        if is_restored:
+            deployment.restore_backup("hub", deployment.create_backup("hub"))
+        else:
+            for replica in replicas:
+                replica.crash()
+            for replica in replicas:
+                replica.start()
         simulation.run_for(10)
-        assert open_ids == set(deployment.get_leader_state("hub").runs.running), "a run closed"
+        runs = deployment.get_leader_state("hub").runs.running.values()
+        assert open_ids == {run.id for run in runs if not run.stage}, "a run closed"
 
 
 def test_a_slow_clock_reopens_no_expired_run_after_a_restore():

@@ -59,7 +59,10 @@ class DeadlineExchange:
         if not self._proposer.get_incarnation():
             # It may be replayed long after its proposal. This replica's own request follows.
             return
-        self._deadlines.shorten_times(command.remaining_milliseconds)
+        if self._deadlines.shorten_times(command.remaining_milliseconds):
+            # The state may have this machine's late timer as its stamp.
+            self._needs_answer = True
+            self._has_work.set()
         if command.is_request and command.store == self._proposer.session:
             self._clock_offsets, self._request_time = {}, self._loop.time()
         elif command.is_request:

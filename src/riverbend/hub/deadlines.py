@@ -107,12 +107,13 @@ class Deadlines:
             if run_id not in self.untimed_run_ids and run_id not in self._restarted_run_ids
         ]
 
-    def shorten_times(self, remaining_times: list[tuple[int, int]]) -> None:
-        """Adopt the earlier expiry times among another replica's list_remaining_times."""
-        milliseconds = dict(remaining_times)
+    def shorten_times(self, remaining_times: list[tuple[int, int]]) -> bool:
+        """Adopt the earlier of another's list_remaining_times. Return whether any was earlier."""
+        milliseconds, is_corrected = dict(remaining_times), False
         for run in self._state.runs.running.values():
             if run.sequence in milliseconds and run.id in self.expiry_times:
-                self._shorten_time(run, milliseconds[run.sequence] / 1000)
+                is_corrected |= self._shorten_time(run, milliseconds[run.sequence] / 1000)
+        return is_corrected
 
     def keep_restarted_timers(self) -> None:
         """Serve the untimed runs with the timers that started with this process."""
@@ -134,13 +135,14 @@ class Deadlines:
     def _time_run(self, run: Run, remaining_milliseconds: int) -> None:
         self._shorten_time(run, max(remaining_milliseconds / 1000, 0))
 
-    def _shorten_time(self, run: Run, remaining_seconds: float) -> None:
+    def _shorten_time(self, run: Run, remaining_seconds: float) -> bool:
         self.untimed_run_ids.discard(run.id)
         self._restarted_run_ids.discard(run.id)
         expiry_time = self._loop.time() + remaining_seconds + TIMER_RESOLUTION_SECONDS
-        if expiry_time < self.expiry_times[run.id] - _MIN_CORRECTION_SECONDS:
+        if is_earlier := expiry_time < self.expiry_times[run.id] - _MIN_CORRECTION_SECONDS:
             self._set_expiry_time(run.id, expiry_time)
             self.on_correction(run)
+        return is_earlier
 
     def list_due_runs(self, delay_seconds: float = 0.0) -> tuple[list[str], list[str]]:
         """Return the ids of the runs that have been due for delay_seconds: to expire, to close."""
