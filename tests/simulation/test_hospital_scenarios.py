@@ -306,6 +306,29 @@ def test_a_strict_debit_shows_its_value_once_its_sent_envelope_is_refused(scenar
     assert read_debit() == ("settled", True)
 
 
+def is_after_claim(scenario, body):
+    ledger = scenario.deployment.checker.ledgers[OWNER]
+    return is_report(body) and any(debit.state != "held" for debit in ledger.debits.values())
+
+
+@mark_known_issue("a recovered debit that is settled names no sender")
+def test_a_removal_refunds_a_restored_claim_whose_envelope_never_left(scenario, monkeypatch):
+    set_policy(scenario, escrow_allowance=0)
+    backup = scenario.deployment.create_backup(OWNER)
+    scenario.is_lost = functools.partial(is_after_claim, scenario)
+    scenario.start_run()
+    lacks_rows = mock.AsyncMock(side_effect=UnavailableError("no replica has the rows"))
+    monkeypatch.setattr(ComputeDriver, "compute_partial", lacks_rows)
+    scenario.deployment.restore_backup(OWNER, backup)
+    scenario.is_lost = lambda _: False
+    scenario.simulation.run_for(30)
+    scenario.run_task(scenario.workload.set_membership(OWNER, is_removed=True))
+    scenario.simulation.run_for(20)
+    assert scenario.deployment.checker.answers[scenario._run_id][OWNER] == "removed"
+    debits = scenario.deployment.get_leader_state(OWNER).debits
+    require_outcome(debits.find_state(scenario._run_id), "voided")
+
+
 @pytest.mark.parametrize("is_settled", [False, True])
 @pytest.mark.parametrize(("has_same_rows", "expected"), [(True, "delivered"), (False, "lost")])
 def test_an_accepted_strict_claim_waits_for_its_rows_after_a_restore(
@@ -314,13 +337,9 @@ def test_an_accepted_strict_claim_waits_for_its_rows_after_a_restore(
     def get_answer():
         return scenario.deployment.checker.answers[scenario._run_id][OWNER]
 
-    def is_after_claim(body):
-        ledger = scenario.deployment.checker.ledgers[OWNER]
-        return is_report(body) and any(debit.state != "held" for debit in ledger.debits.values())
-
     set_policy(scenario, escrow_allowance=0)
     backup = scenario.deployment.create_backup(OWNER)
-    scenario.is_lost = has_envelope if is_settled else is_after_claim
+    scenario.is_lost = has_envelope if is_settled else functools.partial(is_after_claim, scenario)
     scenario.start_run()
     assert get_answer() == "accepted"
     with monkeypatch.context() as patch:
