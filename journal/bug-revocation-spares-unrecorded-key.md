@@ -25,11 +25,12 @@ into the restored directory, as the procedure now says, prevents it. Without tha
 as one signed before it under another clock, and access control ranks above availability.
 
 A further tester found that `--keep-newest-key` then revoked the key in use if the directory had no record of it. So a rotation's limit is written only once, and only if the record
-has an earlier key and the kept one is not revoked. A backup from within an unfinished rotation still takes that rotation's key for the newest. A renewal also
+has an earlier key and the kept one is not revoked. Otherwise only the keys from before the kept one are covered, by the clock; omitting that limit too had spared the old key of a
+member without any record. A backup from within an unfinished rotation still takes that rotation's key for the newest. A renewal also
 records the certificate that it was given, which the kept key's limit would otherwise revoke.
 
 If the copy of the list is skipped, the lost history has both revoked and signed again, and the clock is behind that revocation, the key is still spared. The authority then has
-no byte that tells how high the lost limit was.
+no byte that tells how high the lost limit was. That case, and a slow clock at the rotation of a member without a record, are expected failures.
 
 **Test.** `tests/deploy/test_revocation_finality.py`:
 `test_a_restored_authority_revokes_a_key_that_it_signed_after_its_backup` and those after it.

@@ -321,3 +321,47 @@ def test_a_rotation_spares_the_unrecorded_certificate_that_was_renewed(authority
     assert authority.revoke_certificates("rika", keep_newest_key=True) == 1
     revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
     assert not revocations.is_revoked(read_identity(installed))
+
+
+@pytest.mark.parametrize(
+    "skew_seconds",
+    [
+        0,
+        pytest.param(
+            600,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="with one recorded key, an unrecorded later one may be the key in use",
+            ),
+        ),
+    ],
+)
+def test_a_rotation_covers_the_old_key_of_a_member_without_a_record(
+    authority, tmp_path, monkeypatch, skew_seconds
+):
+    lost, signed_at = copy_authority(authority, tmp_path / "lost"), time.time_ns()
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time_ns", lambda: signed_at + skew_seconds * 10**9)
+        old = lost.sign_request(create_request(tmp_path / "old"))
+    new = authority.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
+    authority.revoke_certificates("rika", keep_newest_key=True)
+    revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
+    assert not revocations.is_revoked(read_identity(new))
+    assert revocations.is_revoked(read_identity(old))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the directory has no record of the lost limit"
+)
+def test_a_slow_clock_covers_a_key_that_followed_a_lost_revocation(
+    authority, tmp_path, monkeypatch
+):
+    authority.sign_request(create_request(tmp_path / "old"))
+    lost, slow_time = copy_authority(authority, tmp_path / "lost"), time.time_ns() - 600 * 10**9
+    lost.revoke_certificates("rika")
+    unrecorded = lost.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
+    monkeypatch.setattr(time, "time_ns", lambda: slow_time)
+    authority.revoke_certificates("rika")
+    lists = [item.revocation_list_path.read_bytes() for item in (lost, authority)]
+    assert merge_lists(authority, *lists).is_revoked(read_identity(unrecorded))

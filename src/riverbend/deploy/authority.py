@@ -428,17 +428,19 @@ def _build_rotation_limits(
 ) -> dict[str, int]:
     """Return the issue limits that complete the rotation to the last key of issued.
 
-    Without an open rotation there are none: a restored directory can lack the key that is in use.
+    Without an open rotation they cover only earlier keys: the one in use may be unrecorded.
     """
     newest = read_identity(issued[-1])
     kept = [item for item in issued if read_identity(item).public_key == newest.public_key]
     first_time = min(read_issue_time(item.serial_number) for item in kept)
     subject = format_rotation_subject(newest.name, newest.public_key)
     is_open = len(kept) < len(issued) and subject not in revocations.issue_limits
-    if not is_open or not first_time or newest.public_key in revocations.public_keys:
-        return {}
-    # No later rotation overrides the first limit.
-    return {f"CN={newest.name}": min(time.time_ns(), first_time), subject: issue_limit}
+    # No later rotation overrides this limit.
+    name_subject, name_limit = f"CN={newest.name}", min(time.time_ns(), first_time)
+    if is_open and first_time and newest.public_key not in revocations.public_keys:
+        return {name_subject: name_limit, subject: issue_limit}
+    is_higher = name_limit > revocations.issue_limits.get(name_subject, 0)
+    return {name_subject: name_limit} if is_higher else {}
 
 
 def _build_revoked_key_error(name: str) -> ConflictError:
