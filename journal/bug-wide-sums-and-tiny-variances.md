@@ -12,7 +12,7 @@ of squares, which cancel. Only doubles in a group were shifted toward 0 first.
 
 - Limbs are as wide as the relation's bound on rows allows, so a sum of doubles cannot overflow.
 - If an exact sum can overflow at that bound, it is also summed as doubles. A mean, and a division or cast of the sum in its `SELECT`, use that past 64 bits.
-  The sum itself is then the largest value of its type, which compares and clamps as the true sum does.
+  The sum itself is then the largest value of its type, which compares with smaller values, and clamps, as the true sum does.
 - A window shifts and scales by its partition. Its offset is the partition's value nearest 0, or 0 between signs: the minimum would cost every frame its digits
   after one negative outlier.
 - In a group, an integer or a decimal that can pass 2^20 units has its minimum subtracted, exactly.
@@ -20,7 +20,8 @@ of squares, which cancel. Only doubles in a group were shifted toward 0 first.
 **A regression of that fix.** It first converted such decimals to doubles, and covered joins too. An independent model tester of SQL found that a deviation of OMOP's laboratory values over a
 join then ran in DuckDB, and missed the default deadline. Over pairs of rows, only a sum or mean of doubles now gets the fix; the rest still provides for 4,096 terms and is not shifted.
 
-**What remains.** Each has an expected failure in `tests/query/test_sql_known_differences.py`. Arithmetic on a sum or count of over 4,096 rows can still pass 64 bits, and is then NULL.
+**What remains.** Each has an expected failure in `tests/query/test_sql_known_differences.py`. Arithmetic on a sum or count of over 4,096 rows can still pass 64 bits, and is then NULL. Two saturated sums are equal, and
+arithmetic on one, as in an outer `SELECT`, gives too small a number, so a condition that NULL made false can now be wrongly true.
 
 | Option | Why not |
 |---|---|

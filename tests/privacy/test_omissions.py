@@ -6,10 +6,12 @@ import random
 import pytest
 
 from riverbend.aggregator.cutoffs import list_omission_notices
+from riverbend.aggregator.description import describe_release
 from riverbend.audit.export import export_ledger, export_result
 from riverbend.audit.verify import verify_export
 from riverbend.model.epsilon import UNITS_PER_EPSILON
 from riverbend.privacy.omissions import noise_omitted_count
+from riverbend.protocol.envelope import read_omitted_count
 from tests.console.studies import approve_study, run_study, submit_study
 from tests.query.harness import compile_sql
 
@@ -107,5 +109,9 @@ def test_result_and_its_export_name_the_hospitals(create_cluster, monkeypatch, t
     assert notice in " ".join(verify_export(tmp_path / "result.jsonl", ca_path).notes)
     with cluster.connect("hospital-01-owner-1") as owner:
         export_ledger(owner, tmp_path / "ledger.jsonl")
+        debits = owner.list_debits(cluster.datasets[0])
+    sent_counts = [read_omitted_count(item.openings["hospital-01"][1]) for item in results]
+    assert [debit.noised_omitted_count for debit in debits] == sent_counts
+    assert "an error in Riverbend left out" in describe_release(results[0].request.release)[-1]
     verify_export(tmp_path / "ledger.jsonl", ca_path)
     assert (tmp_path / "ledger.jsonl").read_text().count("noised_omitted_count") == 2

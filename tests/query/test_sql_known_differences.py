@@ -41,8 +41,9 @@ def assert_same_patients(condition, snapshot, version=3):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sum is checked for 4,096 rows")
-def test_exact_arithmetic_on_a_sum_past_64_bits(tmp_path):
-    assert_same_patients("sum(total_cost * 2000000) + 1 > 0", write_patient(5000, tmp_path))
+@pytest.mark.parametrize("test", ["+ 1 > 0", "= sum(total_cost * 1900000)"])
+def test_exact_arithmetic_on_a_sum_past_64_bits(test, tmp_path):
+    assert_same_patients(f"sum(total_cost * 2000000) {test}", write_patient(5000, tmp_path))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="pairs get no second sum")

@@ -42,6 +42,12 @@ class ErrorEstimate(msgspec.Struct, frozen=True):
         return f"{text} in a cell of {self.at_row_count:,} rows" if self.at_row_count else text
 
 
+_OMISSION_SENTENCE = (
+    "One more noised number is added, at no further cost: the patients whom an error in "
+    "Riverbend left out, normally none."
+)
+
+
 def estimate_errors(release: ReleaseSpec, epsilon: int, owner_count: int) -> list[ErrorEstimate]:
     """Return the margin of each aggregate, then an entry for each other noised output column."""
     output_names = [column.name for column in release.columns if column.is_noised]
@@ -107,6 +113,7 @@ def describe_release(release: ReleaseSpec, cohorts: Sequence[list[str]] = ()) ->
     ]
     for index, table in enumerate(release.aggregate_tables):
         sentences += (cohorts[index] if cohorts else []) + _describe_table(table)
+    sentences.append(_OMISSION_SENTENCE)
     return sentences + [
         f"A cut-off count: the patients with {component.label}. A patient counts once."
         for component in release.cutoff_components

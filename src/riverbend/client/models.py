@@ -22,7 +22,7 @@ from riverbend.privacy.accountant import (
 )
 from riverbend.protocol import hub_calls, owner_calls
 from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
-from riverbend.protocol.envelope import read_values
+from riverbend.protocol.envelope import read_omitted_count, read_values
 from riverbend.protocol.ledger import Policy, ZcdpMove
 from riverbend.views.blocks import Code, Fields, Section
 from riverbend.views.formatting import Table
@@ -362,6 +362,8 @@ class Debit(msgspec.Struct, frozen=True, kw_only=True):
     is_escrow: bool
     recorded_at: datetime.datetime
     partial: list[int] | None
+    # Sent with partial since 0.3: the patients whom engine errors left out, plus noise.
+    noised_omitted_count: int | None = None
 
 
 def build_debit(row: owner_calls.DebitRow) -> Debit:
@@ -379,6 +381,7 @@ def build_debit(row: owner_calls.DebitRow) -> Debit:
         is_escrow=hold.is_escrow,
         recorded_at=convert_time(row.recorded_at),
         partial=read_values(row.plaintext, hold.commitment) if row.plaintext else None,
+        noised_omitted_count=read_omitted_count(row.plaintext) if row.plaintext else None,
     )
 
 

@@ -41,7 +41,7 @@ class Release:
 
     @functools.cached_property
     def tables(self) -> list[list[dict[str, Any]]]:
-        """Every integer as it was sent: one row per cell, or in a histogram per cell and bin."""
+        """debit.partial as it was sent: one row per cell, or in a histogram per cell and bin."""
         if self.debit.partial is None:
             return []
         values = iter(self.debit.partial)
