@@ -26,7 +26,7 @@ as one signed before it under another clock, and access control ranks above avai
 
 A further tester found that `--keep-newest-key` then revoked the key in use if the directory had no record of it. So a rotation's limit is written only once, and only if the record
 has an earlier key and the kept one is not revoked. Otherwise only the keys from before the kept one are covered, by the clock; omitting that limit too had spared the old key of a
-member without any record. A backup from within an unfinished rotation still takes that rotation's key for the newest. A renewal also
+member without any record. If the only recorded key was signed at a limit, no clock orders it, and the command is refused. A backup from within an unfinished rotation still takes that rotation's key for the newest. A renewal also
 records the certificate that it was given, which the kept key's limit would otherwise revoke.
 
 If the copy of the list is skipped, the lost history has both revoked and signed again, and the clock is behind that revocation, the key is still spared. The authority then has

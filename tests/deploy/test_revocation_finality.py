@@ -365,3 +365,17 @@ def test_a_slow_clock_covers_a_key_that_followed_a_lost_revocation(
     authority.revoke_certificates("rika")
     lists = [item.revocation_list_path.read_bytes() for item in (lost, authority)]
     assert merge_lists(authority, *lists).is_revoked(read_identity(unrecorded))
+
+
+def test_a_rotation_that_cannot_order_an_unrecorded_key_is_refused(authority, tmp_path):
+    lost = copy_authority(authority, tmp_path / "lost")
+    lost.sign_request(create_request(tmp_path / "first"))
+    lost.revoke_certificates("rika")
+    old = lost.sign_request(create_request(tmp_path / "old"), allow_new_key=True)
+    shutil.copy(lost.revocation_list_path, authority.revocation_list_path)
+    authority.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
+    with pytest.raises(ConflictError, match="no replaced key of 'rika' is recorded"):
+        authority.revoke_certificates("rika", keep_newest_key=True)
+    authority.revoke_certificates("rika")
+    revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
+    assert revocations.is_revoked(read_identity(old))

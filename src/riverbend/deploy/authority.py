@@ -439,6 +439,14 @@ def _build_rotation_limits(
     name_subject, name_limit = f"CN={newest.name}", min(time.time_ns(), first_time)
     if is_open and first_time and newest.public_key not in revocations.public_keys:
         return {name_subject: name_limit, subject: issue_limit}
+    if len(kept) == len(issued) and name_limit < first_time:
+        if subject in revocations.issue_limits:
+            return {}
+        # The key was signed at an issue limit, so its issue time does not order it among others.
+        raise ConflictError(
+            f"no replaced key of {newest.name!r} is recorded; to revoke one, run `certificate "
+            "revoke` without --keep-newest-key, and sign a new key"
+        )
     is_higher = name_limit > revocations.issue_limits.get(name_subject, 0)
     return {name_subject: name_limit} if is_higher else {}
 
