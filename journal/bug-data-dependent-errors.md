@@ -23,7 +23,7 @@ and so could be repeated.
 
 **Third fix.** With one bit per hospital, 100 such patients at each of 40 hospitals passed unnoticed, as an independent model tester pointed out. The noised number costs the
 same epsilon as the bit, so a partial now carries that, and the reader tests each number and their total. For a count at epsilon 0.1, that shows 14 patients at each of 40.
-An independent model tester found that only exports showed that number to the data owner. The review now names it, and the debit has it. Requests of 0.1 and 0.2 get it too, within their approved epsilon.
+An independent model tester found that only exports showed that number to the data owner. The review now names it, and the debit has it. Requests of 0.1 and 0.2 no longer get it, since it was not approved, so there only the operator's log shows such patients.
 
 **What remains.** Fewer such patients than the noise are not reported, and no release can do so. Take a dataset without one, and the same dataset with one added.
 The first needs no notice and the second needs one, but the probabilities of any output may differ only by exp(epsilon). A notice that the second gets 95% of the time

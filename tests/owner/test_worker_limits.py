@@ -18,6 +18,7 @@ from riverbend.owner.compute.memory_shares import (
     divide_available_memory,
     divide_memory,
 )
+from riverbend.protocol.envelope import read_omitted_count
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.system.memory_limits import read_available_bytes, read_memory_bytes
 from tests.owner.test_queued_runs import start_run
@@ -89,7 +90,10 @@ def test_plan_is_refused_only_while_other_programs_hold_its_memory(study, monkey
 
 @pytest.mark.parametrize("available_bytes", [0, GIB, 10 * GIB])
 def test_full_machine_leaves_every_worker_enough_for_an_ordinary_plan(available_bytes):
-    assert min(divide_available_memory(128 * GIB, available_bytes, 32)) == 384 << 20
+    shares = divide_available_memory(128 * GIB, available_bytes, 32)
+    assert min(shares) == 384 << 20
+    assert shares[0] == min(max(available_bytes, 384 << 20), MAX_WORKER_BYTES)
+    assert sum(share for share in shares if share > 384 << 20) <= available_bytes
 
 
 def test_memory_that_the_workers_hold_counts_as_available(tmp_path):
@@ -203,3 +207,13 @@ def test_long_jobs_leave_one_of_the_large_workers_for_short_ones():
     work = hospital.submit_run(slots[1], 0.001, "other")
     hospital.run_for(30)
     assert hospital.get_wait(work) < 0.1
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_only_a_new_request_releases_its_omitted_count(study, version):
+    async def run_worker():
+        async with study.run_workers(1) as workers:
+            return await study.run_task(workers, study.build_task(version=version))
+
+    [candidate] = asyncio.run(run_worker()).candidates
+    assert (read_omitted_count(candidate.plaintext) is None) == (version == 2)

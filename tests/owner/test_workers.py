@@ -51,9 +51,10 @@ class Study:
         self._requests = {}
         self.code = ApprovedCode(lambda request_id, _: self._requests[request_id])
 
-    def build_task(self, author="rika", **changes):
+    def build_task(self, author="rika", version=3, **changes):
         """Return the task of a run by rika with epsilon 0.001, of REQUEST with changes."""
         draft = load_request_draft(REQUEST | changes)
+        draft = replace(draft, statistic=replace(draft.statistic, version=version))
         plan = compile_statistic(draft.statistic, self._cluster.settings.schema)
         request = encode(
             RequestDocument(

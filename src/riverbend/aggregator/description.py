@@ -43,8 +43,8 @@ class ErrorEstimate(msgspec.Struct, frozen=True):
 
 
 _OMISSION_SENTENCE = (
-    "One more noised number is added, at no further cost: the patients whom an error in "
-    "Riverbend left out, normally none."
+    "Since Riverbend 0.3, a new request releases one more noised number, at no further cost: the "
+    "patients whom an error in Riverbend left out, normally none."
 )
 
 

@@ -36,13 +36,15 @@ def divide_available_memory(
 ) -> tuple[int, ...]:
     """Like divide_memory, if other programs leave the workers only available_bytes.
 
-    Each worker keeps enough for an ordinary plan, so that a full machine still answers those.
+    The first workers get those. The others keep enough for an ordinary plan, even if it is missing.
     """
-    min_bytes = min(*divide_memory(memory_bytes, worker_count), _ORDINARY_PLAN_BYTES)
-    if available_bytes < memory_bytes * _WORKERS_SHARE:
-        # Rounded, so that no plan's need can be tuned to a small change of available_bytes.
-        memory_bytes = int(available_bytes // _STEP_BYTES * _STEP_BYTES / _WORKERS_SHARE)
-    return tuple(max(share, min_bytes) for share in divide_memory(memory_bytes, worker_count))
+    # Rounded, so that no plan's need can be tuned to a small change of available_bytes.
+    spare_bytes = int(min(available_bytes, 2 * memory_bytes)) // _STEP_BYTES * _STEP_BYTES
+    shares = []
+    for share in divide_memory(memory_bytes, worker_count):
+        shares.append(min(share, max(spare_bytes, _ORDINARY_PLAN_BYTES)))
+        spare_bytes -= shares[-1]
+    return tuple(shares)
 
 
 def choose_worker_count(memory_bytes: int, core_count: int) -> int:

@@ -237,7 +237,12 @@ class _Worker:
                 task.noise_secret, plans.snapshot.row_digest, engine_version, run.payload
             )
             noised_values = add_noise(release, values[:-1], run.document.epsilon, key)
-            omitted_count = noise_omitted_count(release, int(values[-1]), run.document.epsilon, key)
+            omitted_count = None
+            # An earlier request releases only what was approved.
+            if not statistic.code.statistic.is_before_version_3:
+                omitted_count = noise_omitted_count(
+                    release, int(values[-1]), run.document.epsilon, key
+                )
             candidates.append(
                 self._seal_candidate(run, noised_values, omitted_count, salt, engine_version)
             )
@@ -257,7 +262,7 @@ class _Worker:
         self,
         run: _CheckedRun,
         noised_values: list[int],
-        omitted_count: int,
+        omitted_count: int | None,
         salt: bytes,
         engine_version: bytes,
     ) -> Candidate:
