@@ -65,7 +65,7 @@ class HubLossChecker(PromiseChecker):
         self.was_network_empty = False
         # The (witness, owner) pairs of admissions. After a double loss of the witness, the hub may
         # not await the owner.
-        self._admissions = set()
+        self._admissions, self._admission_loss_times = set(), {}
         # The time of each owner's last double loss.
         self.double_loss_times = {}
         self._blob_loss_time = -1
@@ -98,8 +98,9 @@ class HubLossChecker(PromiseChecker):
             self._record_double_loss(owner)
 
     def _record_double_loss(self, owner):
-        names = [owner, *(name for witness, name in self._admissions if witness == owner)]
-        self.double_loss_times |= dict.fromkeys(names, self._simulation.now)
+        self.double_loss_times[owner] = self._simulation.now
+        names = [name for witness, name in self._admissions if witness == owner]
+        self._admission_loss_times |= dict.fromkeys(names, self._simulation.now)
         for subject_id, owners in self._witnesses.items():
             owners.discard(owner)
             if not owners:
@@ -203,12 +204,14 @@ class HubLossChecker(PromiseChecker):
         state, answers = self._shown_results.get(run_id, ("", {}))
         if state in ("complete", "incomplete"):
             self._path_counts[f"{state} result lost"] += 1
+            loss_times = [self._admission_loss_times.get(owner, -1) for owner in answers]
+            loss_times.append(self._blob_loss_time)
             assert (
                 any(
                     (run_id, owner) in self._unconfirmed_pairs and answer == "delivered"
                     for owner, answer in answers.items()
                 )
-                or self.first_submission_times[run_id] <= self._blob_loss_time
+                or self.first_submission_times[run_id] <= max(loss_times)
                 or self._is_excused(run_id, answers)
                 or any(self._lacks_witness(run_id, *pair) for pair in answers.items())
             ), f"a result that its hospitals hold was lost: {run_id} {answers}"

@@ -26,6 +26,7 @@ from riverbend.client.result import Result
 from riverbend.client.revoked_signers import check_partial_signers, generate_idempotency_key
 from riverbend.client.source_lines import locate_sql_errors
 from riverbend.model.epsilon import parse_epsilon
+from riverbend.model.relations import Join, walk_relation
 from riverbend.model.request_file import (
     RequestDraft,
     RequestSource,
@@ -475,4 +476,13 @@ class ResearcherClient(BaseClient):
             raise PermissionDeniedError(f"the hub changed the datasets or epsilon of run {run_id}")
         notices = await self._load_version_notices(run.request_id)
         arguments = signed_request, limits.request, verifier, self._partial_key, self.combiner
-        return Result(run, status, *arguments, notices)
+        build_result = functools.partial(Result, run, status, *arguments, notices)
+        if not any(isinstance(item, Join) for item in walk_relation(limits.request.release.output)):
+            return build_result()
+        # A join of cells can take minutes and gigabytes, so only one is combined at a time.
+        async with self._join_lock:
+            return await asyncio.to_thread(build_result)
+
+    @functools.cached_property
+    def _join_lock(self) -> asyncio.Lock:
+        return asyncio.Lock()

@@ -104,6 +104,7 @@ class PeerStore:
             reply = await self.endpoint.call(call, _CALL_TIMEOUT_SECONDS)
         except RiverbendError as error:
             self._unanswered_time = self._loop.time() - _SUSPICION_SECONDS
+            self._silence_start_time = min(self._silence_start_time, self._loop.time())
             raise UnavailableError(str(error)) from None
         self._unanswered_time, self.last_call_seconds = None, self._loop.time() - started_at
         self._silence_start_time = math.inf
