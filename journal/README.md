@@ -177,6 +177,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A clock that jumped a year for seconds gave a second budget](bug-clock-jump-renews-budget.md)
 - [Long code lists missed every deadline, and an 8 GB node refused short ones](bug-code-list-regressions.md)
 - [A colluding hub and researcher got epsilon 11 on a budget of 10](bug-collusion-exceeds-budget.md)
+- [Reading a large subquery over cells stopped the whole client](bug-combination-blocks-client.md)
 - [Concurrent backups to one path overwrote each other](bug-concurrent-backups-overwrite.md)
 - [1,650 connected researchers stopped the hub](bug-connections-exhaust-descriptors.md)
 - [The console charged again after Back, and stated untrue things](bug-console-repeated-charge-and-messages.md)
@@ -213,7 +214,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [`EXTRACT(DOW FROM ...)` was refused](bug-extract-day-of-week.md)
 - [A blob whose fsync had failed counted as a verified copy](bug-failed-blob-sync-counts-as-copy.md)
 - [After a failed fsync, the next reboot lost the log or the database](bug-failed-fsync-leaves-hole.md)
-- [A hub restore turned a failed run into `ConflictError`](bug-failed-run-is-lost.md)
+- [A hub restore turns a failed run into `ConflictError` (open)](bug-failed-run-is-lost.md)
 - [Noise alone made results state that they were biased](bug-false-bias-notice.md)
 - [A lost admission from a fast clock undid a removal after a restore and a reboot](bug-fast-clock-undoes-removal.md)
 - [A restored hospital's fetch of its partials was late to show, and delayed runs](bug-fetch-of-partials.md)
@@ -310,6 +311,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A patient's mean of 6.4, 6.4 and 6.4 was less than 6.4](bug-patient-mean-of-decimals.md)
 - [Answer time revealed any patient whose row caused a pattern to be compiled](bug-pattern-compilation-time.md)
 - [With the hub down, the revocation of a pending request recorded nothing](bug-pending-revocation-needs-hub.md)
+- [After a hub restore, a late query gave an exclusion a second reason](bug-query-overtakes-witnessed-removal.md)
 - [A query on a full disk rolled back the applied state](bug-query-rolls-back-state.md)
 - [A quoted fraction in arithmetic was rounded to an integer](bug-quoted-fraction.md)
 - [The random checks missed kinds of fault, and three deliberate bugs](bug-random-checks-miss-fault-kinds.md)
