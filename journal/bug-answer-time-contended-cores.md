@@ -12,7 +12,7 @@ wait after it had the wrong sign here.
 
 **Cost.** Those 2%.
 
-**What remains.** A scan that waits for a core for longer than its padding still shows its cost. So do the other [uncovered
+**What remains** is open, and not shown to be unavoidable. A worker that spins through its padded CPU time was not tried. A scan that waits for a core for longer than its padding still shows its cost. So do the other [uncovered
 channels](../docs/privacy.md#answer-time): above all evidence over many statistics.
 
 Multiplying the padded time by the scan's own ratio of elapsed to CPU time was tried on a core shared with nine busy processes, for scans of 20 and 22 ms that are padded to 84 ms.

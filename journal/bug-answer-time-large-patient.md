@@ -47,18 +47,18 @@ estimate must keep the limits of version 3, since they are part of a release.
   the rows, and a filter that lists none, such as a range, uses no index. On a busy machine, the examples and the unseen statistics on 16 million rows took the same mean time, and the worst 1.5 times as long. OMOP's examples were no slower.
 - Parts had equal row counts, so a patient whom the plan left out still moved up to 100,000 rows of others between them. She now weighs at most the plan's row limit.
 
-**What remains.** Each has an expected failure in `tests/privacy/test_uncovered_channels.py`, except the processor's caches, which no deterministic test shows. Late runs are of a modelled burst of 500 at one hospital, which the default deadline has to hold.
+**What remains.** Each has an expected failure in `tests/privacy/test_uncovered_channels.py`, except the processor's caches, which no deterministic test shows. They are open: an independent model tester confirmed that the table gives costs, and shows no fix to be impossible. Late runs are of a modelled burst of 500 at one hospital, which the default deadline has to hold.
 
 | Channel | Option | Result |
 |---|---|---|
 | Her own codes | Pad for 100,000 of them | They added 13 ms to a regular expression and 52 ms to `left(code, 3) IN`. With p at 30 ms, 147 runs were late on 24 workers, and 455 on three. |
-| | Limit a patient's distinct codes at import | Not built: it rejects supported data, and covers no stored snapshot |
-| A block's method | Add its 0.6 ms to p | With p at 1.7 ms and three overruns, 253 runs were late on three workers, and none at 1.1 ms |
+| | Limit a patient's distinct codes at import | Open, not tried. It would reject supported data. |
+| A block's method | Add its 0.6 ms to p | With p at 1.7 ms and three overruns, 253 runs were late on three workers, and none at 1.1 ms. On 24 workers none was, so this is a weak reason. Always using the general method is open, not tried. |
 | Recovery from an engine error | Pad every plan for DuckDB, whose p is at least 20 ms | At 10 ms, 363 runs were late on three workers. No known SQL causes such an error. |
-| She moves others between segments | Segments of fixed hash ranges | Not built: it covers no stored snapshot, and their number would be a threshold too |
-| A subquery of 0.1 over pairs | The row limit of a join | Not built, see below |
+| She moves others between segments | Segments of fixed hash ranges | Open, not tried. It would cover new imports, apart from the number of segments. |
+| A subquery of 0.1 over pairs | The row limit of a join | Open, by choice: see below |
 
 Take a dataset, and the same with a patient of 100,000 rows. An exact answer to the second needs 10^10 pairs, which take minutes. So equal answer times need either minutes for the first too, which makes the approved
-request miss its deadline everywhere, or leaving her out, which changes what was approved without a count that says so. A new revision has the limit and its count. A costly request of 0.2 has the same three choices, and takes the longer time.
+request miss its deadline everywhere, or leaving her out, which changes what was approved without a count that says so. It keeps the leak instead, although refusing such requests is possible too. A new revision has the limit and its count. A costly request of 0.2 has the same three choices, and takes the longer time.
 
 **Tests.** `tests/privacy/test_large_patients.py`, `tests/privacy/test_uncovered_channels.py` and `tests/privacy/test_stored_row_limits.py`.

@@ -33,7 +33,7 @@ split over up to two thirds of the workers, with a margin that is [shortened to 
 100,000 scans in a year at one hospital. So do those that had over 19 overruns under 0.2, until the new year. Real time causes a second
 overrun sooner if runs differ by tens of seconds, so after the first, an idle hospital splits the scan if the next margin would pass the run's deadline.
 
-**Why no series of levels avoids that.** Take a researcher whose runs really differ in cost, and one who sets each run's cost to the edge of the slot to find a
+**Why no series of levels avoids that.** This holds only within this design of the noise; another is open, not tried. Take a researcher whose runs really differ in cost, and one who sets each run's cost to the edge of the slot to find a
 patient. The hospital sees the same scans and overruns. The first needs noise that stays within the deadline, and the second must not get unbounded
 evidence. Sorted pairs fit 30 s only with w up to 11.5 p, even at the shortest margin, and each such overrun adds at least 1/132 to a sum that is bounded by 0.127.
 So at most 16 overruns fit under any series, and 6 after a first level of 12 s. A third level of 11 p would leave under 2 s for the scan itself, so it was not adopted.

@@ -25,7 +25,8 @@ gets 384 MiB, and long jobs leave a third of the large ones free.
 0.1 s before a job and rounded to 256 MiB. What the node's workers hold counts as available. Otherwise one run's large patient would decide whether another run is refused. A wide plan is therefore
 refused, on any data, while other programs hold its memory. At first that held for every plan: an independent model tester found that 32 workers refused even a count with 4 GiB available. Each now keeps 384 MiB, and what is available goes to the first workers, or else plans over pairs failed with 12 GiB available.
 
-**What remains.** Other programs can take memory during a scan, or those last 384 MiB. Only limits on those programs, or holding the whole share all the time, prevent that. Leaving out the patient whose
+**What remains.** Other programs can take memory during a scan, or those last 384 MiB. Programs in the node's own control group are not subtracted from its limit.
+On a full machine, a large patient in another node's worker can decide a refusal. These are open, and the fix was tested only with a mocked reading of the available memory. Only limits on those programs, or holding the whole share all the time, prevent that. Leaving out the patient whose
 allocation fails would put the same noise on two exact values, and the kernel usually kills the worker instead. `tests/privacy/test_large_patients.py` has an expected failure for it.
 
 **Tests.** `tests/owner/test_worker_limits.py`.
