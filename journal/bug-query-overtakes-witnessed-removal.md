@@ -5,6 +5,7 @@
 **Cause.** The run was open in the backup, and past its deadline. The removed hospital synced first, and asked about its held strict debit. The hub recorded `deadline`
 at once, although the witness of the removal had yet to sync. The rebuild then gave up at the two reasons.
 
-**Fix.** The claim is still refused at once, but its reason waits for the witnesses, as that of a decline does. A deferred `deadline` is announced when it is recorded.
+**Fix.** The claim is still refused at once, but during a recovery its reason waits for the witnesses, as that of a decline does. A deferred `deadline` is announced when it is recorded.
+The first version also waited after a mere reboot. 17 of 600 seeds of `network_campaign` then saw a refund before the run showed its exclusion, so that part was removed.
 
 **Tests.** `test_a_query_on_an_expired_run_does_not_overtake_the_witness_of_a_removal` and the following test in `tests/hub/test_lost_results.py`.

@@ -417,3 +417,19 @@ def test_a_deferred_exclusion_at_the_deadline_gets_a_witness():
     hub.reconnect("a")
     assert hub.get_run(run).answers == ["delivered", "deadline"]
     assert OutcomeEntry(f"{run.id}/b", "expired", ("b",)) in hub.list_notices("a")
+
+
+@pytest.mark.parametrize("is_run_in_backup", [False, True])
+def test_a_result_survives_the_refund_of_a_restored_hospitals_held_debit(is_run_in_backup):
+    hub = HubHarness().integrate()
+    backup, run = hub.create_backup(), hub.admit_run()
+    backup = hub.create_backup() if is_run_in_backup else backup
+    hub.answer("a", run, partial=b"a")
+    assert hub.answer("b", run, decline_reason="restored", may_have_left=True) == Outcome.REFUSED
+    outcomes = hub.record_outcomes("a")
+    hub.restore(backup)
+    # The ledger of b has the voided debit, and no decline.
+    hub.reconnect("b", verdicts={run.id: False})
+    return_partial(hub, "a", run, outcomes=outcomes)
+    assert not hub.state.verdicts.is_lost(run.id)
+    assert hub.get_run(run).answers == ["delivered", "restored"]

@@ -241,6 +241,7 @@ class OutcomeEntry(_Entry, frozen=True):
         "owner_excluded",
         "owner_not_upgraded",
         "owner_lost",
+        "owner_restored",
         "hospital_removed",
         "hospital_admitted",
     ]

@@ -16,7 +16,7 @@ from riverbend.hub.state.runs import RunTable
 from riverbend.node.store import Store
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import decode, decode_union, encode
-from riverbend.protocol.hub_calls import ANSWERED_REASON, Report, ReturnedPartial
+from riverbend.protocol.hub_calls import ANSWERED_REASON, RESTORED_REASON, Report, ReturnedPartial
 from riverbend.protocol.ledger import OutcomeEntry
 
 # admission is NULL for a run that was lost before this recovery, which lacks some of its records.
@@ -35,6 +35,7 @@ EXCLUSION_REASONS = {
     "owner_excluded": "removed",
     "owner_not_upgraded": "not_upgraded",
     "owner_lost": VALUE_LOST,
+    "owner_restored": RESTORED_REASON,
 }
 # These can follow the acceptance of a strict claim, and so the settlement of its debit.
 UNDELIVERED_REASONS = ("removed", VALUE_LOST)

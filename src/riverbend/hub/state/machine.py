@@ -19,7 +19,7 @@ from riverbend.hub.state import (
     verdicts,
 )
 from riverbend.hub.state.expiry_stamps import ExpiryStamps
-from riverbend.hub.state.lost_results import LostResults
+from riverbend.hub.state.lost_results import EXCLUSION_REASONS, LostResults
 from riverbend.hub.state.rules import Rules
 from riverbend.hub.state.run import ACCEPTED, DELIVERED, Run, build_loss_error
 from riverbend.hub.state.runs import RunEntry
@@ -522,7 +522,7 @@ class HubState:
 
     def _apply_outcome(self, owner: str, entry: OutcomeEntry) -> None:
         match entry.outcome:
-            case "expired" | "owner_excluded" | "owner_not_upgraded" | "owner_lost":
+            case reason if reason in EXCLUSION_REASONS:
                 self.verdicts.apply_expiry(owner, entry)
             case "integrated" | "rejected" | "withdrawn" as outcome:
                 self.requests.apply_outcome(owner, entry.subject_id, outcome)

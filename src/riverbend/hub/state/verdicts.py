@@ -242,7 +242,7 @@ class VerdictRule:
         if not reason and (owner in self._owners.removed_names or run.stage == Stage.SUSPENDED):
             return Outcome.UNDECIDED
         is_late = run.stage == Stage.EXPIRED and not (reason or is_doubtful)
-        if is_late and self._must_defer_answer(run, owner):
+        if is_late and self._owners.is_recovering:
             self._defer_decline(run, owner, "deadline")
             return Outcome.REFUSED
         if reason or run.stage or (answer.is_query and not is_doubtful):
@@ -292,6 +292,9 @@ class VerdictRule:
         if previous == PENDING and reason:
             is_reserved = reason in (PENDING, *CHARGED_ANSWERS)
             self._runs.record_answer(run, owner, "declined" if is_reserved else reason)
+            if reason == RESTORED_REASON:
+                # An owner with a recovered debit commits only its refund, and not this reason.
+                self._announce_exclusion(run, owner, "owner_restored")
             return Outcome.REFUSED, False
         if partial is not None:
             self._runs.record_answer(run, owner, DELIVERED, partial)
@@ -386,7 +389,10 @@ class VerdictRule:
         self._announce_exclusion(run, owner, "owner_excluded")
 
     def _announce_exclusion(
-        self, run: Run, owner: str, outcome: Literal["expired", "owner_excluded", "owner_lost"]
+        self,
+        run: Run,
+        owner: str,
+        outcome: Literal["expired", "owner_excluded", "owner_lost", "owner_restored"],
     ) -> None:
         if not self._rules.is_legacy:
             refutable = () if run.is_charged(owner) else self._list_refutable_owners(run, [owner])
