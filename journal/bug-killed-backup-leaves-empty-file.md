@@ -8,4 +8,6 @@
 earlier staging directories. Keys and configuration files are created the same way, since a failed `certificate request` could leave an empty
 `.partial-key` that its repetition kept.
 
+A backup under another name, such as a dated one, does not remove them. That is open, and was not tried.
+
 **Test.** `tests/deploy/test_killed_backups.py`.

@@ -16,6 +16,7 @@ its claim, and the simulator seldom delayed a report beyond a restore.
 | Forgotten voided escrow; a charged late owner | `tests/faults/late_claim_soak.py` |
 | zCDP, clock jumps, the new year | `network_campaign.py`, which already required those paths |
 
+The membership soak loses disks only once the group is healthy, so it does not reach a loss right after `group add`. No check fails `open` or `mkdir`.
 The history checker for real processes still has no rules for zCDP or wrong clocks.
 
 **Tests.** `tests/faults/test_changed_nodes.py` and `tests/simulation/test_delayed_calls.py`.

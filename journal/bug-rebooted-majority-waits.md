@@ -17,6 +17,9 @@ An independent model reviewer checked this argument and found it sound on one co
 is among the tolerated faults. If only data disks could roll back, a witness synced to a second disk would tell the
 histories apart, at the cost of a second sync per write. That was not built.
 
+A second reviewer noted that a hospital could tell the histories apart by the hub's receipts, for every change that a client saw acknowledged. The argument holds there only
+for a saved debit without a receipt yet. Resuming a hospital from its receipts is open, and was not tried.
+
 **Way out.** Start C, or its replacement with an empty disk.
 
 **Test.** `test_rebooted_majority_resumes_without_an_operator_while_one_replica_is_down` in
