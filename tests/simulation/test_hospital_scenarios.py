@@ -349,6 +349,13 @@ def test_an_accepted_strict_claim_waits_for_its_rows_after_a_restore(
         scenario.is_lost = lambda _: False
         scenario.simulation.run_for(60)
         assert get_answer() == "accepted"
+        scenario.deployment.groups[OWNER].find_leader().pause()
+        scenario.simulation.run_for(3)
+        for replica in list_replicas(scenario):
+            replica.resume()
+        scenario.simulation.run_for(2)
+        [node] = (node for node in scenario.deployment.list_nodes(OWNER) if node.replica.is_leader)
+        assert node.get_hub_silence_seconds() < 2
         # `dataset import` reads the budgets, and then waits for its receipt.
         [budget] = call_hospital(scenario, DATA_OWNER, owner_calls.ListBudgets())
         assert (budget.spent, budget.held) == (scenario.workload._epsilon, 0)

@@ -166,8 +166,10 @@ class HubSession:
                     tasks[position] = self._link.tasks.create_task(
                         self._restore_partial(run, debit)
                     )
-        if tasks:
-            await asyncio.wait(tasks.values(), timeout=_RECOMPUTATION_TIMEOUT_SECONDS)
+        # A settled debit delays no session, since its rows can be missing through many.
+        held_positions = {debit.position for debit in self._state.debits.list_held_debits()}
+        if awaited := [task for position, task in tasks.items() if position in held_positions]:
+            await asyncio.wait(awaited, timeout=_RECOMPUTATION_TIMEOUT_SECONDS)
         return tasks
 
     async def _restore_partial(self, run: Signed, debit: Debit) -> None:
