@@ -15,5 +15,8 @@ declined as `restored`.
 
 **Wrong guess.** The earlier entry took this for strict release. It is not: the hub accepts nothing until it has the envelope, so no run waits.
 
+**What remains.** An envelope that 0.1 or 0.2 had in flight at a restore has no debit and no receipt, so every disk is as if the run had never been answered. Reserving a whole allowance for each
+earlier recovery was tried, and [left a reserve above the budget](bug-collusion-exceeds-budget.md). `test_an_envelope_of_0_2_that_was_in_flight_at_a_restore_is_reserved` is the expected failure.
+
 **Tests.** `test_a_restore_reserves_exactly_the_envelopes_that_left` in `tests/simulation/test_escrow_reserve.py`. The simulator's
 checker requires the receipt of every envelope, and catches the deliberate bug "sending an envelope before its receipt".

@@ -13,8 +13,9 @@ with epsilon 2.6 of 10, the run then ended without the hospital, whose debit was
 **An excluded hospital stays charged (`removed`, `lost`).** A removal ends that wait, so it meets the same two histories. After a
 restore, the claim [waits for its rows](bug-strict-claim-lost-before-import.md). If it cannot be computed again, and its settlement has a receipt, the disks and receipts are equal whether or not the envelope left. A refund would break the bound of strict release in one of them, and a reserve
 would only rename the charge. Computing a revoked request again would run code that is no longer approved. Under escrow release such a debit is voided.
-Without that receipt the envelope has not left, unless 0.2 sent it or the hub has lost the receipt too. A refund in that one round trip is not ruled out, and was not built:
+Without that receipt the envelope has not left, unless 0.2 sent it or the hub has lost the receipt too. A refund in that one round trip is open, and was not tried:
 the hub would have to reverse an acceptance, with a new record for its witnesses, and prove that no epoch has passed since.
+Also open and not tried: a later leader that takes an envelope over and never sends it gives up its refund. A model reviewer found the other arguments here sound.
 
 **A hospital with revoked node certificates keeps its held debits.** The hub must refuse those certificates, so the hospital hears nothing,
 whether its claim was accepted or not. Voiding would refund a released partial in the first history. It can release nothing meanwhile, and gets the

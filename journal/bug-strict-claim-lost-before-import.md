@@ -10,10 +10,12 @@ By then the run listed the hospital as `lost`, and its debit stayed. A statistic
 **Fix.** The computation of a strict claim continues in the background for up to a day. Meanwhile the debit is settled and asked about, and budgets stay readable, which the import needs.
 The same rows give the same partial. Other rows, or a revocation, end the wait as `lost`.
 
+At first every later session also waited those 15 s, which a model reviewer showed to stop the hospital's other datasets at each change of leader. Only a held debit now delays a session.
+
 **Cost.** The run stays `delivering` until the import, or the hospital's removal. Not charging an excluded hospital ranks above that.
 
 **What remains.** A model reviewer showed that a debit whose settlement had no receipt is refunded by a removal within those 15 s, and stays charged by a later one, although its envelope never left.
-The wait settles it, so that budgets can be read, and a recovered debit names no sender. Naming the new leader would keep the refund. That was not built: it must not refund an envelope that 0.2 sent,
+The wait settles it, so that budgets can be read, and a recovered debit names no sender. Naming the new leader would keep the refund. That is open, and was not tried: it must not refund an envelope that 0.2 sent,
 or whose receipt a restored hub has lost, and there was no time to test that. `test_a_removal_refunds_a_restored_claim_whose_envelope_never_left` is the expected failure.
 The import of a mistaken file also ends the wait.
 

@@ -311,6 +311,21 @@ def test_random_restores_of_either_group_lose_no_fact(harness, seed, monkeypatch
     check_restore(harness, backups[0])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2 sent it before its receipt")
+def test_an_envelope_of_0_2_that_was_in_flight_at_a_restore_is_reserved():
+    harness = RestoreHarness(is_upgraded=False)
+    harness.run_session()
+    backup = harness.owner.copy()
+    harness.owner.hold("in flight", UNIT // 2)
+    if not any(claim.partial for claim in harness.owner.list_claims().values()):
+        pytest.fail("the claim has no envelope")
+    harness.restore_hospital(backup)
+    harness.owner.apply(commands.UpgradeRules)
+    harness.run_session()
+    budget = harness.owner.get_budget()
+    assert budget.spent + budget.escrow_voided >= UNIT // 2
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy of the debit is left")
 def test_a_debit_survives_restores_of_both_groups_at_once(harness):
     harness.run_session()
