@@ -8,7 +8,7 @@
 
 **Fix.** The outcome's entry names the recording hospital if the hub lacked its decision. A recovery discards that hospital's approval.
 
-**What remains.** The hub is lost before that hospital has committed the entry. Naming every undecided hospital in each entry would cover that, but
+**What remains (open).** The hub is lost before that hospital has committed the entry. Naming every undecided hospital in each entry would cover that, but
 a request with 1,000 datasets would write 14 MB of notices, and 256 of them would not fit in a report. A bitmap over the request's datasets would be small, and was not tried. The request's outcome never changes.
 
 **Tests.** `test_a_restore_keeps_whether_an_approval_preceded_the_rejection` in `tests/hub/test_lost_results.py`, and an expected failure in `tests/hub/test_restore_limits.py`.

@@ -66,6 +66,19 @@ def test_a_late_approval_stays_void_although_its_hospital_has_not_recorded_the_r
     assert Catalog(hub.state).get_request_status(1) == expected
 
 
+@mark_known_issue("a recovery does not await a hospital that its backup has as removed")
+def test_a_status_omits_no_revocation_by_a_removed_hospital():
+    hub = HubHarness().integrate()
+    hub.set_membership("b", is_removed=True)
+    hub.record_outcomes("a")
+    backup = hub.create_backup()
+    hub.restore(backup)
+    hub.reconnect("b", endorsements=hub.endorse("b", "revoke"))
+    hub.restore(backup)
+    hub.reconnect("a")
+    assert Catalog(hub.state).get_request_status(1).decisions["b/visits"].state != "approved"
+
+
 @mark_known_issue("an envelope whose exclusion no awaited hospital has may have been released")
 @pytest.mark.parametrize("witness", ["silent", "abandoned", "unknown to every member"])
 def test_an_excluded_hospital_is_not_charged(witness):
