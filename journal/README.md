@@ -338,6 +338,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A removed hospital's approval integrates a request (not a bug)](bug-removed-hospital-approval.md)
 - [A removed hospital's import failed after 30 s](bug-removed-hospital-cannot-import.md)
 - [A restored hub refused a removed hospital's sync, and that hospital's next restore lost its debits](bug-removed-hospital-cannot-sync.md)
+- [After a hub restore, a status omits a removed hospital's revocation (open)](bug-removed-hospital-decision-after-restore.md)
 - [The recovery of a removed hospital stopped the hub for 7 to 18 s](bug-removed-hospital-recovery-stalls-hub.md)
 - [A removed hospital that rebooted showed no budget until it was admitted](bug-removed-hospital-shows-no-budget.md)
 - [After a rollback, a removed hospital's proof and partials were dropped, and a paid result was lost](bug-removed-hospital-shows-rollback.md)
@@ -355,6 +356,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A restore reused the terms of the history that it lost](bug-restore-reuses-term.md)
 - [A restore revived the undone change of a revoked data owner](bug-restore-revives-undone-change.md)
 - [A restore undid an import, and runs used the replaced rows and schema](bug-restore-undoes-import.md)
+- [A hub restore lost a result that excluded a hospital as `restored`](bug-restored-exclusion-has-no-record.md)
 - [A restored hospital kept the changes of a revoked certificate](bug-restored-hospital-accepts-revoked-certificate.md)
 - [Before its recovery, a restored hospital listed the wrong data owners and refused a removal](bug-restored-listing-is-stale.md)
 - [Printing a paid result ended in a traceback](bug-result-output-tracebacks.md)
