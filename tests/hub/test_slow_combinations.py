@@ -1,5 +1,7 @@
 """A result whose combination is slow does not stop its client's other calls."""
 
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -34,3 +36,26 @@ def test_a_client_makes_calls_while_it_combines_a_subquery_over_cells(create_clu
         assert rika.list_datasets()
         may_finish.set()
         assert result.result().state == "complete"
+
+
+READER_SOURCE = """
+import sys, threading, riverbend
+
+def read_result():
+    threading.main_thread().join()
+    print(client.wait_for_result(sys.argv[2]).state)
+
+client = riverbend.connect(sys.argv[1])
+client.list_datasets()
+threading.Thread(target=read_result).start()
+"""
+
+
+def test_a_thread_that_outlives_the_main_thread_reads_a_subquery_over_cells(create_cluster):
+    cluster = create_cluster(hospital_count=1)
+    with cluster.connect("rika") as rika, cluster.connect("hospital-01-owner-1") as data_owner:
+        request = data_owner.approve_request(rika.submit_request(REQUEST | {"sql": SQL}).id)
+        run = rika.submit_run(request.id)
+    command = [sys.executable, "-c", READER_SOURCE, cluster.get_profile_path("rika"), run.id]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+    assert process.stdout == "complete\n", process.stderr

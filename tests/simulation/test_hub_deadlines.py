@@ -130,3 +130,24 @@ def test_a_slow_clock_reopens_no_expired_run_after_a_restore():
             replica.start()
         simulation.run_for(10)
         assert get_answers() == ["deadline"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the only timer has started late")
+def test_a_run_closes_at_its_deadline_if_only_a_lagging_replica_keeps_running():
+    with open_scenario(0) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        hub = deployment.groups["hub"]
+        follower, *others = sorted(hub.replicas.values(), key=lambda replica: replica.is_leader)
+        for replica in (follower, *deployment.groups[OWNER].replicas.values()):
+            replica.pause()
+        expiry_time = simulation.now + DEADLINE_SECONDS
+        run_id = scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+        simulation.run_for(20)
+        deployment.checker.is_hub_healthy = False
+        for replica in others:
+            replica.crash()
+        follower.resume()
+        for replica in others:
+            replica.start()
+        simulation.run_for(expiry_time + 3 - simulation.now)
+        assert run_id not in deployment.get_leader_state("hub").runs.running, "the run is open"

@@ -46,6 +46,7 @@ from riverbend.system.errors import (
     RiverbendError,
     UnavailableError,
 )
+from riverbend.system.futures import call_in_daemon_thread
 from riverbend.system.text import check_prose, quote_value
 
 if TYPE_CHECKING:
@@ -481,7 +482,7 @@ class ResearcherClient(BaseClient):
             return build_result()
         # A join of cells can take minutes and gigabytes, so only one is combined at a time.
         async with self._join_lock:
-            return await asyncio.to_thread(build_result)
+            return await call_in_daemon_thread(build_result)
 
     @functools.cached_property
     def _join_lock(self) -> asyncio.Lock:

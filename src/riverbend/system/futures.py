@@ -1,7 +1,12 @@
 """Futures whose caller may have stopped waiting, without "never retrieved" log lines."""
 
 import asyncio
-from typing import Any
+import concurrent.futures
+import threading
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+_Result = TypeVar("_Result")
 
 
 def discard_outcome(future: asyncio.Future[Any]) -> None:
@@ -21,3 +26,18 @@ def complete_future(
     else:
         future.set_exception(error)
         discard_outcome(future)
+
+
+async def call_in_daemon_thread(function: Callable[[], _Result]) -> _Result:
+    """Unlike asyncio.to_thread, this works after the main thread's end, and delays no exit."""
+    future: concurrent.futures.Future[_Result] = concurrent.futures.Future()
+    future.set_running_or_notify_cancel()
+
+    def call_function() -> None:
+        try:
+            future.set_result(function())
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=call_function, daemon=True).start()
+    return await asyncio.wrap_future(future)
