@@ -23,6 +23,15 @@ REQUEST = {
     "max_runs": 10_000,
     "max_rows_per_patient": 1,
 }
+# A dirty page then stands for faulty memory: it changes under a worker, and no file time does.
+NO_FLUSH_PATCH = """
+import sys
+
+if "riverbend.owner.compute.worker" in sys.orig_argv:
+    from riverbend.owner.compute.scan_verifier import ScanVerifier
+
+    ScanVerifier._flush_files = lambda _: None
+"""
 
 
 def get_segment_path(cluster, node_name):
@@ -31,8 +40,12 @@ def get_segment_path(cluster, node_name):
 
 
 @pytest.fixture(scope="module")
-def cluster(create_module_cluster):
-    cluster = create_module_cluster(hospital_count=1, row_counts=[20_000], budget=10**9)
+def cluster(create_module_cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("patch")
+    (directory / "sitecustomize.py").write_text(NO_FLUSH_PATCH)
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("PYTHONPATH", str(directory), prepend=os.pathsep)
+        cluster = create_module_cluster(hospital_count=1, row_counts=[20_000], budget=10**9)
     for name in cluster.get_node_names(HOSPITAL):
         # The replicas of a local cluster share their files through hard links.
         path = get_segment_path(cluster, name)
@@ -72,12 +85,11 @@ def test_damage_that_leaves_size_and_times_unchanged_is_repaired(cluster, execut
     arrays = open_snapshot(path.parent).segments[0].description.arrays
     offsets = [arrays[name].byte_offset for name in ("age", "age#tree")]
     record_path = cluster.load_node_config(leader).verification_directory / path.parent.name
-    # A scan between the two writes would clean the pages.
-    expected = execute_runs()
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         # Only the first write to a mapped page changes the file's times.
         for offset in offsets:
             mapping[offset : offset + 4096] = mapping[offset : offset + 4096]
+        expected = execute_runs()
         change_time = b"%d" % path.stat().st_ctime_ns
         wait_until(lambda: record_path.exists() and change_time in record_path.read_bytes())
         for offset in offsets:
