@@ -274,6 +274,27 @@ def test_a_restored_hospital_shows_no_stale_listing_and_takes_any_removal(scenar
     assert {item.name for item in listings} == {DEPUTY_NAME, f"{OWNER}-data-owner"}
 
 
+@mark_known_issue("a restored hospital refuses a change from the state of its backup")
+def test_a_change_that_is_in_force_is_not_refused_when_it_is_repeated_after_a_restore(scenario):
+    operator = FakeCredentials(f"{OWNER}-operator", "operator", OWNER)
+    newcomer = FakeCredentials("newcomer", "data_owner", OWNER)
+    start_call, budget = owner_calls.StartChange(bytes(16)), 100 * scenario.workload._epsilon
+    backup = scenario.deployment.create_backup(OWNER)
+    nonce = call_hospital(scenario, operator, start_call)
+    call_hospital(scenario, operator, owner_calls.AddDataOwner(nonce, newcomer.certificate, ()))
+    nonce = call_hospital(scenario, newcomer, start_call)
+    call_hospital(scenario, newcomer, owner_calls.SetPolicy(nonce, DATASET, {"budget": budget}))
+    scenario.is_lost = opens_session
+    scenario.deployment.restore_backup(OWNER, backup)
+    scenario.simulation.run_for(5)
+    # A client that has lost the reply finds its nonce stale, and starts the change again.
+    reply = call_hospital(scenario, newcomer, start_call)
+    scenario.is_lost = lambda _: False
+    scenario.simulation.run_for(15)
+    assert call_hospital(scenario, newcomer, owner_calls.GetBudget(DATASET)).policy.budget == budget
+    require_outcome(reply is PermissionDeniedError, False)
+
+
 def test_a_restore_and_a_removal_void_no_strict_debit_whose_envelope_left(scenario):
     set_policy(scenario, escrow_allowance=0)
     backup = scenario.deployment.create_backup(OWNER)
