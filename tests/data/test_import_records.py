@@ -195,26 +195,33 @@ def test_file_of_another_kind_beside_a_single_table_is_ignored(tmp_path, content
     assert import_values(tmp_path, AGE, files) == ["50"]
 
 
-def import_verbatim_units(directory, units, age, mapping=""):
+def import_verbatim_units(directory, parts, mapping=""):
     columns = f"value = {{ type = {TEXT}, verbatim = true }}\nage = {{ type = {AGE} }}"
-    content = "person,value,age\n" + "".join(f"1,{unit},{age}\n" for unit in units)
-    report = import_export(directory, write_schema(directory, columns), content, mapping)
+    files = {f"part{index}": f"person,value,age\n{rows}" for index, rows in enumerate(parts)}
+    report = import_export(directory, write_schema(directory, columns), files, mapping)
     return set(read_snapshot(directory, report.snapshot_id)["value"].to_pylist())
 
 
 @pytest.mark.parametrize(
     ("age", "mapping", "expected"),
-    [("NA", "", None), ("50", "", "NA"), ("NA", 'verbatim_columns = ["value"]', "NA")],
-    ids=["written by R", "without a marker", "listed by the operator"],
+    [
+        ("NA", 'null_values = ["NA"]', None),
+        (50, "", "NA"),
+        ("NA", 'verbatim_columns = ["value"]', "NA"),
+    ],
+    ids=["listed as NULL", "without a marker", "listed as verbatim"],
 )
 def test_null_marker_of_r_in_a_verbatim_column_of_the_schema(tmp_path, age, mapping, expected):
-    units = import_verbatim_units(tmp_path, ["kg", "None", "NA"], age, mapping)
-    assert units == {"kg", "None", expected}
+    units = import_verbatim_units(tmp_path, [f"1,None,{age}\n1,NA,{age}\n"], mapping)
+    assert units == {"None", expected}
 
 
-def test_null_marker_of_r_among_verbatim_symbols_is_refused(tmp_path):
+@pytest.mark.parametrize(
+    "parts", [["1,kg,NA\n2,NA,50\n"], ["1,kg,NA\n", "2,NA,50\n"], ['1,"NA",NA\n']]
+)
+def test_null_marker_of_r_in_a_verbatim_column_is_refused(tmp_path, parts):
     with pytest.raises(InvalidRequestError, match="may be a text or a missing value"):
-        import_verbatim_units(tmp_path, ["K", "NA"], "NA")
+        import_verbatim_units(tmp_path, parts)
 
 
 def test_unquoted_delimiter_is_not_taken_for_a_trailing_one(tmp_path):

@@ -75,3 +75,36 @@ def test_the_default_of_lag_takes_the_type_of_its_value(arguments, snapshot):
     sql = f"""SELECT count_if(x::INT = 1) FROM
         (SELECT lag({arguments}) OVER (PARTITION BY patient_id ORDER BY visit_id) x FROM visits)"""
     assert_equals_duckdb(sql, compile_sql(sql), snapshot)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT systolic_bp, count(*) * round(systolic_bp / 100, 1) FROM visits GROUP BY 1",
+        "SELECT round(age / 20, 1) + 1, count(*) FROM visits GROUP BY round(age / 20, 1)",
+        """SELECT sum(n) FROM (SELECT round(systolic_bp / 20, 1) AS k, count(*) AS n FROM visits
+            GROUP BY 1) JOIN (VALUES (3), (7)) t(x) ON k = round(x / 20, 1)""",
+    ],
+    ids=["key", "expression of a key", "constant table"],
+)
+def test_a_double_without_noise_rounds_alike_over_cells(sql, snapshot):
+    assert_equals_duckdb(sql, compile_sql(sql), snapshot)
+
+
+@pytest.mark.parametrize(
+    "last_step",
+    [
+        "round(c * 1.7, 1)",
+        pytest.param(
+            "round(systolic_bp / 100 + c * 0, 1)",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a large argument gets the plain form"
+            ),
+        ),
+    ],
+)
+def test_chained_rounds_compile(last_step, snapshot):
+    sql = f"""SELECT count_if(d > systolic_bp / 100) FROM (SELECT systolic_bp,
+        round(systolic_bp / 130, 3) AS a, round(a * 1.1, 3) AS b, round(b / 1.3, 2) AS c,
+        {last_step} AS d FROM visits)"""
+    assert_equals_duckdb(sql, compile_sql(sql), snapshot)

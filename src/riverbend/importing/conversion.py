@@ -62,11 +62,14 @@ class ColumnConverter:
         delimiter: str = "",
         evidence: Evidence | None = None,
         has_na_marker: Callable[[], bool] = bool,
+        has_table_na_marker: Callable[[], bool] = bool,
     ) -> None:
         """delimiter is empty unless the file is CSV. Without evidence, no value proves another.
 
-        has_na_marker returns whether the file writes NA in a column where it cannot be text.
+        has_na_marker returns whether the file writes NA in a column where it cannot be text, and
+        has_table_na_marker whether any file of its table does.
         """
+        self._has_table_na_marker = has_table_na_marker
         self._has_na_marker = has_na_marker
         self._column = column
         self._mapping = mapping
@@ -238,16 +241,10 @@ class ColumnConverter:
             texts = problems.reject_texts(texts, is_undecodable, cause, is_ambiguous=True)
             is_unprintable = pc.match_substring_regex(texts, r"\p{Cc}")
             texts = problems.reject_texts(texts, is_unprintable, "contains a control character")
-        ambiguous_markers = list(_AMBIGUOUS_NULL_MARKERS if self._has_ambiguous_markers else ())
-        if self._has_ambiguous_markers or self._may_have_na_marker:
-            is_na = pc.equal(texts, "NA").fill_null(False)
-            if is_na.true_count and self._may_have_na_marker and self._has_na_marker():
-                ambiguous_markers, is_missing = ["NA"], pc.or_(is_missing, is_na)
-            if is_na.true_count and ambiguous_markers and self._is_na_null():
-                ambiguous_markers.remove("NA")
+        if ambiguous_markers := self._list_ambiguous_markers(texts):
             texts = problems.reject_texts(
                 texts,
-                pc.is_in(texts, pa.array(ambiguous_markers, pa.string())),
+                pc.is_in(texts, pa.array(ambiguous_markers)),
                 "may be a text or a missing value; in a mapping, list the column in "
                 "verbatim_columns, or the value in null_values",
                 is_ambiguous=True,
@@ -257,6 +254,13 @@ class ColumnConverter:
         texts = pc.if_else(is_missing, None, texts)
         is_too_long = pc.greater(pc.binary_length(texts), MAX_TEXT_BYTES)
         return problems.reject_texts(texts, is_too_long, f"is longer than {MAX_TEXT_BYTES} bytes")
+
+    def _list_ambiguous_markers(self, texts: pa.Array) -> tuple[str, ...]:
+        if self._has_ambiguous_markers:
+            is_na_null = pc.equal(texts, "NA").true_count and self._is_na_null()
+            return ("None",) if is_na_null else _AMBIGUOUS_NULL_MARKERS
+        has_na = self._may_have_na_marker and pc.equal(texts, "NA").true_count
+        return ("NA",) if has_na and self._has_table_na_marker() else ()
 
     def _is_na_null(self) -> bool:
         """Return whether the pattern or the file's other columns show that NA means NULL."""

@@ -104,7 +104,7 @@ class TableReader:
         """Yield the valid rows. on_bytes receives the size of each part of the input."""
         positions = {file: file.source.first_position for file in self._files}
         byte_counts, row_counts = dict.fromkeys(self._files, 0), dict.fromkeys(self._files, 0)
-        tasks = (task for file in self._files for task in file.list_tasks())
+        tasks = (task for file in self._files for task in file.list_tasks(self._has_na_marker))
         chunks = pool.run_tasks(tasks)
         with contextlib.closing(tasks), contextlib.closing(chunks):
             for chunk in chunks:
@@ -123,6 +123,9 @@ class TableReader:
         # Parts without rows are often equal, and so can be two parts of one row.
         check_equal_files([file.data_file for file, count in row_counts.items() if count > 1])
         self._check_spellings()
+
+    def _has_na_marker(self) -> bool:
+        return any(file.has_na_marker() for file in self._files if file.source.delimiter)
 
     def _add_problems(self, chunk: _ConvertedChunk, first_position: int) -> None:
         def describe_problem(problem: _Problem) -> str:
@@ -180,6 +183,7 @@ class _FileReader:
                 )
             )
         self.data_file = file
+        self.has_na_marker = functools.cache(self._find_na_marker)
         self._schema = schema
         self._mapping = mapping
         self._constant_texts = {name: str(value) for name, value in mapping.constants.items()} | {
@@ -194,17 +198,19 @@ class _FileReader:
         if names := [name for name in mapping.constants if name in self.source.column_indexes]:
             self.notes.append(f"read the columns {format_names(names)} in place of their constants")
 
-    def list_tasks(self) -> Iterator[Callable[[], _ConvertedChunk]]:
+    def list_tasks(
+        self, has_table_na_marker: Callable[[], bool]
+    ) -> Iterator[Callable[[], _ConvertedChunk]]:
         """Yield a function for each chunk, which converts it."""
         constants = {name: self._convert_constant(name) for name in self._constant_texts}
-        has_na_marker = functools.cache(self._has_na_marker)
         converters = {
             name: ColumnConverter(
                 self._schema.get_column(name),
                 self._mapping,
                 self.source.delimiter,
                 self._evidence[name],
-                has_na_marker,
+                self.has_na_marker,
+                has_table_na_marker,
             )
             for name in self.source.column_indexes
         }
@@ -222,7 +228,7 @@ class _FileReader:
             )
         return constant.values
 
-    def _has_na_marker(self) -> bool:
+    def _find_na_marker(self) -> bool:
         return any(
             pc.equal(values.cast(pa.binary()), b"NA").true_count
             for columns in self._read_columns()

@@ -22,6 +22,7 @@ from riverbend.model.expressions import (
     get_column_names,
 )
 from riverbend.query import builders as build
+from riverbend.query.analysis.noise_flow import NoiseFlow
 from riverbend.query.binder import dates as date_binder
 from riverbend.query.binder.aggregate_calls import AGGREGATE_NAMES
 from riverbend.query.binder.constant_tables import bind_list, is_list, make_list_test
@@ -29,10 +30,13 @@ from riverbend.query.binder.exact_rounding import record_exact_rounding
 from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.binder.windows import WINDOW_FUNCTION_NAMES
 from riverbend.query.functions import SIGNATURES
+from riverbend.query.optimizer.shared_expressions import count_nodes
 from riverbend.query.optimizer.simplification import simplify_expression
 from riverbend.query.refusals import RefusalError
 from riverbend.query.syntax.parsing import CLOCK_ADVICE, get_function_name
 
+# _round_exact_value repeats its argument about 20 times, so a chain would grow exponentially.
+_MAX_EXACTLY_ROUNDED_NODES = 500
 MISPLACED_AGGREGATE = (
     "an aggregate can appear only in SELECT, HAVING, QUALIFY or ORDER BY, and not inside another; "
     "compute the inner one per patient in a CTE"
@@ -126,6 +130,17 @@ def _make_round(value: Expression, places: Expression = build.ZERO) -> Expressio
     factor = build.make_operation("power", DOUBLE, build.make_constant(10), places)
     scaled = build.make_operation("round", DOUBLE, build.make_multiply(value, factor))
     return build.make_divide(scaled, factor)
+
+
+def _has_exact_round(block: QueryBlock, value: Expression) -> bool:
+    """Return whether `value` is a double without noise that is small enough to be repeated."""
+    if block.is_before_version_3 or value.type != DOUBLE:
+        return False
+    if count_nodes(value) > _MAX_EXACTLY_ROUNDED_NODES:
+        return False
+    if block.level != "cells":
+        return True
+    return not NoiseFlow(block.relation, block.compilation.noised_names).trace_expressions([value])
 
 
 def _round_exact_value(value: Expression, places: Expression) -> Expression:
@@ -334,8 +349,7 @@ def bind_function(block: QueryBlock, node: exp.Anonymous) -> Expression:
         if not block.is_before_version_3:
             make_expression = _VERSION_3_BUILDERS.get(name, make_expression)
         values = list(map(block.bind, arguments))
-        is_exact = not block.is_before_version_3 and block.level != "cells"
-        if is_exact and name == "round" and len(values) == 2 and values[0].type == DOUBLE:
+        if name == "round" and len(values) == 2 and _has_exact_round(block, values[0]):
             make_expression = _round_exact_value
         result = make_expression(*values)
         record_exact_rounding(block, name, values, result)
