@@ -3,7 +3,7 @@
 Found by an independent model tester of the final code, once in a random history and then by script.
 
 **Symptom.** `set_policy` raised `ConflictError` or `PermissionDeniedError`, and the change was in force after the recovery. Its first copy had its receipt, the reply was lost, and
-the whole hospital was restored before the client's repetition. Listings, imports and decisions look the same, and were not run.
+the whole hospital was restored before the client's repetition. So was an approval, whose request was then integrated and ran. Listings and imports look the same, and were not run.
 
 **Cause.** The restored ledger lacks the nonce, so it calls the change stale. The client takes that for proof that nothing applied, and starts again. The hospital then refuses from its backup's state.
 
