@@ -1,10 +1,10 @@
-# A lagging hub replica's timer extends a deadline when the others restart (open)
+# A lagging hub replica's timer extended a deadline when the others restarted
 
 **Found by** an independent model reviewer. With correct clocks, a hospital that answered 8 s late was included and charged.
 
 **Cause.** A follower that was cut off starts a whole deadline when it applies the admission. If the other replicas restart meanwhile, theirs are gone, and they adopt its timer instead of consulting the wall clocks.
 
-**Fix.** Not applied. The reviewer's three lines add a late timer to `_restarted_run_ids` in `track_run`, so that it is not shared until it is confirmed. Its script and `test_hub_deadlines.py` then passed.
-No campaign has run on that. Under load every replica's timer can be late, so wall clocks would then decide, and a jump of all clocks could close runs early.
+**Fix.** The reviewer's: a follower does not share a late timer until another's, or every machine's clock, has confirmed it. The leader is exempt, since its commit starts the run.
+Otherwise a slow commit would make every timer late, and the wall clocks would take its duration from the hospitals' time.
 
-**Test.** `test_a_run_closes_at_its_deadline_if_only_a_lagging_replica_keeps_running` in `tests/simulation/test_hub_deadlines.py`, as an expected failure.
+**Test.** `test_a_run_closes_at_its_deadline_if_only_a_lagging_replica_keeps_running` in `tests/simulation/test_hub_deadlines.py`.

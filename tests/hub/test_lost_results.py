@@ -433,3 +433,18 @@ def test_a_result_survives_the_refund_of_a_restored_hospitals_held_debit(is_run_
     return_partial(hub, "a", run, outcomes=outcomes)
     assert not hub.state.verdicts.is_lost(run.id)
     assert hub.get_run(run).answers == ["delivered", "restored"]
+
+
+@pytest.mark.parametrize("query_count", [0, 1])
+def test_an_expiry_after_a_rollback_awaits_the_witnesses_for_the_grace_period(query_count):
+    hub = HubHarness().integrate()
+    hub.answer("a", run := hub.admit_run(), partial=b"a")
+    backup = hub.create_backup()
+    hub.set_membership("b", is_removed=True)
+    outcomes = hub.record_outcomes("a")
+    hub.restore(backup, is_history_lost=False)
+    hub.apply_batch(expired_run_ids=[run.id])
+    hub.reconnect("b", answers=[Answer(run.id, is_query=True)] * query_count)
+    hub.close_run(run)
+    hub.reconnect("a", outcomes=outcomes)
+    assert hub.get_run(run).answers == ["delivered", "removed"]

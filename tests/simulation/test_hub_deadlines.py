@@ -132,7 +132,6 @@ def test_a_slow_clock_reopens_no_expired_run_after_a_restore():
         assert get_answers() == ["deadline"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the only timer has started late")
 def test_a_run_closes_at_its_deadline_if_only_a_lagging_replica_keeps_running():
     with open_scenario(0) as scenario:
         deployment, simulation = scenario.deployment, scenario.simulation

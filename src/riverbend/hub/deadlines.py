@@ -50,7 +50,8 @@ class Deadlines:
         self.expiry_times: dict[str, float] = {}
         # The runs whose timer started with this process, and has not been corrected yet.
         self.untimed_run_ids: set[str] = set()
-        # The formerly untimed runs that keep that timer until every machine's clock is known.
+        # The formerly untimed runs, and those that a follower applied late. They keep their timer
+        # until another replica's, or every machine's clock, is known.
         self._restarted_run_ids: set[str] = set()
         self._state = state
         self._is_leader = is_leader
@@ -67,7 +68,11 @@ class Deadlines:
         self._set_expiry_time(run.id, self._loop.time() + _get_duration_seconds(run))
         if is_replayed:
             self.untimed_run_ids.add(run.id)
-        if is_replayed or abs(self._get_unix_milliseconds() - run.admitted_at) > _LAG_MILLISECONDS:
+        is_late = abs(self._get_unix_milliseconds() - run.admitted_at) > _LAG_MILLISECONDS
+        if is_late and not (is_replayed or self._is_leader()):
+            # A follower may have lagged, so its timer is not shared until it is confirmed.
+            self._restarted_run_ids.add(run.id)
+        if is_replayed or is_late:
             self.on_late_timer()
 
     def _set_expiry_time(self, run_id: str, expiry_time: float) -> None:

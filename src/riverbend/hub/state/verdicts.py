@@ -245,6 +245,9 @@ class VerdictRule:
         if is_late and self._owners.is_recovering:
             self._defer_decline(run, owner, "deadline")
             return Outcome.REFUSED
+        if is_late and self._must_defer_answer(run, owner):
+            # A refusal would refund the debit before the run shows its exclusion.
+            return Outcome.UNDECIDED
         if reason or run.stage or (answer.is_query and not is_doubtful):
             return None
         if self._must_defer_answer(run, owner):
@@ -461,6 +464,8 @@ class VerdictRule:
             return True
         owners = self._list_pending_members(run)
         if self._owners.is_recovering or self._get_deferred_declines(run):
+            return False
+        if any(self._must_defer_answer(run, owner) for owner in owners):
             return False
         if not set(run.doubtful_owners).isdisjoint(owners):
             return self._are_witnesses_synced(run)
