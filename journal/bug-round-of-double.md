@@ -8,7 +8,7 @@
 A second form beside a plain one for inference was rejected: a tie at the end of a range would fall outside the inferred keys. A noised value keeps the
 plain form, since it has no exact tie. The first fix kept it for all values over cells, and a reviewer showed that a join on a rounded key then gave 0 for 300.
 
-**What remains.** The form repeats its argument about 20 times, so three chained rounds compiled for 17 s. An argument of over 500 terms, such as that of a
-third round in one `SELECT`, keeps the plain form; a CTE between the steps avoids that. A primitive in all three executors would close it, and was not tried.
+**What remains.** The form repeats its argument about 20 times, so three chained rounds compiled for 17 s. An argument of over 100 terms, such as that of a
+second round in one `SELECT`, keeps the plain form; a CTE between the steps avoids that. A primitive in all three executors would close it, and was not tried.
 
 **Test.** `tests/query/test_sql_number_types.py`.

@@ -107,3 +107,11 @@ def test_a_subquery_with_too_many_pairs_is_refused():
         SELECT (SELECT sum(n) FROM cells b WHERE b.d < a.d) FROM cells a"""
     with pytest.raises(InvalidRequestError, match="compares up to 136609344 pairs"):
         compile_sql(sql)
+
+
+def test_a_union_of_a_left_join_and_a_subquery_is_no_full_join():
+    query = """SELECT a.k, b.n AS x FROM cells a LEFT JOIN cells b ON b.k = a.k + 1 UNION ALL
+        SELECT k + 100, (SELECT avg(n) FROM cells b WHERE b.k < a.k) FROM cells a"""
+    release, totals, _ = prepare_query(query, "gaps")
+    rows = combine_partials(release, [totals], NOISELESS_EPSILON, {}).rows
+    assert {"k": 105, "x": (700 + 810) / 2} in rows

@@ -4,6 +4,7 @@ from decimal import Decimal
 
 import pytest
 
+from riverbend.system.errors import InvalidRequestError
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql
 from tests.query.test_sql_shapes import assert_equals_duckdb
@@ -40,3 +41,9 @@ def test_a_value_outside_the_type_is_null(value, type_name, snapshot):
 )
 def test_the_range_of_the_type_bounds_keys_and_values(sql, snapshot):
     assert_equals_duckdb(sql, compile_sql(sql), snapshot)
+
+
+@pytest.mark.parametrize("type_name", ["INT", "DECIMAL"])
+def test_the_range_of_a_wide_type_does_not_replace_declared_bounds(type_name):
+    with pytest.raises(InvalidRequestError, match="bounds"):
+        compile_sql(f"SELECT avg(TRY_CAST(procedure_code AS {type_name})) FROM visits")

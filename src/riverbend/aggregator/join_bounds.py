@@ -21,16 +21,13 @@ from riverbend.aggregator.ranges import Flags
 from riverbend.aggregator.windows import execute_group
 from riverbend.model.expressions import Column
 from riverbend.model.relations import (
-    Filter,
     Group,
     Join,
-    Project,
-    Relation,
     UnionAll,
     Window,
-    list_scans,
     walk_relation,
 )
+from riverbend.model.release import ReleaseSpec
 
 _Item = TypeVar("_Item")
 
@@ -54,25 +51,15 @@ def is_grouped_by_left_row(group: Group, join: Join) -> bool:
     return False
 
 
-def list_full_join_halves(root: Relation) -> list[Join]:
-    """Return the joins of each union of a left join and a search for its unmatched right rows."""
-
-    def skip_row_operators(node: Relation) -> Relation:
-        return skip_row_operators(node.input) if isinstance(node, Filter | Project) else node
-
-    def has_common_table(*inputs: Relation) -> bool:
-        first, second = ({scan.table_index for scan in list_scans(item)} for item in inputs)
-        return first == second or bool(first & second)
-
-    halves: list[Join] = []
-    for node in walk_relation(root):
-        match [*map(skip_row_operators, node.inputs)] if isinstance(node, UnionAll) else []:
-            case [Join(kind="left") as matched, Group(input=Join() as unmatched) as group]:
-                pairs = (matched.left, unmatched.right), (matched.right, unmatched.left)
-                is_mirrored = all(has_common_table(*pair) for pair in pairs)
-                if is_mirrored and is_grouped_by_left_row(group, unmatched):
-                    halves += matched, unmatched
-    return halves
+def list_full_join_halves(release: ReleaseSpec) -> list[Join]:
+    """Return each full join's left join, and its search for the unmatched right rows."""
+    columns = set(release.full_join_columns or ())
+    return [
+        next(item for item in walk_relation(branch) if isinstance(item, Join))
+        for node in walk_relation(release.output)
+        if isinstance(node, UnionAll) and columns.intersection(node.columns)
+        for branch in node.inputs
+    ]
 
 
 def find_copied_columns(group: Group, left: Table) -> dict[str, str]:

@@ -108,7 +108,7 @@ class _Executor:
         # The ranks whose order has no noise, and whether a filter has read one of them.
         self._key_rank_names: set[str] = set()
         self._has_key_rank_filter = False
-        self._full_join_ids = set(map(id, list_full_join_halves(totals.release.output)))
+        self._full_join_ids = set(map(id, list_full_join_halves(totals.release)))
         value_count = max(totals.release.value_count, expected_pair_count // _PAIRS_PER_VALUE)
         self.width = choose_width(value_count)
         self.max_pair_count = 0

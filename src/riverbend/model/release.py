@@ -199,6 +199,8 @@ class ReleaseSpec(msgspec.Struct, frozen=True):
     # The scanned sums below a group, window or NULL test of `output` that are NULL in plain SQL
     # if no row of their cell has a value. Versions 1 and 2 never have it.
     nullable_sums: tuple[Column, ...] | msgspec.UnsetType = msgspec.UNSET
+    # A column of each union of `output` that is a full join. Versions 1 and 2 never have it.
+    full_join_columns: tuple[Column, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def value_count(self) -> int:

@@ -19,6 +19,7 @@ from riverbend.model.relations import (
     Group,
     Join,
     Relation,
+    UnionAll,
     Window,
     get_inputs,
     list_scans,
@@ -261,7 +262,14 @@ def _build_release(
         has_noised_selection=selection.has_noised_selection or UNSET,
         row_count_indexes=_list_row_count_indexes(output, compilation) or UNSET,
         nullable_sums=_list_nullable_sums(output, compilation) or UNSET,
+        full_join_columns=_list_full_join_columns(output, compilation) or UNSET,
     )
+
+
+def _list_full_join_columns(output: Relation, compilation: Compilation) -> tuple[Column, ...]:
+    unions = (node for node in walk_relation(output) if isinstance(node, UnionAll))
+    columns = (column for union in unions for column in union.columns[:1])
+    return tuple(column for column in columns if column in compilation.full_join_columns)
 
 
 def _list_nullable_sums(output: Relation, compilation: Compilation) -> tuple[Column, ...]:

@@ -52,6 +52,7 @@ _CAST_TYPES = {
     "BOOLEAN": BOOLEAN,
 }
 _MAX_LITERAL_LENGTH = 60
+_MAX_INFERRED_CAST_UNITS = 2**15
 # A double preserves 15 digits: those of a decimal, and the 5 of a tie.
 _MAX_TIE_DIGITS = 14
 # DuckDB's width of DECIMAL, and the magnitudes of its integers.
@@ -230,9 +231,12 @@ def _nullify_outside_range(block: QueryBlock, value: Expression, low: int, high:
     domain = block.compilation.inference.infer_domain(value, block.relation)
     if low <= domain.low and domain.high <= high:
         return value
+    # Inference does not see through the addition, so a wide type cannot stand in for [bounds].
+    is_wide = high > _MAX_INFERRED_CAST_UNITS
+    tested = build.make_add(build.make_cast(value, DOUBLE), build.ZERO) if is_wide else value
     is_within_range = build.make_and(
-        build.make_comparison("greater_equal", value, Constant(low, value.type)),
-        build.make_comparison("less_equal", value, Constant(high, value.type)),
+        build.make_comparison("greater_equal", tested, Constant(low, value.type)),
+        build.make_comparison("less_equal", tested, Constant(high, value.type)),
     )
     return build.make_case(is_within_range, value, build.NULL)
 

@@ -36,7 +36,7 @@ from riverbend.query.refusals import RefusalError
 from riverbend.query.syntax.parsing import CLOCK_ADVICE, get_function_name
 
 # _round_exact_value repeats its argument about 20 times, so a chain would grow exponentially.
-_MAX_EXACTLY_ROUNDED_NODES = 500
+_MAX_EXACTLY_ROUNDED_NODES = 100
 MISPLACED_AGGREGATE = (
     "an aggregate can appear only in SELECT, HAVING, QUALIFY or ORDER BY, and not inside another; "
     "compute the inner one per patient in a CTE"

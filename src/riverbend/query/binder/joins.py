@@ -291,6 +291,8 @@ def _bind_full_join(block: QueryBlock, copy: QueryBlock, join: exp.Join) -> Quer
         block.compilation.create_column(item.name, value.type)
         for item, value in zip(fields, matched_values, strict=True)
     ]
+    if not block.is_before_version_3:
+        block.compilation.full_join_columns.update(columns)
     sources = (tuple(matched_values), tuple(unmatched_values))
     union: Relation = UnionAll((block.relation, unmatched), tuple(columns), sources)
     fields = [

@@ -130,6 +130,8 @@ class Compilation:
         self.row_count_indexes: dict[int, int | None] = {}
         # The columns of the sums that can have no value in a cell that plain SQL has.
         self.nullable_sums: set[Column] = set()
+        # The columns of the unions that stand for full joins.
+        self.full_join_columns: set[Column] = set()
         self.checks = ExpressionChecks(self.inference, declarations.is_before_version_3)
         # Expressions of patients' rows, and the more exact forms that replace them after inference.
         self.exact_forms: dict[Expression, Expression] = {}
