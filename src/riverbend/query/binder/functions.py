@@ -20,6 +20,7 @@ from riverbend.model.expressions import (
     Operator,
     ValueType,
     get_column_names,
+    list_distinct_nodes,
 )
 from riverbend.query import builders as build
 from riverbend.query.analysis.noise_flow import NoiseFlow
@@ -136,7 +137,8 @@ def _has_exact_round(block: QueryBlock, value: Expression) -> bool:
     """Return whether `value` is a double without noise that is small enough to be repeated."""
     if block.is_before_version_3 or value.type != DOUBLE:
         return False
-    if count_nodes(value) > _MAX_EXACTLY_ROUNDED_NODES:
+    is_rounded = any(build.is_operation(node, "round") for node in list_distinct_nodes(value))
+    if is_rounded or count_nodes(value) > _MAX_EXACTLY_ROUNDED_NODES:
         return False
     if block.level != "cells":
         return True
