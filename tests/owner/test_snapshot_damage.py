@@ -26,11 +26,16 @@ REQUEST = {
 # A dirty page then stands for faulty memory: it changes under a worker, and no file time does.
 NO_FLUSH_PATCH = """
 import sys
+from pathlib import Path
 
 if "riverbend.owner.compute.worker" in sys.orig_argv:
     from riverbend.owner.compute.scan_verifier import ScanVerifier
 
-    ScanVerifier._flush_files = lambda _: None
+    def flush_unless_skipped(self, flush_files=ScanVerifier._flush_files):
+        if not Path(__file__).with_name("skip-flush").exists():
+            flush_files(self)
+
+    ScanVerifier._flush_files = flush_unless_skipped
 """
 
 
@@ -40,11 +45,23 @@ def get_segment_path(cluster, node_name):
 
 
 @pytest.fixture(scope="module")
-def cluster(create_module_cluster, tmp_path_factory):
+def patch_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("patch")
     (directory / "sitecustomize.py").write_text(NO_FLUSH_PATCH)
+    return directory
+
+
+@pytest.fixture
+def skip_flush(patch_directory):
+    (patch_directory / "skip-flush").touch()
+    yield
+    (patch_directory / "skip-flush").unlink()
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster, patch_directory):
     with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setenv("PYTHONPATH", str(directory), prepend=os.pathsep)
+        monkeypatch.setenv("PYTHONPATH", str(patch_directory), prepend=os.pathsep)
         cluster = create_module_cluster(hospital_count=1, row_counts=[20_000], budget=10**9)
     for name in cluster.get_node_names(HOSPITAL):
         # The replicas of a local cluster share their files through hard links.
@@ -79,6 +96,7 @@ def wait_until_repaired(cluster, node_name, directory, execute_runs, expected):
     wait_until(is_repaired)
 
 
+@pytest.mark.usefixtures("skip_flush")
 def test_damage_that_leaves_size_and_times_unchanged_is_repaired(cluster, execute_runs):
     leader = cluster.find_leader(HOSPITAL).name
     path = get_segment_path(cluster, leader)
