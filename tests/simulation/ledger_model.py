@@ -165,10 +165,9 @@ class LedgerModel:
         holds = [debit.hold for debit in self.debits.values() if debit.state != "voided"]
         holds = [item for item in holds if item.year == hold.year and item is not hold]
         reserved = self._list_reserved_holds(hold.year)
-        epsilon = sum(item.epsilon for item in holds if not compute_rho(item))
+        epsilon = sum(item.epsilon for item in holds + reserved if not compute_rho(item))
         if (move := policy.zcdp_move) and policy.budget < move.spent + move.remaining:
             epsilon = max(epsilon, move.spent)
-        epsilon += sum(item.epsilon for item in reserved if not compute_rho(item))
         holds += reserved
         remaining_rho = compute_rho_cap(policy.budget - epsilon) - sum(map(compute_rho, holds))
         remaining = policy.budget - sum(map(get_charge, holds))
