@@ -272,6 +272,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [One researcher's valid runs or requests made the hub unavailable](bug-large-submissions-stall-hub.md)
 - [After a hub restore, an approval without effect was shown](bug-late-approval-after-restore.md)
 - [One late run reserved a default dataset's whole budget](bug-late-run-reserves-whole-budget.md)
+- [A lagging hub replica's timer extended a deadline when the others restarted](bug-late-timer-outlives-restarts.md)
 - ["The latest matching visit" returned the wrong row, and one patient switched that on for all](bug-latest-match.md)
 - [A hospital whose leader alone could not reach the hub was excluded without limit](bug-leader-cut-off-from-hub.md)
 - [Results were lost when only learners lost their disks](bug-learners-hold-only-copies.md)
@@ -343,6 +344,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A removed hospital that rebooted showed no budget until it was admitted](bug-removed-hospital-shows-no-budget.md)
 - [After a rollback, a removed hospital's proof and partials were dropped, and a paid result was lost](bug-removed-hospital-shows-rollback.md)
 - [After a renewal, every run failed once the hub's old certificates expired](bug-renewed-hub-certificate-unused.md)
+- [A change that is in force is refused if its hospital is restored during the call (open)](bug-repeated-change-refused-after-restore.md)
 - [ORDER BY took an earlier column in place of an alias with its name](bug-repeated-output-name.md)
 - [Revoking again left a renewed certificate valid](bug-repeated-revocation-omits-key.md)
 - [A hospital's restore refunded a partial that was read before a restore of the hub](bug-repeated-run-drops-verdict.md)

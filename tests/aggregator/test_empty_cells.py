@@ -264,3 +264,11 @@ def test_a_filtered_count_of_zero_does_not_show_that_a_cell_is_empty():
     sql = "SELECT avg(n) AS x FROM (SELECT count_if(age > 90) AS n FROM visits GROUP BY sex)"
     table = combine_partials(compile_sql(sql).release, [[6, 0, 0, 0]], NOISELESS_EPSILON, {})
     assert (table.rows, table.intervals) == ([{"x": 2}], [{"x": (2, 6)}])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty cell keeps its key")
+def test_the_key_of_an_empty_cell_is_null_after_a_full_join():
+    query = """SELECT b.k AS x FROM cells a FULL JOIN (SELECT k + 1 AS k FROM cells) b ON a.k = b.k
+        WHERE a.k IS NULL AND b.k = 15"""
+    release, totals, expected_rows = prepare_query(query, "gaps")
+    assert combine_partials(release, [totals], NOISELESS_EPSILON, {}).rows == expected_rows
