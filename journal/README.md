@@ -168,6 +168,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A hub backup from during a removal turned `rejected` into `integrated`](bug-backup-during-removal-reverses-outcome.md)
 - [A hub backup could keep a refused envelope](bug-backup-keeps-refused-envelope.md)
 - [A hub backup of an abandoned history turned a result that was read into `failed`](bug-backup-of-abandoned-history.md)
+- [A backup from a lost history loses a later result (open)](bug-backup-of-lost-admission.md)
 - [At an epsilon above 50, noise alone could make a result say "biased"](bug-bias-claim-at-small-scales.md)
 - [Rows cut off from a few patients move a total beyond its interval (open)](bug-bias-outside-intervals.md)
 - [The blocking client was not thread-safe, and a callback could deadlock it](bug-blocking-client-threads.md)

@@ -105,6 +105,28 @@ def test_the_correction_of_one_slow_clock_during_an_outage_closes_no_run_early(i
         assert open_ids == {run.id for run in runs if not run.stage}, "a run closed"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="followers take the skew for a lag")
+def test_the_restart_of_a_leader_with_a_corrected_clock_closes_no_run_early():
+    with open_scenario(0) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        for replica in deployment.groups[OWNER].replicas.values():
+            replica.pause()
+        leader = deployment.groups["hub"].find_leader()
+        deployment.checker.is_hub_healthy = deployment.checker.are_clocks_accurate = False
+        deployment.clock_offsets[leader.name] = -600
+        for _ in range(16):
+            scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+            simulation.run_for(0.05)
+        open_ids = set(deployment.get_leader_state("hub").runs.running)
+        leader.crash()
+        simulation.run_for(2)
+        deployment.clock_offsets[leader.name] = 0
+        leader.start()
+        simulation.run_for(8)
+        runs = deployment.get_leader_state("hub").runs.running.values()
+        assert open_ids <= {run.id for run in runs if not run.stage}, "a run closed"
+
+
 def test_a_slow_clock_reopens_no_expired_run_after_a_restore():
     with open_scenario(0, HubLossChecker, HubLossWorkload) as scenario:
         deployment, simulation = scenario.deployment, scenario.simulation

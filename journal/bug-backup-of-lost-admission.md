@@ -1,0 +1,11 @@
+# A backup from a lost history loses a later result (open)
+
+**Found by** an independent model tester of histories, in a random load and then in a script on real processes.
+
+**Symptom.** A hub backup has a run that excludes a removed hospital. A restore of an older backup loses that admission, and the same idempotency key
+then gives a complete result. A restore of the newer backup makes that result raise `ConflictError` for good, and its debits stay.
+
+**Cause.** Not examined beyond the trigger: the backup's exclusion contradicts the partial that the hospital returns. No fix has been tried.
+
+**Test.** An expected failure, `test_a_result_survives_a_backup_from_a_history_that_was_itself_lost` in `tests/hub/test_restore_limits.py`. There, without processes, the result
+returns with the backup's exclusion instead.
