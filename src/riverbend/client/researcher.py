@@ -123,10 +123,10 @@ class ResearcherClient(BaseClient):
         plan = plans[draft.datasets[0]]
         for name, other in plans.items():
             if not has_same_release(other, plan.release, plan.columns_read):
-                raise InvalidRequestError(
-                    f"the schemas of {draft.datasets[0]} and {name} give different keys, bounds or "
-                    "types; declare [keys] and [bounds], or submit separate requests"
-                )
+                from riverbend.client.reviews import describe_schema_difference
+
+                advice = describe_schema_difference(plan, schemas[draft.datasets[0]], schemas[name])
+                raise InvalidRequestError(f"the schemas of {draft.datasets[0]} and {name} {advice}")
         return RequestDocument(
             author=self.name,
             draft=draft,
@@ -159,8 +159,30 @@ class ResearcherClient(BaseClient):
             schema = schemas[draft.datasets[0]]
             return await asyncio.to_thread(dry_run_draft, draft, schema, parameters, row_count)
 
+    async def _find_equivalent_request(
+        self, draft: RequestDraft, schemas: dict[str, Schema]
+    ) -> str | None:
+        """Return the id of the newest request that draft gave with other schemas, if it still runs.
+
+        A document also depends on the order of the columns, and before version 3 on their number.
+        """
+        from riverbend.query.compiler import compile_statistic
+        from riverbend.query.release_equality import has_same_release
+
+        summaries = await self.list_requests(author=self.name, search=draft.title[:200])
+        for request_id in (item.id for item in summaries if item.title == draft.title):
+            document = await self.get_request_document(request_id)
+            statistic = replace(draft.statistic, version=document.draft.statistic.version)
+            if encode(document.draft) != encode(replace(draft, statistic=statistic)):
+                continue
+            with contextlib.suppress(InvalidRequestError):
+                plans = (compile_statistic(statistic, schema) for schema in schemas.values())
+                if all(has_same_release(p, document.release, document.columns_read) for p in plans):
+                    return request_id
+        return None
+
     async def submit_request(self, source: RequestSource) -> models.Request:
-        """Submit a request file or dict. The same document again returns the same request."""
+        """Submit a request file or dict. The same content again returns the same request."""
         self._require_role("submit requests", "researcher")
         with locate_sql_errors(source):
             draft, schemas = await self._load_draft(source)
@@ -170,6 +192,9 @@ class ResearcherClient(BaseClient):
                 with contextlib.suppress(InvalidRequestError, NotFoundError):
                     earlier = self._build_request(replace(draft, statistic=statistic), schemas)
                     return await self.get_request(documents.compute_request_id(encode(earlier)))
+            with contextlib.suppress(NotFoundError):
+                if request_id := await self._find_equivalent_request(draft, schemas):
+                    return await self.get_request(request_id)
             document = self._build_request(draft, schemas)
         signed = self.credentials.sign("request", encode(document))
         await self.call_hub(hub_calls.SubmitRequest(signed))

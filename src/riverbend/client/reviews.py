@@ -4,7 +4,7 @@ import contextlib
 import functools
 import itertools
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -13,7 +13,7 @@ from riverbend.aggregator.cutoffs import list_version_notices
 from riverbend.aggregator.description import describe_release
 from riverbend.client.models import Dataset, Request
 from riverbend.model.release import CellTable, ReleaseSpec
-from riverbend.model.schema import Schema
+from riverbend.model.schema import Column, Schema
 from riverbend.model.statistic import ParameterDomain, Statistic
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument
 from riverbend.protocol.encoding import decode, encode
@@ -32,18 +32,86 @@ class Review(NamedTuple):
     warnings: list[str]
     # Whether the SQL is accepted, with the plan that the newest version of statistics gives it.
     has_current_plan: bool = True
+    columns_read: tuple[str, ...] = ()
 
 
 def review_request(request: Request, datasets: Sequence[Dataset], hospital: str) -> Review:
-    """Compile request with the schema of hospital, or else with that of its first dataset."""
+    """Compile request with the schema of hospital, or else the first that gives its release."""
     candidates = [dataset for dataset in datasets if dataset.name in request.datasets]
     if not candidates:
         return Review(["Nothing: none of its datasets is in the network any more."], [])
-    dataset = min(candidates, key=lambda item: item.owner != hospital)
-    statistic = request.document.draft.statistic
-    review = _review_encoded(encode(statistic), encode(dataset.schema))
+    statistic, document = request.document.draft.statistic, encode(request.document)
     schemas = {item.name: item.schema for item in candidates}
-    return add_other_warnings(review, statistic, dataset.schema, schemas)
+    changed_names = [name for name in schemas if _changes_release(document, encode(schemas[name]))]
+    dataset = min(candidates, key=lambda item: (item.name in changed_names, item.owner != hospital))
+    review = _review_encoded(encode(statistic), encode(dataset.schema))
+    if dataset.name in changed_names:
+        review = review._replace(summary=["Nothing with the present schemas."])
+    review = add_other_warnings(review, statistic, dataset.schema, schemas)
+    review.warnings.extend(
+        f"The schema of {name} now gives other keys, bounds or types than the request has, so "
+        "runs exclude that dataset. Submit the file again for a new request."
+        for name in changed_names
+    )
+    return review
+
+
+@functools.lru_cache(maxsize=256)
+def _changes_release(encoded_request: bytes, encoded_schema: bytes) -> bool:
+    """Return whether the schema accepts the request's SQL, but gives it another release."""
+    request = decode(encoded_request, RequestDocument)
+    try:
+        plan = _compile_encoded(encode(request.draft.statistic), encoded_schema)
+    except InvalidRequestError:
+        return False
+    return not has_same_release(plan, request.release, request.columns_read)
+
+
+def list_different_columns(
+    columns_read: Iterable[str], schema: Schema, other: Schema
+) -> list[tuple[Column, Column]]:
+    """Return both declarations of each of schema's columns_read that other declares differently."""
+    first_columns, other_columns = (
+        {
+            (table.table, column.name): column
+            for table in item.list_tables()
+            for column in table.columns
+        }
+        for item in (schema, other)
+    )
+    names = (name.rpartition(".") for name in columns_read)
+    keys = [(table or schema.table, name) for table, _, name in names]
+    pairs = [(first_columns[key], other_columns[key]) for key in keys if key in other_columns]
+    return [pair for pair in pairs if pair[0] != pair[1]]
+
+
+def describe_schema_difference(plan: Plan, schema: Schema, other: Schema) -> str:
+    """Say why plan, which is of schema, has another release with other, and how to rewrite it."""
+    pairs = list_different_columns(plan.columns_read, schema, other)
+    tests = [
+        f"{first.name} IS NOT NULL" for first, second in pairs if first.nullable != second.nullable
+    ]
+    names = f" for {', '.join(first.name for first, _ in pairs)}" if pairs else ""
+    null_advice = f"add WHERE {' AND '.join(tests)}, " if tests else ""
+    return (
+        f"give different keys, bounds or types{names}; {null_advice}declare [keys] and [bounds], "
+        "or submit separate requests"
+    )
+
+
+def _list_spelling_warnings(
+    columns_read: Iterable[str], schema: Schema, other: Schema
+) -> list[str]:
+    """Name the text columns in which one pattern or function of the SQL may miss other's rows."""
+    warnings = []
+    for first, second in list_different_columns(columns_read, schema, other):
+        fewer_values, more_values = sorted((set(first.values), set(second.values)), key=len)
+        if first.pattern != second.pattern or not fewer_values <= more_values:
+            warnings.append(
+                f"{first.name} has another pattern or other values. "
+                "Check that the SQL matches the spellings of every dataset."
+            )
+    return warnings
 
 
 def add_other_warnings(
@@ -53,9 +121,17 @@ def add_other_warnings(
     messages = {warning: warning for warning in review.warnings}
     for dataset, other in schemas_by_dataset.items():
         if other != schema:
-            for warning in _review_encoded(encode(statistic), encode(other)).warnings:
+            warnings = _review_encoded(encode(statistic), encode(other)).warnings
+            for warning in warnings + _list_spelling_warnings(review.columns_read, schema, other):
                 messages.setdefault(warning, f"With the schema of {dataset}: {warning}")
     return review._replace(warnings=list(messages.values()))
+
+
+@functools.lru_cache(maxsize=8)
+def _compile_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Plan:
+    from riverbend.query.compiler import compile_statistic
+
+    return compile_statistic(decode(encoded_statistic, Statistic), decode(encoded_schema, Schema))
 
 
 @functools.lru_cache(maxsize=256)
@@ -64,7 +140,7 @@ def _review_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Review:
 
     statistic, schema = decode(encoded_statistic, Statistic), decode(encoded_schema, Schema)
     try:
-        plan = compile_statistic(statistic, schema)
+        plan = _compile_encoded(encoded_statistic, encoded_schema)
     except InvalidRequestError as error:
         summary = ["Nothing with the present schema, which refuses its SQL."]
         return Review(summary, [str(error)], has_current_plan=False)
@@ -115,7 +191,7 @@ def review_plan(
             f"Each run of this SQL is padded, so it needs a deadline of at least {seconds:,} s. "
             f"With the default of {DEFAULT_DEADLINE_SECONDS} s it is likely to fail, uncharged."
         )
-    return Review(describe_release(release, cohorts), warnings)
+    return Review(describe_release(release, cohorts), warnings, columns_read=plan.columns_read)
 
 
 def label_tables(request: RequestDocument, schema: Schema | None) -> Sequence[CellTable]:

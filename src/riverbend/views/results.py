@@ -29,7 +29,7 @@ _EXCLUSION_DESCRIPTIONS = {
     "revoked": "Its data owner has revoked the approval.",
     "removed": "It has left the network.",
     "not_upgraded": "It has not upgraded from release 0.1 yet.",
-    "not_integrated": "It could not verify the request and its approvals.",
+    "not_integrated": "Its schema has changed, or it could not verify the approvals.",
     "invalid_run": "Its own check of the run failed.",
     "unknown_dataset": "It no longer has the dataset.",
     "max_runs": "It has already answered the request's maximum number of runs.",
