@@ -96,7 +96,7 @@ class FaultInjector:
         self.cluster, self.random = cluster, random
         self._proxies, self._recorder = proxies, recorder
         self.configs = {name: cluster.load_node_config(name) for name in cluster.get_node_names()}
-        self._paused_names, self._cut_links = set(), set()
+        self._paused_names, self._cut_links, self._armed_owners = set(), set(), set()
 
     def list_nodes(self, group):
         return [name for name, config in self.configs.items() if config.group == group]
@@ -212,10 +212,21 @@ class FaultInjector:
         self.record_fault("heal", sorted({sender for sender, _ in links}))
         self._set_cut_links(self._cut_links - links)
 
+    @contextlib.contextmanager
+    def delay_next_envelope(self, owner):
+        """For a block, hold back owner's next escrow envelope and its later bytes to the hub."""
+        self._armed_owners.add(owner)
+        self._set_cut_links(self._cut_links)
+        try:
+            yield
+        finally:
+            self._armed_owners.remove(owner)
+            self._set_cut_links(self._cut_links)
+
     def _set_cut_links(self, links):
         self._cut_links = links
         for proxy in self._proxies:
-            proxy.stdin.write(msgspec.json.encode(links) + b"\n")
+            proxy.stdin.write(msgspec.json.encode([links, self._armed_owners]) + b"\n")
             proxy.stdin.flush()
         for proxy in self._proxies:
             assert proxy.stdout.readline() == b"applied\n"

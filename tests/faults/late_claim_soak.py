@@ -9,17 +9,41 @@ from tests.faults.injector import wait_until
 from tests.faults.scenario import RUNS_PER_SECOND, run_scenario
 from tests.faults.soak import DEADLINE_SECONDS
 
+# Before the aimed outage. Only about 2% of the random ones delay an envelope.
+_RANDOM_OUTAGE_COUNT = 3
 
-def _has_refused_envelope(events, hospital):
+
+def _find_refused_run_ids(events, hospital):
+    """Return the runs for which hospital has sent an envelope and the hub a refusal."""
     events = [event for event in events if getattr(event, "owner", "") == hospital]
     verdicts = [event for event in events if isinstance(event, history.HubVerdict)]
     refused_ids = {event.run_id for event in verdicts if event.outcome == "refused"}
     answers = [event for event in events if isinstance(event, history.OwnerAnswer)]
-    return any(answer.commitment and answer.run_id in refused_ids for answer in answers)
+    return {answer.run_id for answer in answers if answer.commitment} & refused_ids
+
+
+async def _lose_envelope(scenario, hospital):
+    """Delay an escrow envelope in the proxy until its run has ended, and wait for its refusal."""
+
+    def find_late_run():
+        events = scenario.load_tap_events()
+        delays = [event.targets for event in events if isinstance(event, history.Fault)]
+        run_ids = {run_id for owner, run_id in delays if owner == hospital}
+        # If a random outage has used the allowance, no further escrow envelope leaves.
+        run_ids |= _find_refused_run_ids(events, hospital)
+        return next((run for run in scenario.workload.runs if run.id in run_ids), None)
+
+    with scenario.faults.delay_next_envelope(hospital):
+        run = await wait_until(find_late_run, f"escrow envelope of {hospital}")
+        await scenario.workload.read_result(run)
+    await wait_until(
+        lambda: run.id in _find_refused_run_ids(scenario.load_tap_events(), hospital),
+        f"refusal of the envelope of {hospital} for run {run.id}",
+    )
 
 
 async def _lose_claims(scenario, hospital, end_time):
-    """Cut off claims until end_time, and until a voided envelope has used the whole allowance."""
+    """Cut off claims until end_time, and let a voided envelope use the whole allowance."""
     faults, dataset = scenario.faults, f"{hospital}/visits"
     names, random = faults.list_nodes(hospital), faults.random
     await scenario.set_escrow_allowance(dataset, scenario.workload.epsilon)
@@ -34,9 +58,11 @@ async def _lose_claims(scenario, hospital, end_time):
         for name in names:
             faults.set_disk_faults(name)
         await asyncio.sleep(random.uniform(0.5, 1.5))
-        return _has_refused_envelope(scenario.load_tap_events(), hospital)
 
-    await wait_until(run_outage, f"voided envelope of {hospital}", 300)
+    for _ in range(_RANDOM_OUTAGE_COUNT):
+        await run_outage()
+    await _lose_envelope(scenario, hospital)
+    await run_outage()
     while time.monotonic() < end_time:
         await run_outage()
 

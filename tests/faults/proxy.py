@@ -15,12 +15,13 @@ import socket
 import ssl
 import sys
 import threading
+import time
 
 import msgspec
 
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.system.configuration import HUB_GROUP, split_address
-from tests.faults.history import HistoryWriter
+from tests.faults.history import Fault, HistoryWriter, HubVerdict
 from tests.faults.tap import Tap
 
 
@@ -54,7 +55,7 @@ class _TunnelEnd(asyncio.Protocol):
 
     def forward(self):
         output = self.other_end.transport
-        if self._link in self._proxy.cut_links:
+        if self._proxy.is_link_cut(self._link):
             self._proxy.blocked_ends.add(self)
         elif output and not output.is_closing():
             output.write(b"".join(self._chunks))
@@ -114,7 +115,11 @@ class Proxy:
         members = [config.get_own_member() for config in self.configs.values()]
         self.node_names = {member.address: member.name for member in members}
         self.node_names |= {member.peer_address: member.name for member in members}
-        self.cut_links, self.blocked_ends = set(), set()
+        self._cut_links, self.blocked_ends = set(), set()
+        # The owners whose next escrow envelope cuts their links, and those for which one has.
+        self._armed_owners, self._triggered_owners = set(), set()
+        # Each (owner, run_id) with an envelope or a verdict. A strict envelope follows a verdict.
+        self._observed_claims = set()
         self.loop = asyncio.get_running_loop()
         self._writer = HistoryWriter(history_path, is_new=not history_path.exists())
         self._get_context = functools.cache(
@@ -124,8 +129,28 @@ class Proxy:
         server.proxy = self
         threading.Thread(target=server.serve_forever, daemon=True).start()
 
-    def set_cut_links(self, links):
-        self.cut_links = set(links)
+    def is_link_cut(self, link):
+        sender_group, receiver_group = (self.configs[name].group for name in link)
+        is_triggered = sender_group in self._triggered_owners and receiver_group == HUB_GROUP
+        return is_triggered or link in self._cut_links
+
+    def _record_event(self, event):
+        """Record a tap's event, before the bytes that complete its frame are forwarded."""
+        self._writer.append(event)
+        claim = (event.owner, event.run_id)
+        if isinstance(event, HubVerdict):
+            self._observed_claims.add(claim)
+        elif event.commitment and claim not in self._observed_claims:
+            self._observed_claims.add(claim)
+            if event.owner in self._armed_owners - self._triggered_owners:
+                self._triggered_owners.add(event.owner)
+                self._writer.append(
+                    Fault(injected_at=time.monotonic(), action="delay_envelope", targets=[*claim])
+                )
+
+    def set_cuts(self, links, armed_owners):
+        self._cut_links, self._armed_owners = links, armed_owners
+        self._triggered_owners &= armed_owners
         ends, self.blocked_ends = self.blocked_ends, set()
         for end in ends:
             end.forward()
@@ -135,7 +160,7 @@ class Proxy:
         source_group = self.configs[source].group
         tap, upstream_options, downstream_options = None, {}, {}
         if self.configs[target].group == HUB_GROUP != source_group:
-            tap = Tap(self._writer, source_group, source)
+            tap = Tap(self._record_event, source_group, source)
             client_context = self._get_context(source, ssl.PROTOCOL_TLS_CLIENT)
             upstream_options = {"ssl": client_context, "server_hostname": ""}
             downstream_options = {"ssl": self._get_context(target, ssl.PROTOCOL_TLS_SERVER)}
@@ -156,12 +181,13 @@ class Proxy:
 async def serve_proxy(cluster_directory, address, history_path, reads_cuts):
     """Serve until cancelled or, with reads_cuts, until stdin ends.
 
-    Each line of stdin is the JSON list of all cut [sender, receiver] links, and is acknowledged.
+    Each line of stdin is a JSON pair, and is acknowledged: all cut [sender, receiver] links, and
+    the owners whose links to the hub are cut from their next escrow envelope on.
     """
     proxy = Proxy(cluster_directory, address, history_path)
     print("ready", flush=True)
     if not reads_cuts:
         await asyncio.Future()
     while line := await asyncio.to_thread(sys.stdin.buffer.readline):
-        proxy.set_cut_links(msgspec.json.decode(line, type=list[tuple[str, str]]))
+        proxy.set_cuts(*msgspec.json.decode(line, type=tuple[set[tuple[str, str]], set[str]]))
         print("applied", flush=True)

@@ -27,8 +27,8 @@ def _extract_frames(buffer):
 
 
 class Tap:
-    def __init__(self, writer, owner, node):
-        self._writer, self._owner, self._node = writer, owner, node
+    def __init__(self, record_event, owner, node):
+        self._record_event, self._owner, self._node = record_event, owner, node
         self._owner_bytes, self._hub_bytes = bytearray(), bytearray()
         self._run_ids_by_call = {}
 
@@ -60,7 +60,7 @@ class Tap:
                         sent_at=time.monotonic(),
                         outcome=outcome.name.lower(),
                     )
-                    self._writer.append(verdict)
+                    self._record_event(verdict)
 
     def _record_answer(self, answer):
         event = history.OwnerAnswer(
@@ -74,4 +74,4 @@ class Tap:
             partial = decode(decode(answer.partial, Signed).payload, PartialDocument)
             event.commitment = partial.commitment.hex()
             event.envelope_digest = hashlib.sha256(partial.envelope).hexdigest()
-        self._writer.append(event)
+        self._record_event(event)
