@@ -4,6 +4,7 @@ import itertools
 import subprocess
 import sys
 
+from riverbend.deploy import backup
 from riverbend.deploy.backup import create_backup, restore_backup
 
 # Ends the process without any cleanup, at the given link, rename or removal of a tree.
@@ -48,6 +49,27 @@ def test_killed_commands_leave_no_partial_backup_and_no_copy(create_cluster, tmp
     assert is_killed("restore", 0)
     restore_backup(config, backup_path)
     assert not list(config.consensus_directory.parent.glob(".restore-*"))
+
+
+def test_backup_under_another_name_removes_only_abandoned_staging_directories(
+    create_cluster, tmp_path, monkeypatch
+):
+    cluster, name = create_cluster(hospital_count=1), "hospital-01-1"
+    cluster.stop(name)
+    config, output_directory = cluster.load_node_config(name), tmp_path / "backups"
+    arguments = ["0", "node", "backup", cluster.get_config_path(name), output_directory / "1.tar"]
+    assert subprocess.call([sys.executable, "-B", "-c", KILLED_COMMAND, *arguments]) == 9
+    assert list(output_directory.glob(".backup-*/consensus/state-*"))
+    write_archive = backup._write_archive
+
+    def write_after_concurrent_backup(directory, backup_path):
+        if backup_path.name == "2.tar":
+            create_backup(config, output_directory / "3.tar")
+        write_archive(directory, backup_path)
+
+    monkeypatch.setattr(backup, "_write_archive", write_after_concurrent_backup)
+    create_backup(config, output_directory / "2.tar")
+    assert sorted(path.name for path in output_directory.iterdir()) == ["2.tar", "3.tar"]
 
 
 def test_failed_write_leaves_no_empty_key(tmp_path):

@@ -6,6 +6,7 @@ replica is just a replica with an old disk, so it takes no part in a majority un
 
 import contextlib
 import datetime
+import fcntl
 import glob
 import os
 import shutil
@@ -90,9 +91,9 @@ def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
     if backup_path.exists():
         raise ConflictError(f"{backup_path} already exists and is not overwritten")
     backup_path.parent.mkdir(parents=True, exist_ok=True)
-    staging_prefix = f".backup-{backup_path.name}-"
+    staging_prefix = f".backup-{config.name}.staging-"
     for _ in range(_COPY_ATTEMPT_COUNT):
-        with _create_staging_directory(backup_path.parent, staging_prefix) as staging:
+        with _create_staging_directory(config, backup_path.parent, staging_prefix) as staging:
             copy = Path(staging, "consensus")
             copy.mkdir(mode=0o700)
             # The log may reference blobs that are archived and deleted, or extended, meanwhile.
@@ -131,7 +132,7 @@ def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescrip
     data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with (
         _lock_data_directory(config),
-        _create_staging_directory(data_directory, ".restore-") as staging,
+        _create_staging_directory(config, data_directory, ".restore-") as staging,
     ):
         copy = Path(staging, "consensus")
         description = _extract_archive(backup_path, copy)
@@ -155,15 +156,24 @@ def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescrip
 
 
 @contextlib.contextmanager
-def _create_staging_directory(parent: Path, prefix: str) -> Iterator[str]:
-    """Yield a temporary directory. Delete those that killed commands left, which hold secrets."""
+def _create_staging_directory(config: NodeConfig, parent: Path, prefix: str) -> Iterator[str]:
+    """Yield a temporary directory. Delete those that killed commands left, which hold secrets.
+
+    A command holds a shared lock on config.data_directory while its staging directory exists.
+    """
     earlier_paths = list(parent.glob(glob.escape(prefix) + "?" * _RANDOM_NAME_LENGTH))
-    with tempfile.TemporaryDirectory(prefix=prefix, dir=parent) as staging:
-        for path in earlier_paths:
-            # After the rename, a command that still uses path fails instead of omitting files.
-            with contextlib.suppress(OSError):
-                shutil.rmtree(path.rename(Path(staging, path.name)))
-        yield staging
+    descriptor = os.open(config.data_directory, os.O_RDONLY)
+    try:
+        abandoned_paths = earlier_paths if try_lock_file(descriptor) else []
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
+        with tempfile.TemporaryDirectory(prefix=prefix, dir=parent) as staging:
+            for path in abandoned_paths:
+                # After the rename, a command that still uses path fails instead of omitting files.
+                with contextlib.suppress(OSError):
+                    shutil.rmtree(path.rename(Path(staging, path.name)))
+            yield staging
+    finally:
+        os.close(descriptor)
 
 
 @contextlib.contextmanager
