@@ -52,7 +52,7 @@ def check_node(config: NodeConfig) -> list[Finding]:
     findings = [
         Finding("configuration", "ok", f"{config.name} of {config.group}"),
         certificate_finding,
-        _check_disk(Path(config.data_directory)),
+        _check_disk(config),
         _check_witness(config),
     ]
     if config.group != HUB_GROUP:
@@ -88,8 +88,20 @@ def _find_existing_directory(path: Path) -> Path:
     return next(directory for directory in (path, *path.parents) if directory.exists())
 
 
-def _check_disk(data_directory: Path) -> Finding:
-    durations = []
+def _describe_write_error(path: Path) -> str:
+    """Return why no file can be created in the directory path, or "" if one can."""
+    try:
+        tempfile.TemporaryFile(dir=_find_existing_directory(path)).close()
+    except OSError as error:
+        return f"cannot write to {path}: {error.strerror}"
+    return ""
+
+
+def _check_disk(config: NodeConfig) -> Finding:
+    for path in (config.consensus_directory, config.blob_directory, config.snapshot_directory):
+        if problem := _describe_write_error(path):
+            return Finding("disk", "failed", problem)
+    data_directory, durations = Path(config.data_directory), []
     try:
         directory = _find_existing_directory(data_directory)
         with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
@@ -111,10 +123,8 @@ def _check_witness(config: NodeConfig) -> Finding:
     if path.is_relative_to(Path(config.data_directory).resolve()):
         detail = f"{path} is inside data_directory, so a restored copy would count as current"
         return Finding("witness", "failed", detail)
-    try:
-        tempfile.TemporaryFile(dir=_find_existing_directory(path)).close()
-    except OSError as error:
-        return Finding("witness", "failed", f"cannot write to {path}: {error.strerror}")
+    if problem := _describe_write_error(path):
+        return Finding("witness", "failed", problem)
     if share_mount(path, Path(config.data_directory)):
         detail = f"{path} must be on another file system than data_directory, such as /dev/shm"
         return Finding("witness", "warning", detail)
