@@ -12,4 +12,6 @@ At first the staging directory was named after the file, so a backup under anoth
 node. A shared lock on the data directory tells a running command from a killed one, so this needs no locks on a network share. Until that next backup the
 directory stays, with mode 0700, where the operator had asked for the same secrets.
 
+A closed terminal killed any command in the same way, so an import left patient rows in its work directory. SIGHUP now runs the cleanup, as SIGTERM does.
+
 **Test.** `tests/deploy/test_killed_backups.py`.

@@ -24,6 +24,20 @@ sys.addaudithook(exit_at_event)
 main()
 """
 
+# Sends SIGHUP before the archive is linked, and again before the staging directory is deleted.
+HANGUP_COMMAND = """
+import signal, sys
+from riverbend.cli.main import main
+signal.signal(signal.SIGHUP, signal.Handlers[sys.argv.pop(1)])
+
+def send_signal_at_event(event, arguments):
+    if event in ("os.link", "shutil.rmtree"):
+        signal.raise_signal(signal.SIGHUP)
+
+sys.addaudithook(send_signal_at_event)
+main()
+"""
+
 
 def test_killed_commands_leave_no_partial_backup_and_no_copy(create_cluster, tmp_path):
     cluster, name = create_cluster(hospital_count=1), "hospital-01-1"
@@ -70,6 +84,17 @@ def test_backup_under_another_name_removes_only_abandoned_staging_directories(
     monkeypatch.setattr(backup, "_write_archive", write_after_concurrent_backup)
     create_backup(config, output_directory / "2.tar")
     assert sorted(path.name for path in output_directory.iterdir()) == ["2.tar", "3.tar"]
+
+
+def test_sighup_leaves_no_staging_directory_and_is_ignored_under_nohup(create_cluster, tmp_path):
+    cluster, name = create_cluster(hospital_count=1), "hospital-01-1"
+    cluster.stop(name)
+    backup_path, command = tmp_path / "backups/backup.tar", [sys.executable, "-c", HANGUP_COMMAND]
+    arguments = ["node", "backup", cluster.get_config_path(name), backup_path]
+    exit_code = subprocess.call([*command, "SIG_DFL", *arguments])
+    assert (exit_code, list(backup_path.parent.iterdir())) == (129, [])
+    exit_code = subprocess.call([*command, "SIG_IGN", *arguments])
+    assert (exit_code, list(backup_path.parent.iterdir())) == (0, [backup_path])
 
 
 def test_failed_write_leaves_no_empty_key(tmp_path):

@@ -94,14 +94,23 @@ def _handle_unraisable(unraisable: "sys.UnraisableHookArgs") -> None:
         sys.__unraisablehook__(unraisable)
 
 
+def _exit_on_signal(signal_number: int, _frame: object) -> None:
+    """Raise SystemExit, so that a command deletes its temporary files and stops its children."""
+    # A closed terminal sends SIGHUP twice: from the shell, and from the kernel.
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    sys.exit(128 + signal_number)
+
+
 def main() -> None:
     """Run the process's command line."""
     # Without a stderr, print would send notes to stdout.
     sys.stderr = sys.stderr or open(os.devnull, "w", errors="replace")  # noqa: SIM115
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
-    # An exception lets a command delete its temporary files and stop what it has started.
-    signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
+    signal.signal(signal.SIGTERM, _exit_on_signal)
+    # nohup has set SIG_IGN.
+    if signal.getsignal(signal.SIGHUP) is not signal.SIG_IGN:
+        signal.signal(signal.SIGHUP, _exit_on_signal)
     sys.unraisablehook = _handle_unraisable
     # Importing NumPy would otherwise start one spinning thread per core, and no command uses BLAS.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
