@@ -27,10 +27,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from riverbend.deploy.files import write_private_file
+from riverbend.deploy.files import check_file_is_new, write_private_file
 from riverbend.system.configuration import HUB_GROUP, IdentityFiles
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
-from riverbend.system.files import read_file, replace_file, sync_path
+from riverbend.system.files import lock_directory, read_file, replace_file, sync_path
 from riverbend.transport.identity import (
     ISSUE_LIMITS_OID,
     ROLES,
@@ -148,12 +148,17 @@ def get_partial_key_path(private_key_path: Path) -> Path:
 
 def create_signing_request(subject: Subject, output_directory: Path) -> Path:
     """Create the subject's keys and NAME.csr, the only file that leaves the site."""
-    private_key = _create_keys(subject, output_directory)
+    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    private_key = Ed25519PrivateKey.generate()
     builder = x509.CertificateSigningRequestBuilder().subject_name(_encode_subject(subject))
-    for path in output_directory.glob(f"{subject.name}.*key"):
-        sync_path(path)
     request_path = output_directory / f"{subject.name}.csr"
-    replace_file(request_path, builder.sign(private_key, None).public_bytes(_PEM))
+    with lock_directory(output_directory, fcntl.LOCK_EX):
+        key_path = _prepare_key_path(subject, output_directory)
+        # NAME.key is written last, so that an interrupted command can be repeated.
+        replace_file(request_path, builder.sign(private_key, None).public_bytes(_PEM))
+        write_private_file(key_path, _encode_private_key(private_key))
+    for path in (*output_directory.glob(f"{subject.name}.*key"), output_directory):
+        sync_path(path)
     return request_path
 
 
@@ -192,21 +197,21 @@ class CertificateAuthority:
         if not 0 < len(name.encode()) <= 64:
             raise InvalidRequestError(f"the authority's name {name!r} must have 1 to 64 bytes")
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        private_key = Ed25519PrivateKey.generate()
-        write_private_file(directory / "ca.key", _encode_private_key(private_key))
-        sync_path(directory / "ca.key")
-        (directory / "issued").mkdir()
-        subject_name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
-        certificate = (
-            _start_certificate(subject_name, subject_name, private_key.public_key(), _ROOT_VALIDITY)
-            .serial_number(x509.random_serial_number())
-            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-            .add_extension(_create_key_usage(is_authority=True), critical=True)
-            .sign(private_key, None)
-        )
-        write_certificate(directory / "ca.pem", certificate)
-        authority = cls(directory)
-        authority._write_revocation_list(0, [])
+        key_path, record_directory = directory / "ca.key", directory / "issued"
+        with lock_directory(directory, fcntl.LOCK_EX):
+            # An interrupted call has created record_directory, but not the revocation list.
+            is_unused = record_directory.is_dir() and not any(record_directory.iterdir())
+            if not is_unused or (directory / "revocations.crl").exists():
+                check_file_is_new(key_path)
+                record_directory.mkdir()
+            if not key_path.exists():
+                check_file_is_new(directory / "ca.pem")
+                write_private_file(key_path, _encode_private_key(Ed25519PrivateKey.generate()))
+            sync_path(key_path)
+            certificate = _create_root_certificate(name, load_private_key(key_path))
+            write_certificate(directory / "ca.pem", certificate)
+            authority = cls(directory)
+            authority._write_revocation_list(0, [])
         return authority
 
     @_hold_lock
@@ -216,7 +221,9 @@ class CertificateAuthority:
         """Create NAME.key and NAME.pem in one step, for a deployment with a single custodian."""
         subject = create_subject(name, role, group)
         output_directory = output_directory.absolute()
-        private_key = _create_keys(subject, output_directory)
+        private_key = Ed25519PrivateKey.generate()
+        key_path = _prepare_key_path(subject, output_directory)
+        write_private_file(key_path, _encode_private_key(private_key))
         certificate = self._issue_certificate(
             subject, private_key.public_key(), DEFAULT_VALIDITY_DAYS
         )
@@ -472,16 +479,27 @@ def _is_revoked(
     return entry is not None
 
 
-def _create_keys(subject: Subject, output_directory: Path) -> Ed25519PrivateKey:
+def _create_root_certificate(name: str, private_key: Ed25519PrivateKey) -> x509.Certificate:
+    subject_name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+    return (
+        _start_certificate(subject_name, subject_name, private_key.public_key(), _ROOT_VALIDITY)
+        .serial_number(x509.random_serial_number())
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(_create_key_usage(is_authority=True), critical=True)
+        .sign(private_key, None)
+    )
+
+
+def _prepare_key_path(subject: Subject, output_directory: Path) -> Path:
+    """Return the path of NAME.key, which must not exist, and create a researcher's partial key."""
     output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    private_key = Ed25519PrivateKey.generate()
     private_key_path = output_directory / f"{subject.name}.key"
-    write_private_file(private_key_path, _encode_private_key(private_key))
+    check_file_is_new(private_key_path)
     partial_key_path = get_partial_key_path(private_key_path)
     # An existing partial key outlives a key rotation, because it opens the earlier results.
     if subject.role == "researcher" and not partial_key_path.exists():
         write_private_file(partial_key_path, _encode_private_key(X25519PrivateKey.generate()))
-    return private_key
+    return private_key_path
 
 
 def _encode_private_key(private_key: Ed25519PrivateKey | X25519PrivateKey) -> bytes:

@@ -23,7 +23,7 @@ from riverbend.consensus.epochs import get_epoch, is_history_lost
 from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.storage import RESTORE_MARKER_NAME, Storage
 from riverbend.consensus.witness import Witness
-from riverbend.deploy.files import link_new_file
+from riverbend.deploy.files import check_file_is_new, link_new_file
 from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.blobs.format import Extent, measure_intact_prefix
 from riverbend.hub.state.machine import HubState
@@ -88,8 +88,7 @@ def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
     source = config.consensus_directory
     if not (source / "manifest").exists():
         raise NotFoundError(f"{config.name} has no state in {source}; has it ever run?")
-    if backup_path.exists():
-        raise ConflictError(f"{backup_path} already exists and is not overwritten")
+    check_file_is_new(backup_path)
     backup_path.parent.mkdir(parents=True, exist_ok=True)
     staging_prefix = f".backup-{config.name}.staging-"
     for _ in range(_COPY_ATTEMPT_COUNT):

@@ -11,6 +11,12 @@ from riverbend.system.configuration import IdentityFiles
 from riverbend.system.errors import ConflictError
 
 
+def check_file_is_new(path: Path) -> None:
+    """Raise ConflictError if path exists."""
+    if path.exists():
+        raise ConflictError(f"{path} already exists and is not overwritten")
+
+
 def write_private_file(path: Path, content: bytes) -> None:
     """Create path with mode 0600. An existing file is never replaced: it may be the only copy."""
     temporary_path = path.with_name(f".{path.name}.{os.urandom(4).hex()}")

@@ -24,7 +24,7 @@ from riverbend.storage.segment import WrittenSegment
 from riverbend.storage.spill import BUCKET_COUNT, RowSpill
 from riverbend.storage.spilled_segments import SpilledSegment, write_spilled_segment
 from riverbend.system.cores import count_cores
-from riverbend.system.files import replace_file, sync_path
+from riverbend.system.files import lock_directory, replace_file, sync_path
 from riverbend.system.threads import ThreadPool, open_thread_pool
 
 SEGMENT_ROW_COUNT = 8_000_000
@@ -138,12 +138,12 @@ def create_staging_directory(output_directory: Path) -> Iterator[Path]:
     for directory in new_directories:
         sync_path(directory.parent)
     with contextlib.ExitStack() as stack:
-        with _lock_directory(output_directory, fcntl.LOCK_EX):
+        with lock_directory(output_directory, fcntl.LOCK_EX):
             for directory in output_directory.glob(f"{_STAGING_PREFIX}*"):
-                with contextlib.suppress(OSError), _lock_directory(directory):
+                with contextlib.suppress(OSError), lock_directory(directory):
                     shutil.rmtree(directory)
             directory = Path(tempfile.mkdtemp(prefix=_STAGING_PREFIX, dir=output_directory))
-            stack.enter_context(_lock_directory(directory))
+            stack.enter_context(lock_directory(directory))
         stack.callback(shutil.rmtree, directory, ignore_errors=True)
         yield directory
 
@@ -203,15 +203,3 @@ def _group_buckets(buckets: range, row_counts: Array, max_rows: int) -> list[ran
         groups[-1] = range(groups[-1].start, bucket + 1)
         group_row_count += row_counts[bucket]
     return groups
-
-
-@contextlib.contextmanager
-def _lock_directory(
-    directory: Path, operation: int = fcntl.LOCK_EX | fcntl.LOCK_NB
-) -> Iterator[None]:
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        fcntl.flock(descriptor, operation)
-        yield
-    finally:
-        os.close(descriptor)

@@ -1,8 +1,10 @@
 """Reading, hashing, locking and durably writing whole files."""
 
+import contextlib
 import fcntl
 import hashlib
 import os
+from collections.abc import Iterator
 from pathlib import Path
 
 from riverbend.system.errors import InvalidRequestError
@@ -63,3 +65,16 @@ def replace_file(path: Path, content: bytes) -> None:
         os.fsync(file.fileno())
     temporary_path.replace(path)
     sync_path(path.parent)
+
+
+@contextlib.contextmanager
+def lock_directory(
+    directory: Path, operation: int = fcntl.LOCK_EX | fcntl.LOCK_NB
+) -> Iterator[None]:
+    """Hold a flock on directory during the block."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(descriptor, operation)
+        yield
+    finally:
+        os.close(descriptor)
