@@ -31,10 +31,14 @@ from riverbend.system.text import quote_value
 _PADDING = " \t\r\n\u00a0\u202f\u200b\u200e\u200f\ufeff"
 # A CSV reader keeps the quotes after a space, and those of Excel's ="007".
 _LITERAL_QUOTES_PATTERN = r'^( +|=)"([^"]*)" *$'
+# These are NULL in any case, also in open text.
+_CASELESS_NULL_MARKERS = ("null", "(null)", "[null]", "n/a", "#n/a", "<na>")
 _NULL_MARKERS = (
     *("NULL", "Null", "null", "(null)", "[NULL]", "\\N", "."),
     *("N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT"),
 )
+# In another case, these may be codes or names in open text, but are NULL in other columns.
+_LOWERCASE_MARKER_WORDS = ("na", "none", "nan", "nat")
 # R and Python write these for NULL, but open text can also mean sodium, or "no symptoms".
 _AMBIGUOUS_NULL_MARKERS = ("NA", "None")
 _NOT_NULLABLE_CAUSE = "is missing, and the column is not nullable"
@@ -62,12 +66,12 @@ class ColumnConverter:
         delimiter: str = "",
         evidence: Evidence | None = None,
         has_na_marker: Callable[[], bool] = bool,
-        has_table_na_marker: Callable[[], bool] = bool,
+        has_table_na_marker: Callable[[str], bool] = lambda _: False,
     ) -> None:
         """delimiter is empty unless the file is CSV. Without evidence, no value proves another.
 
         has_na_marker returns whether the file writes NA in a column where it cannot be text, and
-        has_table_na_marker whether any file of its table does.
+        has_table_na_marker whether any file of its table writes the given marker there.
         """
         self._has_table_na_marker = has_table_na_marker
         self._has_na_marker = has_na_marker
@@ -202,7 +206,10 @@ class ColumnConverter:
                 is_ambiguous=True,
             )
         is_missing = pc.is_in(texts, self._exact_markers)
-        if not self._has_exact_markers:
+        if self._has_exact_markers:
+            is_marker = pc.is_in(pc.ascii_lower(texts), pa.array(_CASELESS_NULL_MARKERS))
+            is_missing = pc.or_(is_missing, is_marker)
+        else:
             markers = self._null_markers.find_replacements(texts, numbers, dates, problems)
             is_missing = pc.or_(is_missing, markers.is_valid())
         return texts, is_missing
@@ -241,7 +248,9 @@ class ColumnConverter:
             texts = problems.reject_texts(texts, is_undecodable, cause, is_ambiguous=True)
             is_unprintable = pc.match_substring_regex(texts, r"\p{Cc}")
             texts = problems.reject_texts(texts, is_unprintable, "contains a control character")
-        if ambiguous_markers := self._list_ambiguous_markers(texts):
+        if ambiguous_markers := self._list_ambiguous_markers(texts) + self._list_marker_variants(
+            texts
+        ):
             texts = problems.reject_texts(
                 texts,
                 pc.is_in(texts, pa.array(ambiguous_markers)),
@@ -260,7 +269,17 @@ class ColumnConverter:
             is_na_null = pc.equal(texts, "NA").true_count and self._is_na_null()
             return ("None",) if is_na_null else _AMBIGUOUS_NULL_MARKERS
         has_na = self._may_have_na_marker and pc.equal(texts, "NA").true_count
-        return ("NA",) if has_na and self._has_table_na_marker() else ()
+        return ("NA",) if has_na and self._has_table_na_marker("NA") else ()
+
+    def _list_marker_variants(self, texts: pa.Array) -> tuple[str, ...]:
+        """Return the texts, such as NAN, that the table's columns of other types have for NULL."""
+        is_exempt = not self._column.nullable or self._column.name in self._mapping.verbatim_columns
+        if is_exempt or not (self._has_exact_markers and self._is_csv):
+            return ()
+        is_word = pc.is_in(pc.ascii_lower(texts), pa.array(_LOWERCASE_MARKER_WORDS))
+        words = set(texts.filter(is_word).unique().to_pylist())
+        words -= {*_NULL_MARKERS, *_AMBIGUOUS_NULL_MARKERS}
+        return tuple(filter(self._has_table_na_marker, words))
 
     def _is_na_null(self) -> bool:
         """Return whether the pattern or the file's other columns show that NA means NULL."""

@@ -124,8 +124,8 @@ class TableReader:
         check_equal_files([file.data_file for file, count in row_counts.items() if count > 1])
         self._check_spellings()
 
-    def _has_na_marker(self) -> bool:
-        return any(file.has_na_marker() for file in self._files if file.source.delimiter)
+    def _has_na_marker(self, marker: str) -> bool:
+        return any(file.has_na_marker(marker) for file in self._files if file.source.delimiter)
 
     def _add_problems(self, chunk: _ConvertedChunk, first_position: int) -> None:
         def describe_problem(problem: _Problem) -> str:
@@ -199,7 +199,7 @@ class _FileReader:
             self.notes.append(f"read the columns {format_names(names)} in place of their constants")
 
     def list_tasks(
-        self, has_table_na_marker: Callable[[], bool]
+        self, has_table_na_marker: Callable[[str], bool]
     ) -> Iterator[Callable[[], _ConvertedChunk]]:
         """Yield a function for each chunk, which converts it."""
         constants = {name: self._convert_constant(name) for name in self._constant_texts}
@@ -209,7 +209,7 @@ class _FileReader:
                 self._mapping,
                 self.source.delimiter,
                 self._evidence[name],
-                self.has_na_marker,
+                functools.partial(self.has_na_marker, "NA"),
                 has_table_na_marker,
             )
             for name in self.source.column_indexes
@@ -228,9 +228,9 @@ class _FileReader:
             )
         return constant.values
 
-    def _find_na_marker(self) -> bool:
+    def _find_na_marker(self, marker: str) -> bool:
         return any(
-            pc.equal(values.cast(pa.binary()), b"NA").true_count
+            pc.equal(values.cast(pa.binary()), marker.encode()).true_count
             for columns in self._read_columns()
             for name, values in columns.items()
             if name not in self._text_names
