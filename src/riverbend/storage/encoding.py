@@ -161,7 +161,9 @@ class _TableEncoder:
         for name, numbers in values.items():
             table = self._codes_by_number.get(name)
             codes[name] = numbers if table is None else table.take(numbers)
-        sort_keys = [codes[name] for name in dict.fromkeys([order_column, *codes]) if name]
+        row_ids = [name for name in ranks if self._schema.get_column(name).belongs_to_patient]
+        sort_names = dict.fromkeys([order_column, *row_ids, *codes])
+        sort_keys = [codes[name] for name in sort_names if name]
         order = sort_rows([patients, *sort_keys])
         codes = {name: column_codes.take(order) for name, column_codes in codes.items()}
         if self._month_codes is not None:

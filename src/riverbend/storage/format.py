@@ -2,8 +2,9 @@
 
 A segment holds whole patients in ascending order of their row count (clustering.py breaks
 the ties), and all row and patient numbers are local to it. A patient's rows are adjacent, in
-`_ordinal` order: by the schema's order_column (NULL last), then by the other identifiers, then by
-the remaining columns. Every value is stored as an order-preserving code.
+`_ordinal` order: by the schema's order_column (NULL last), then by the other identifiers (first
+those that belong to a patient), then by the remaining columns.
+Every value is stored as an order-preserving code.
 
 Arrays are little-endian. Each starts at a multiple of ARRAY_ALIGNMENT, and each file ends with
 FILE_PADDING zero bytes, so that kernels can load whole registers. Bit i of a bitmap is bit i % 8 of
