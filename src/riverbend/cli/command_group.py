@@ -63,3 +63,8 @@ class CommandGroup(click.Group):
             return super().invoke(ctx)
         except KeyboardInterrupt:
             ctx.exit(_INTERRUPTED_EXIT_CODE)
+        except click.Abort as error:
+            # Click's prompts replace a KeyboardInterrupt.
+            if isinstance(error.__context__, KeyboardInterrupt):
+                ctx.exit(_INTERRUPTED_EXIT_CODE)
+            raise
