@@ -1,13 +1,19 @@
-# A change that is in force is refused if its hospital is restored during the call (open)
+# A change that was in force was refused if its hospital was restored during the call
 
-Found by an independent model tester of the final code, once in a random history and then by script.
+Found by an independent model tester, once in a random history and then by script.
 
 **Symptom.** `set_policy` raised `ConflictError` or `PermissionDeniedError`, and the change was in force after the recovery. Its first copy had its receipt, the reply was lost, and
-the whole hospital was restored before the client's repetition. So was an approval, whose request was then integrated and ran. Listings and imports look the same, and were not run.
+the whole hospital was restored before the client's repetition. So was an approval, whose request was then integrated and ran.
 
-**Cause.** The restored ledger lacks the nonce, so it calls the change stale. The client takes that for proof that nothing applied, and starts again. The hospital then refuses from its backup's state.
+**Causes.** The hospital refused from its backup's state. The client took a refusal of one copy for the outcome of all, since the log stores that outcome.
+But a recovery brings back only a call's effect.
 
-**Not tried.** It was found after the last change to the source. While the ledger is unconfirmed, a refusal should be `UnavailableError`. The client must also not report a refusal
-as definite once an earlier attempt had an unknown outcome, since a recovery does not bring back the outcome of a nonce.
+**Fix.** A hospital delays a refusal until its ledger is confirmed, and raises `UnavailableError` if that takes 3 s or needs a recovery. That also covers reads.
+It still applies what its ledger allows, so a revocation or a lower budget needs no hub. The client reports a refusal only if every copy
+was refused, also across the new nonces of one change.
 
-**Test.** `test_a_change_that_is_in_force_is_not_refused_when_it_is_repeated_after_a_restore` in `tests/simulation/test_hospital_scenarios.py`, an expected failure.
+**Not chosen.** Waiting for the confirmation alone. After it, the repetition is still refused if its author has been removed meanwhile.
+
+**Cost.** A true refusal reads as `UnavailableError`, with its reason quoted, if another copy got no answer, or if a rebooted hospital cannot reach the hub.
+
+**Tests.** `tests/simulation/test_repeated_calls.py`, and `test_a_change_that_is_in_force_is_not_refused_when_it_is_repeated_after_a_restore` in `tests/simulation/test_hospital_scenarios.py`.

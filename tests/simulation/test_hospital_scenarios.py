@@ -274,7 +274,6 @@ def test_a_restored_hospital_shows_no_stale_listing_and_takes_any_removal(scenar
     assert {item.name for item in listings} == {DEPUTY_NAME, f"{OWNER}-data-owner"}
 
 
-@mark_known_issue("a restored hospital refuses a change from the state of its backup")
 def test_a_change_that_is_in_force_is_not_refused_when_it_is_repeated_after_a_restore(scenario):
     operator = FakeCredentials(f"{OWNER}-operator", "operator", OWNER)
     newcomer = FakeCredentials("newcomer", "data_owner", OWNER)
@@ -292,7 +291,7 @@ def test_a_change_that_is_in_force_is_not_refused_when_it_is_repeated_after_a_re
     scenario.is_lost = lambda _: False
     scenario.simulation.run_for(15)
     assert call_hospital(scenario, newcomer, owner_calls.GetBudget(DATASET)).policy.budget == budget
-    require_outcome(reply is PermissionDeniedError, False)
+    assert reply is UnavailableError
 
 
 def test_a_restore_and_a_removal_void_no_strict_debit_whose_envelope_left(scenario):

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 
 from msgspec import UNSET
@@ -79,7 +79,35 @@ class OwnerApi:
     async def _begin_read(self, caller: Identity, dataset: str | None = None) -> list[str]:
         """Bring the state up to date, check a data owner's listing, and return her datasets."""
         await self._replica.read_barrier()
-        return self._list_own_datasets(caller, dataset)
+        self._state.check_certificate(caller)
+        async with self._confirm_refusal():
+            return self._list_own_datasets(caller, dataset)
+
+    @contextlib.asynccontextmanager
+    async def _confirm_refusal(self) -> AsyncIterator[None]:
+        """Raise the block's refusal only if its ledger had every acknowledged change.
+
+        The block must follow a read barrier or commit a command, so that the epoch is current.
+        """
+        recovered_id = self._state.restoration.get_recovered_id()
+        try:
+            yield
+        except RiverbendError as error:
+            # A stale nonce makes the client start again, which must not depend on the hub.
+            is_stale = str(error) == owner_calls.STALE_CHANGE_MESSAGE
+            if is_stale or isinstance(error, UnavailableError):
+                raise
+            failure = (
+                f"most replicas were rebooted or restored, so a refusal ({error}) may be out of "
+                "date; repeat the call once the ledger is compared with the hub's receipts"
+            )
+            await self._wait_until(self._is_ledger_confirmed, failure)
+            if self._state.restoration.get_recovered_id() != recovered_id:
+                raise UnavailableError(failure) from None
+            raise
+
+    def _is_ledger_confirmed(self) -> bool:
+        return self._state.restoration.confirmed_epoch >= self._replica.epoch
 
     def _list_own_datasets(self, caller: Identity, dataset: str | None = None) -> list[str]:
         self._state.check_certificate(caller)
@@ -122,7 +150,7 @@ class OwnerApi:
     async def _wait_for_confirmed_ledger(self, seconds: float = _REPORT_WAIT_SECONDS) -> None:
         """Return once the ledger is known to have every acknowledged change."""
         await self._wait_until(
-            lambda: self._state.restoration.confirmed_epoch >= self._replica.epoch,
+            self._is_ledger_confirmed,
             "most replicas were rebooted or restored, so the list of data owners may be out of "
             "date until it is compared with the hub's receipts",
             seconds,
@@ -156,9 +184,10 @@ class OwnerApi:
         check_prose(decision.reason, "reason")
         request = call.request if self._is_returnable(call.request, decision.request_id) else None
         fields = (caller.name, caller.public_key, call.decision, call.attempt_id)
-        position = await record_command(
-            self._replica, commands.Decide, *fields, caller.serial_number, caller.group, request
-        )
+        async with self._confirm_refusal():
+            position = await record_command(
+                self._replica, commands.Decide, *fields, caller.serial_number, caller.group, request
+            )
         await self._wait_until(
             lambda: self._state.reported_position >= position,
             "the hospital has committed the decision, and the hub has not yet answered",
@@ -180,15 +209,16 @@ class OwnerApi:
             await self._replica.read_barrier()
             await self._wait_for_current_budgets()
         fields = (call.nonce, caller.name, caller.public_key, call.dataset, call.changes)
-        await record_command(
-            self._replica,
-            commands.SetPolicy,
-            *fields,
-            allows_move=True,
-            expected_version=call.expected_version,
-            serial_number=caller.serial_number,
-            group=caller.group,
-        )
+        async with self._confirm_refusal():
+            await record_command(
+                self._replica,
+                commands.SetPolicy,
+                *fields,
+                allows_move=True,
+                expected_version=call.expected_version,
+                serial_number=caller.serial_number,
+                group=caller.group,
+            )
         await self.wait_for_receipt(call.nonce)
         await self._wait_for_current_budgets()
         return self._get_budget(call.dataset)
@@ -201,8 +231,10 @@ class OwnerApi:
 
     async def _read_dataset(self, caller: Identity, call: _DatasetRead) -> object:
         check_own_dataset(caller, call.dataset)
-        if call.dataset not in await self._begin_read(caller, call.dataset):
-            raise NotFoundError(f"{caller.group} has no dataset {call.dataset!r}")
+        await self._begin_read(caller, call.dataset)
+        async with self._confirm_refusal():
+            if call.dataset not in self._list_own_datasets(caller, call.dataset):
+                raise NotFoundError(f"{caller.group} has no dataset {call.dataset!r}")
         await self._wait_for_current_budgets()
         await self._wait_for_verdicts()
         # A recovery may have removed the caller meanwhile.
@@ -229,8 +261,12 @@ class OwnerApi:
         return [name for name in records if records[name].approval_position], own_datasets
 
     async def _get_decisions(self, caller: Identity, call: owner_calls.GetDecisions) -> object:
-        if call.dataset not in await self._begin_read(caller):
-            raise PermissionDeniedError(f"{caller.name} is not a data owner of {call.dataset!r}")
+        await self._begin_read(caller)
+        async with self._confirm_refusal():
+            if call.dataset not in self._list_own_datasets(caller):
+                raise PermissionDeniedError(
+                    f"{caller.name} is not a data owner of {call.dataset!r}"
+                )
         return self._state.governance.read_decisions(call.request_id, call.dataset)
 
     async def _get_integrated_request(

@@ -29,6 +29,8 @@ PolicyChanges = dict[str, str | Count | None]
 class Decide(Call[None], frozen=True):
     """Commit a signed DecisionDocument. The reply waits until the hub has committed it too."""
 
+    HAS_FINAL_REFUSALS = False
+
     decision: Signed
     # Every copy of the call gets the outcome of the first, also a refusal.
     attempt_id: Nonce = msgspec.field(default_factory=lambda: os.urandom(16))
@@ -94,6 +96,8 @@ class GetBudget(Call[BudgetStatus], frozen=True):
 
 class SetPolicy(Call[BudgetStatus], frozen=True):
     """Change some fields of a dataset's Policy."""
+
+    HAS_FINAL_REFUSALS = False
 
     nonce: Nonce
     dataset: Name
@@ -173,6 +177,8 @@ class ListDataOwners(Call[list[DataOwner]], frozen=True):
 class AddDataOwner(Call[None], frozen=True):
     """List the key of a DER certificate."""
 
+    HAS_FINAL_REFUSALS = False
+
     nonce: Nonce
     certificate: bytes
     datasets: tuple[Name, ...]
@@ -180,6 +186,8 @@ class AddDataOwner(Call[None], frozen=True):
 
 class RemoveDataOwner(Call[None], frozen=True):
     """Remove a data owner. Her earlier decisions stand."""
+
+    HAS_FINAL_REFUSALS = False
 
     nonce: Nonce
     name: Name
@@ -216,6 +224,8 @@ class InstallSnapshot(Call[bool], frozen=True):
 
 class PublishDataset(Call[None], frozen=True):
     """Switch a dataset to a snapshot that a majority has. budget applies to a new dataset only."""
+
+    HAS_FINAL_REFUSALS = False
 
     nonce: Nonce
     dataset: Name
