@@ -14,9 +14,8 @@ At first every later session also waited those 15 s, which a model reviewer show
 
 **Cost.** The run stays `delivering` until the import, or the hospital's removal. Not charging an excluded hospital ranks above that.
 
-**What remains.** A model reviewer showed that a debit whose settlement had no receipt is refunded by a removal within those 15 s, and stays charged by a later one, although its envelope never left.
-The wait settles it, so that budgets can be read, and a recovered debit names no sender. Naming the new leader would keep the refund. That is open, and was not tried: it must not refund an envelope that 0.2 sent,
-or whose receipt a restored hub has lost, and there was no time to test that. `test_a_removal_refunds_a_restored_claim_whose_envelope_never_left` is the expected failure.
-The import of a mistaken file also ends the wait.
+That wait at first [gave up a refund](bug-restored-claim-stays-charged.md).
+
+**What remains.** The import of a mistaken file also ends the wait.
 
 **Test.** `test_an_accepted_strict_claim_waits_for_its_rows_after_a_restore` in `tests/simulation/test_hospital_scenarios.py`. On real processes the run is now `complete`.

@@ -582,3 +582,25 @@ def test_a_backup_from_before_the_upgrade_restores_the_amount_spent(subject, has
         amounts.add((budget.spent, budget.escrow_voided, spending.get("rika")))
         check_audit(harness.owner)
     assert len(amounts) == 1
+
+
+@pytest.mark.parametrize(("is_upgraded", "expected"), [(True, "voided"), (False, "settled")])
+def test_a_recovered_strict_debit_is_refundable_unless_0_2_made_it(is_upgraded, expected):
+    harness = RestoreHarness(is_upgraded)
+    harness.owner.set_policy(escrow_allowance=0)
+    harness.run_session()
+    backup = harness.owner.copy()
+    harness.owner.hold("run", UNIT)
+    harness.run_session()
+    harness.restore_hospital(backup)
+    harness.owner.apply(commands.UpgradeRules)
+    harness.run_session()
+    position, sender = harness.owner.state.debits.find_position("run"), b"new leader"
+    harness.owner.apply(
+        commands.Settle, [(position, Outcome.ACCEPTED, False)], 0, [], None, [], sender
+    )
+    harness.owner.apply(
+        commands.Settle, [(position, Outcome.REFUSED, True)], 0, [(position, sender)]
+    )
+    assert harness.owner.state.debits.find_state("run") == expected
+    check_audit(harness.owner)

@@ -331,22 +331,42 @@ def is_after_claim(scenario, body):
     return is_report(body) and any(debit.state != "held" for debit in ledger.debits.values())
 
 
-@mark_known_issue("a recovered debit that is settled names no sender")
-def test_a_removal_refunds_a_restored_claim_whose_envelope_never_left(scenario, monkeypatch):
+@pytest.mark.parametrize(
+    ("event", "expected"),
+    [
+        (None, "voided"),
+        ("leader crash", "voided"),
+        ("sent before the restore", "settled"),
+        ("sent after the restore", "settled"),
+    ],
+)
+def test_a_removal_refunds_a_restored_claim_whose_envelope_never_left(
+    scenario, monkeypatch, event, expected
+):
     set_policy(scenario, escrow_allowance=0)
     backup = scenario.deployment.create_backup(OWNER)
-    scenario.is_lost = functools.partial(is_after_claim, scenario)
+    is_sent = event == "sent before the restore"
+    scenario.is_lost = has_envelope if is_sent else functools.partial(is_after_claim, scenario)
     scenario.start_run()
-    lacks_rows = mock.AsyncMock(side_effect=UnavailableError("no replica has the rows"))
-    monkeypatch.setattr(ComputeDriver, "compute_partial", lacks_rows)
+    if event != "sent after the restore":
+        lacks_rows = mock.AsyncMock(side_effect=UnavailableError("no replica has the rows"))
+        monkeypatch.setattr(ComputeDriver, "compute_partial", lacks_rows)
     scenario.deployment.restore_backup(OWNER, backup)
-    scenario.is_lost = lambda _: False
+    scenario.is_lost = has_envelope
     scenario.simulation.run_for(30)
+    if event == "leader crash":
+        leader = scenario.deployment.groups[OWNER].find_leader()
+        leader.crash()
+        scenario.simulation.run_for(5)
+        leader.start()
     scenario.run_task(scenario.workload.set_membership(OWNER, is_removed=True))
+    scenario.simulation.run_for(10)
+    scenario.is_lost = lambda _: False
     scenario.simulation.run_for(20)
     assert scenario.deployment.checker.answers[scenario._run_id][OWNER] == "removed"
+    assert any(has_envelope(body) for *_, body in scenario.lost_calls) == (expected == "settled")
     debits = scenario.deployment.get_leader_state(OWNER).debits
-    require_outcome(debits.find_state(scenario._run_id), "voided")
+    assert debits.find_state(scenario._run_id) == expected
 
 
 @pytest.mark.parametrize("is_settled", [False, True])

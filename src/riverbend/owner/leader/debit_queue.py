@@ -217,7 +217,7 @@ class DebitQueue:
         unsent = self.sender.withhold_envelopes(senders)
         fence, self._fences = min(self._fences, default=0), set()
         sent = [item for item in self.sender.list_sent(senders) if debits.is_strict(item[0])]
-        fields = (verdicts, self._reported_position, unsent, fence, sent)
+        fields = (verdicts, self._reported_position, unsent, fence, sent, self.sender.id)
         return Settle(get_unix_milliseconds(), *fields)
 
     async def _commit_batch(self, settle: Settle, holds: list[_QueuedHold]) -> None:

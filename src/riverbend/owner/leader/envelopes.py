@@ -41,7 +41,8 @@ class Sender:
 
     def may_have_left(self, debit: Debit) -> bool:
         """Tell whether this or another process may have sent a debit's envelope."""
-        return not self._is_unsent(debit.position, debit.sender)
+        # Only the hub can tell whether it has lost the receipt of a recovered debit's settlement.
+        return debit.is_recovered or not self._is_unsent(debit.position, debit.sender)
 
     def record_sent(self, positions: list[int]) -> None:
         """Note envelopes before they are passed to a connection."""

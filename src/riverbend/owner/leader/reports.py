@@ -268,7 +268,8 @@ class ReportStream:
             self._link.expiry_times.pop(debit.entry.run_id, None)
         # An OPEN verdict is committed only to take over another process's envelope.
         is_own = debit.sender in (self._queue.sender.id, ANY_SENDER)
-        if outcome == Outcome.UNDECIDED or (outcome == Outcome.OPEN and is_own):
+        awaits_partial = outcome == Outcome.OPEN and not debit.partial
+        if outcome == Outcome.UNDECIDED or (outcome == Outcome.OPEN and is_own) or awaits_partial:
             self._query_times[debit.position] = self._link.get_time() + _QUERY_INTERVAL_SECONDS
             return None
         return outcome

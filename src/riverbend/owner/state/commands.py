@@ -169,6 +169,8 @@ class Settle(RecordedCommand, frozen=True):
     fence: Count | None = None
     # (position, sender) of each refused strict debit whose envelope sender counts as sent.
     sent_envelopes: list[tuple[Count, bytes]] = []
+    # The proposer. It becomes the sender of each recovered strict debit that this settles.
+    sender: bytes = b""
 
 
 class DebitBatch(Command, frozen=True):

@@ -197,6 +197,15 @@ class Debits:
         """Return the debits that await the hub's verdict."""
         return [debit for debit in self.outbox.values() if not debit.is_settled]
 
+    def mark_legacy_records(self) -> None:
+        """Note that release 0.1 or 0.2 may have made the originals of the records so far."""
+        self._store.set_setting("last_legacy_position", self._ledger.position)
+
+    def needs_settlement_receipt(self, debit: Debit) -> bool:
+        """Tell whether the envelope can leave only after the receipt of the debit's settlement."""
+        position = self._store.get_setting("last_legacy_position") or self._ledger.upgrade_position
+        return not debit.entry.is_escrow and 0 < position < debit.position
+
     def is_refundable(self, position: int) -> bool:
         """Tell whether some process may yet show that the debit's envelope never left."""
         debit = self.outbox.get(position)

@@ -222,6 +222,9 @@ class ReleaseRule:
                 debits.settle_debit(debit)
                 settled_ids.append(debit.entry.run_id)
                 has_strict_debit |= not debit.entry.is_escrow
+                if debit.is_recovered and debits.needs_settlement_receipt(debit):
+                    # No receipt had its settlement, so its envelope has not left.
+                    debit.sender = settle.sender
             if is_last_message or outcome != Outcome.ACCEPTED:
                 del debits.outbox[position]
                 is_delivered = outcome == Outcome.ACCEPTED and bool(debit.partial)

@@ -130,6 +130,8 @@ class Restoration:
                     self._recover_entry(record.entry, command)
         if self._ledger.position > position:
             self._store.set_setting("has_unfinished_recovery", 1)
+            if command.resume_position < self._ledger.upgrade_position:
+                self._debits.mark_legacy_records()
 
     def upgrade_recoveries(self) -> None:
         """Add what releases 0.1 and 0.2 did not store of their recoveries and debits."""
