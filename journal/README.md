@@ -158,6 +158,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [After a reboot of the whole hub, an absent hospital blocked work even once it was removed](bug-absent-hospital-after-hub-reboot.md)
 - [After a hub restore, an absent hospital let a result change, a removed member take part and `max_runs` be passed](bug-absent-hospital-after-hub-restore.md)
 - [The slow clock of an absent hub replica closed a run early](bug-absent-slow-clock-closes-run.md)
+- [An added identifier changed which tied row is first](bug-added-identifier-changes-ties.md)
 - [A hub that had just grown to 4 voters lost results with 2 disks](bug-added-voter-lacks-blobs.md)
 - [Changing all addresses stranded a learner](bug-address-change-strands-learner.md)
 - [The hub refused runs for a silent hospital, and counted open runs twice](bug-admission-refuses-runs-that-fit.md)
@@ -263,15 +264,18 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [DATE 'infinity' was NULL, which emptied a cohort](bug-infinite-literal.md)
 - [One ordinary burst inflated a statistic's padding for the year](bug-inflated-padding.md)
 - [A request that only removed hospitals had approved could not be read](bug-integration-without-witness.md)
+- [Ctrl-C at a prompt exited with 1, not 130](bug-interrupt-at-prompt.md)
 - [The interval of a small group's mean was printed as 0 to 0](bug-interval-printed-without-width.md)
 - [A mistyped date literal was NULL, so a charged run counted 0](bug-invalid-date-literal.md)
 - [The interval of a row joined on a noised maximum missed its count](bug-join-on-maximum-interval.md)
 - [Reading an aggregate over a large join took over 3 GiB](bug-join-result-memory.md)
 - [`revoke --keep-newest-key` revoked the new key](bug-keep-newest-key.md)
 - [A killed `node backup` left an empty backup, and copies of secrets](bug-killed-backup-leaves-empty-file.md)
+- [A killed `certificate init-ca` or `certificate request` could not be repeated](bug-killed-certificate-commands.md)
 - [Keys of 17 or 18 digits came back as other numbers](bug-large-keys-rounded.md)
 - [One researcher's valid runs or requests made the hub unavailable](bug-large-submissions-stall-hub.md)
 - [After a hub restore, an approval without effect was shown](bug-late-approval-after-restore.md)
+- [The late-claim tests failed in about a quarter of their runs](bug-late-claim-tests-depend-on-chance.md)
 - [One late run reserved a default dataset's whole budget](bug-late-run-reserves-whole-budget.md)
 - [A lagging hub replica's timer extended a deadline when the others restarted](bug-late-timer-outlives-restarts.md)
 - ["The latest matching visit" returned the wrong row, and one patient switched that on for all](bug-latest-match.md)
@@ -279,6 +283,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Results were lost when only learners lost their disks](bug-learners-hold-only-copies.md)
 - [A ledger entry showed the author's aliases to the data owner](bug-ledger-entry-aliases.md)
 - [A left join treated a match that only noise selected as certain](bug-left-join-uncertain-match.md)
+- [LIKE counted 0, without a warning, at a hospital with another spelling](bug-like-across-spellings.md)
 - [Two new limits stopped requests that 0.1 or 0.2 had approved](bug-limits-stop-approved-requests.md)
 - [`E11.9 I10` ran as one code, and was paid for](bug-list-parameter-separators.md)
 - [A command could ignore Ctrl-C or SIGTERM](bug-lost-signal.md)
@@ -291,12 +296,15 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The warning of a text that a column never has was missing above a group](bug-missing-text-warnings.md)
 - [A restored hub did not await a witness that had joined after its backup](bug-new-witness-not-awaited.md)
 - [A hospital that was down at New Year declined runs as `budget_exhausted`](bug-new-year-declines-queued-runs.md)
+- [`node check` passed although the node could not write its state](bug-node-check-misses-unwritable-directory.md)
 - [Intervals ignored that noise chose the ranks, partitions and neighbors of cells](bug-noised-order-intervals.md)
 - [Intervals of extremes, deviations and clamped curves over cells almost never covered](bug-nonlinear-intervals.md)
 - [A NULL in a subtotal lost its key's type](bug-null-loses-type.md)
+- [A file's NULL marker became a code in its text columns](bug-null-marker-case.md)
 - [R's NA was stored as text in the verbatim columns of the shipped schemas](bug-null-marker-in-verbatim-column.md)
 - [A NULL option of a regular expression failed a run exactly when a row matched](bug-null-regex-option.md)
 - [A NULL that inference had excluded skipped the clamp](bug-null-skips-clamp.md)
+- [A refusal for differing schemas gave advice that did not work](bug-nullable-column-refusal.md)
 - [One replica's clock jump refused callers as expired, without failover](bug-one-clock-refuses-callers.md)
 - [One row of one patient could make a run miss its deadline](bug-one-row-misses-deadline.md)
 - [Six kinds of ordering were dropped or misbound](bug-orderings.md)
@@ -364,6 +372,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Before its recovery, a restored hospital listed the wrong data owners and refused a removal](bug-restored-listing-is-stale.md)
 - [Printing a paid result ended in a traceback](bug-result-output-tracebacks.md)
 - [After an abandonment, a healthy hospital could not integrate a returned request](bug-returned-request-lacks-approval.md)
+- [A review described another release than the request's](bug-review-of-changed-release.md)
 - [Clock skew and a revocation made earlier results unreadable](bug-revocation-clock-skew.md)
 - [A list from a restored authority had no effect, or undid a revocation](bug-revocation-list-replaced.md)
 - [A client with a diverged revocation list never learned the hub's](bug-revocation-lists-compared-by-count.md)
@@ -384,6 +393,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [`run submit` called a repetition safe without its key, and `--reuse` overrode a key](bug-run-submit-advice.md)
 - [A hub that is short of CPU time refuses runs that would fit (open)](bug-saturated-hub-refuses-runs.md)
 - [Fixes of the scheduler made other runs miss their deadlines](bug-scheduler-regressions.md)
+- [The same file became a second request after a change of schema](bug-schema-change-duplicates-request.md)
 - [With many wide schemas, a hospital never answered after a change of leader](bug-schemas-block-hub-session.md)
 - [A second restore reset a dataset's budget to the default](bug-second-restore-resets-budget.md)
 - [The interval of the largest cell missed its count](bug-selected-row-intervals.md)
@@ -448,4 +458,3 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A budget year opened up to 5 s late](bug-year-opens-late.md)
 - [Under zCDP, a budget change rescaled past spending and reopened an exhausted cap](bug-zcdp-budget-change-rescales-spending.md)
 - [After a move to zCDP, a refund and a lower budget admitted a loss of 3.6 under a budget of 2](bug-zcdp-refund-exceeds-lowered-budget.md)
-- [Version 3 of statistics](statistic-version-3.md)
