@@ -83,6 +83,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [SQL over several tables](sql-over-several-tables.md)
 - [From SQL to a checked plan](sql-plan.md)
 - [The DuckDB reference executor](sql-reference.md)
+- [Version 3 of statistics](statistic-version-3.md)
 
 ## Import and storage
 
