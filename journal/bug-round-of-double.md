@@ -4,11 +4,11 @@
 
 **Cause.** The compiler computed `round(x * 10^n) / 10^n`. The double nearest to 6.85 is below it, but the product rounds up to 68.5. DuckDB rounds the exact value.
 
-**Fix.** From version 3, Dekker's product gives the sign of the product's error, and a product that was rounded up moves to the next double below it.
+**Fix.** From version 3, the operator `round_product` rounds a product that looks like a half by the sign of its error. The kernels and the aggregator get that from a fused multiply-add, and DuckDB from Dekker's product.
 A second form beside a plain one for inference was rejected: a tie at the end of a range would fall outside the inferred keys. A noised value keeps the
 plain form, since it has no exact tie. The first fix kept it for all values over cells, and a reviewer showed that a join on a rounded key then gave 0 for 300.
 
-**What remains.** The form repeats its argument about 20 times, so three chained rounds compiled for 17 s. An argument of over 100 terms, such as that of a
-second round in one `SELECT`, keeps the plain form; a CTE between the steps avoids that. A primitive in all three executors would close it, and was not tried.
+**A failed attempt.** The compiler first wrote Dekker's product in existing operators, which repeated the argument about 20 times, so three chained rounds compiled for 17 s.
+Long or already rounded arguments then kept the plain form, and its error.
 
 **Test.** `tests/query/test_sql_number_types.py`.

@@ -51,7 +51,7 @@ OPERATIONS = [
     ),
     *(
         (name, (DOUBLE, DOUBLE), DOUBLE)
-        for name in ("add", "multiply", "divide", "power", "greatest")
+        for name in ("add", "multiply", "divide", "power", "greatest", "round_product")
     ),
     *((name, (DOUBLE,), DOUBLE) for name in ("floor", "ceil", "round", "sqrt", "ln", "exp")),
     *((name, (DATE,), INTEGER) for name in ("year", "month", "day")),

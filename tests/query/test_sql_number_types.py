@@ -2,8 +2,13 @@
 
 from decimal import Decimal
 
+import duckdb
+import numpy as np
 import pytest
 
+from riverbend.engine.vectors import apply_double_function
+from riverbend.model.expressions import DOUBLE, Column, Constant, Operation
+from riverbend.query.render.evaluation import evaluate_expression
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql
 from tests.query.test_sql_shapes import assert_equals_duckdb
@@ -91,20 +96,36 @@ def test_a_double_without_noise_rounds_alike_over_cells(sql, snapshot):
     assert_equals_duckdb(sql, compile_sql(sql), snapshot)
 
 
-@pytest.mark.parametrize(
-    "last_step",
-    [
-        "round(c * 1.7, 1)",
-        pytest.param(
-            "round(systolic_bp / 100 + c * 0, 1)",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a large argument gets the plain form"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("last_step", ["round(c * 1.7, 1)", "round(systolic_bp / 100 + c * 0, 1)"])
 def test_chained_rounds_compile(last_step, snapshot):
     sql = f"""SELECT count_if(d > systolic_bp / 100) FROM (SELECT systolic_bp,
         round(systolic_bp / 130, 3) AS a, round(a * 1.1, 3) AS b, round(b / 1.3, 2) AS c,
         {last_step} AS d FROM visits)"""
     assert_equals_duckdb(sql, compile_sql(sql), snapshot)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "systolic_bp / 100" + " + 0 * age / 7" * 25,
+        "round(systolic_bp / 1) / 100",
+        "round(" * 12 + "systolic_bp / 100 + total_cost * 0e0" + ", 2)" * 12,
+    ],
+    ids=["long", "rounded", "nested"],
+)
+def test_any_argument_rounds_by_its_exact_value(value, snapshot):
+    sql = f"SELECT count_if(round({value}, 1) > systolic_bp / 100) FROM visits"
+    assert_equals_duckdb(sql, compile_sql(sql), snapshot)
+
+
+@pytest.mark.parametrize("places", [1, 2, 7, 12, 15, 22])
+def test_both_executors_round_apparent_ties_as_duckdb(places):
+    generator, factor = np.random.default_rng(places), 10.0**places
+    ties = (np.trunc(generator.normal(size=500) * 10.0 ** (np.arange(500) % 14)) + 0.5) / factor
+    values = np.concatenate([ties, np.nextafter(ties, 0), np.nextafter(ties, 2 * ties)])
+    operation = Operation("round_product", (Column("x", DOUBLE), Constant(factor, DOUBLE)), DOUBLE)
+    results = apply_double_function("round_product", values, np.array([factor]))
+    assert results.tolist() == evaluate_expression(operation, {"x": values.tolist()}, {})
+    with duckdb.connect() as database:
+        database.execute(f"SELECT round(unnest(?::DOUBLE[]), {places})", [values.tolist()])
+        assert (results / factor).tolist() == [row[0] for row in database.fetchall()]

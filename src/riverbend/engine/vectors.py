@@ -20,14 +20,14 @@ DOUBLE_OPCODES = (
     *("load", "load_integer", "constant", "encode_integer", "decode", "encode"),
     *("add", "subtract", "multiply", "divide", "abs", "floor", "ceil", "round", "sqrt"),
     *("equal", "not_equal", "less", "less_equal", "select"),
-    *("log", "log2", "log10", "exp", "pow", "fma"),
+    *("log", "log2", "log10", "exp", "pow", "fma", "round_product"),
 )
 # The opcode of each operator or function of the plan that maps doubles to a double.
 DOUBLE_FUNCTIONS = {"ln": "log", "power": "pow"} | {
     name: name
     for name in (
         *("add", "subtract", "multiply", "divide", "abs", "floor", "ceil", "round"),
-        *("sqrt", "exp", "log2", "log10"),
+        *("sqrt", "exp", "log2", "log10", "round_product"),
     )
 }
 # An opcode and up to three fields.

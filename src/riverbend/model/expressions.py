@@ -118,6 +118,9 @@ Operator = Literal[
     "ln",
     "exp",
     "power",
+    # round(a * b) of two doubles. If b is above 1 and at most 1e22, the largest exact power of 10,
+    # a product that is a half only as a double is rounded by its exact value.
+    "round_product",
     # Between numeric types, or from boolean to integer. Dropping decimal places rounds halves
     # away from zero. A decimal becomes double(representation) / 10**scale. A double x becomes
     # round(x * 10**scale) with halves away from zero, but an integer with halves to even.

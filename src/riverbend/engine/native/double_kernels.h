@@ -56,6 +56,13 @@ KERNEL void encode_integers(u64 *restrict output, const double *values, size_t l
         }
 }
 
+/* The operator round_product of model/expressions.py. fma gives the error of the product. */
+KERNEL double round_product(double a, double b) {
+    double product = a * b, whole = trunc(product);
+    int is_half = fabs(product) == fabs(whole) + 0.5 && b > 1 && b <= 1e22;
+    return is_half && fma(a, b, -product) * product < 0 ? whole : round(product);
+}
+
 KERNEL double call_math_function(int opcode, double a, double b, double c) {
     switch (opcode) {
     case DOUBLE_LOG:
@@ -68,6 +75,8 @@ KERNEL double call_math_function(int opcode, double a, double b, double c) {
         return exp(a);
     case DOUBLE_POW:
         return isunordered(a, b) ? NAN : pow(a, b);
+    case DOUBLE_ROUND_PRODUCT:
+        return round_product(a, b);
     default:
         return fma(a, b, c);
     }

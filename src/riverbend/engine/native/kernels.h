@@ -72,6 +72,7 @@ enum double_opcode {
     DOUBLE_EXP,
     DOUBLE_POW,
     DOUBLE_FMA,
+    DOUBLE_ROUND_PRODUCT,
     DOUBLE_OPCODE_COUNT,
 };
 

@@ -162,6 +162,12 @@ def derive_range(expression: Operation | Call, arguments: Sequence[Domain]) -> D
         return make_listed_domain([None])
     if operator in _MONOTONE_OPERATORS:
         return _derive_monotone(expression, arguments[0])
+    if operator == "round_product":
+        product = derive_range(Operation("multiply", expression.arguments, DOUBLE), arguments)
+        # The exact product can be nearer to 0 than its double.
+        low, high = (math.nextafter(end, 0) for end in (product.low, product.high))
+        product = replace(product, low=min(low, product.low), high=max(high, product.high))
+        return _derive_monotone(Operation("round", expression.arguments[:1], DOUBLE), product)
     if operator in DATE_PART_RANGES:
         return Domain(*DATE_PART_RANGES[operator], is_nullable=is_nullable)
     result = _derive_arithmetic(expression, arguments[0], arguments[-1])

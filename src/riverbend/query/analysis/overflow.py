@@ -232,7 +232,7 @@ def _combine_magnitudes(operation: Operation, operands: list[float]) -> float:
     match operation.operator:
         case "add" | "subtract":
             return sum(operands)
-        case "multiply":
+        case "multiply" | "round_product":
             return math.prod(operands) if all(operands) else 0
         case "cast":
             factor: float = 10 ** (operation.type.scale - first.type.scale)

@@ -67,7 +67,7 @@ _MIN_UNCACHED_AGGREGATE_ROWS, _UNCACHED_AGGREGATE_TIME = 2**20, 22
 _FUNCTION_TIMES = {
     **dict.fromkeys(("integer_divide", "modulo"), 2),
     **dict.fromkeys(("ln", "exp", "power", "log2", "log10"), 15),
-    **dict.fromkeys(("year", "month", "day", "add_months", "remainder"), 30),
+    **dict.fromkeys(("year", "month", "day", "add_months", "remainder", "round_product"), 30),
     **dict.fromkeys(("make_date", "date_sub", "date_trunc", "date_part", "last_day"), 100),
 }
 # Within DuckDB a text is no Python object.

@@ -20,7 +20,6 @@ from riverbend.model.expressions import (
     Operator,
     ValueType,
     get_column_names,
-    list_distinct_nodes,
 )
 from riverbend.query import builders as build
 from riverbend.query.analysis.noise_flow import NoiseFlow
@@ -31,13 +30,10 @@ from riverbend.query.binder.exact_rounding import record_exact_rounding
 from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.binder.windows import WINDOW_FUNCTION_NAMES
 from riverbend.query.functions import SIGNATURES
-from riverbend.query.optimizer.shared_expressions import count_nodes
 from riverbend.query.optimizer.simplification import simplify_expression
 from riverbend.query.refusals import RefusalError
 from riverbend.query.syntax.parsing import CLOCK_ADVICE, get_function_name
 
-# _round_exact_value repeats its argument about 20 times, so a chain would grow exponentially.
-_MAX_EXACTLY_ROUNDED_NODES = 100
 MISPLACED_AGGREGATE = (
     "an aggregate can appear only in SELECT, HAVING, QUALIFY or ORDER BY, and not inside another; "
     "compute the inner one per patient in a CTE"
@@ -133,16 +129,14 @@ def _make_round(value: Expression, places: Expression = build.ZERO) -> Expressio
     return build.make_divide(scaled, factor)
 
 
-def _has_exact_round(block: QueryBlock, value: Expression) -> bool:
-    """Return whether `value` is a double without noise that is small enough to be repeated."""
+def _has_exact_round(block: QueryBlock, value: Expression, places: Expression) -> bool:
+    """Return whether `value` is a double, and neither it nor `places` has noise."""
     if block.is_before_version_3 or value.type != DOUBLE:
-        return False
-    is_rounded = any(build.is_operation(node, "round") for node in list_distinct_nodes(value))
-    if is_rounded or count_nodes(value) > _MAX_EXACTLY_ROUNDED_NODES:
         return False
     if block.level != "cells":
         return True
-    return not NoiseFlow(block.relation, block.compilation.noised_names).trace_expressions([value])
+    flow = NoiseFlow(block.relation, block.compilation.noised_names)
+    return not flow.trace_expressions([value, places])
 
 
 def _round_exact_value(value: Expression, places: Expression) -> Expression:
@@ -151,23 +145,7 @@ def _round_exact_value(value: Expression, places: Expression) -> Expression:
     if isinstance(places, Constant) and not (isinstance(places.value, int) and places.value > 0):
         return _make_round(value, places)
     factor = build.make_operation("power", DOUBLE, build.make_constant(10), places)
-    product = build.make_multiply(value, factor)
-    # Dekker's product: each half of value times a factor up to 10^11 is exact.
-    shifted = build.make_multiply(value, build.make_constant(2.0**27 + 1))
-    high = build.make_subtract(shifted, build.make_subtract(shifted, value))
-    error = build.make_add(
-        build.make_subtract(build.make_multiply(high, factor), product),
-        build.make_multiply(build.make_subtract(value, high), factor),
-    )
-    is_too_large = build.make_and(
-        build.make_comparison("less", build.make_multiply(error, value), build.ZERO),
-        build.make_comparison("less", _make_absolute(product), build.make_constant(2.0**51)),
-        build.make_comparison("greater", places, build.ZERO),
-    )
-    # This factor moves a double to its neighbor toward 0.
-    correction = build.make_case(is_too_large, *map(build.make_constant, (1 - 2.0**-53, 1.0)))
-    scaled = build.make_operation("round", DOUBLE, build.make_multiply(product, correction))
-    return build.make_divide(scaled, factor)
+    return build.make_divide(build.make_operation("round_product", DOUBLE, value, factor), factor)
 
 
 def _make_typed_round(value: Expression, places: Expression = build.ZERO) -> Expression:
@@ -351,7 +329,7 @@ def bind_function(block: QueryBlock, node: exp.Anonymous) -> Expression:
         if not block.is_before_version_3:
             make_expression = _VERSION_3_BUILDERS.get(name, make_expression)
         values = list(map(block.bind, arguments))
-        if name == "round" and len(values) == 2 and _has_exact_round(block, values[0]):
+        if name == "round" and len(values) == 2 and _has_exact_round(block, *values):
             make_expression = _round_exact_value
         result = make_expression(*values)
         record_exact_rounding(block, name, values, result)

@@ -77,6 +77,8 @@ _PARTIAL_TEMPLATES = {
     "power": "pow({0}, {1})",
     "add_months": "({0} + to_months(({1})::INTEGER))::DATE",
 }
+# The upper 26 bits of a double. Products of such halves are exact.
+_HIGH_HALF = "({0} * 134217729e0 - ({0} * 134217729e0 - {0}))"
 _RANGE_CHECKS = {
     "double": "isfinite({0})",
     "date": "{0} BETWEEN DATE '0001-01-01' AND DATE '9999-12-31'",
@@ -173,11 +175,30 @@ def _render_operation(operation: Operation, arguments: list[str]) -> str:
             branches = zip(arguments[:-1:2], arguments[1::2], strict=True)
             tests = " ".join(f"WHEN {condition} THEN {result}" for condition, result in branches)
             return f"(CASE {tests} ELSE {arguments[-1]} END)"
+        case "round_product":
+            return _render_rounded_product(*arguments)
         case "cast":
             return _render_cast(arguments[0], operation.arguments[0].type, operation.type)
     if operation.type.kind == "date" and operator != "add_months":
         arguments[1] = f"({arguments[1]})::INTEGER"
     return _make_total(_PARTIAL_TEMPLATES[operator].format(*arguments), operation.type)
+
+
+def _render_rounded_product(value: str, factor: str) -> str:
+    """DuckDB has no fused multiply-add, so Dekker's algorithm gives the error of the product."""
+    a, b, product = "_pair.a", "_pair.b", "(_pair.a * _pair.b)"
+    a_high, b_high = _HIGH_HALF.format(a), _HIGH_HALF.format(b)
+    a_low, b_low = f"({a} - {a_high})", f"({b} - {b_high})"
+    error = (
+        f"{a_high} * {b_high} - {product} + {a_high} * {b_low} + {a_low} * {b_high}"
+        f" + {a_low} * {b_low}"
+    )
+    result = (
+        f"CASE WHEN abs({product} - trunc({product})) = 5e-1 AND {b} > 1e0 AND {b} <= 1e22"
+        f" AND ({error}) * {product} < 0e0 THEN trunc({product})"
+        f" WHEN isfinite({product}) THEN round({product}) END"
+    )
+    return f"list_transform([struct_pack(a := {value}, b := {factor})], lambda _pair: {result})[1]"
 
 
 def _render_decimal_text(call: Call, arguments: list[str]) -> str:
