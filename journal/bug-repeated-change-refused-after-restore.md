@@ -9,11 +9,13 @@ the whole hospital was restored before the client's repetition. So was an approv
 But a recovery brings back only a call's effect.
 
 **Fix.** A hospital delays a refusal until its ledger is confirmed, and raises `UnavailableError` if that takes 3 s or needs a recovery. That also covers reads.
-It still applies what its ledger allows, so a revocation or a lower budget needs no hub. The client reports a refusal only if every copy
-was refused, also across the new nonces of one change.
+It still applies what its ledger allows, so a revocation or a lower budget needs no hub. The client reports the refusal of a recovered ledger, of a stale nonce or of a certificate
+only if every copy was refused, also across the new nonces of one change.
+
+**Wrong guess.** The first fix asked that of every refusal. One paused follower then turned a removed data owner's `PermissionDeniedError` into `UnavailableError`.
 
 **Not chosen.** Waiting for the confirmation alone. After it, the repetition is still refused if its author has been removed meanwhile.
 
-**Cost.** A true refusal reads as `UnavailableError`, with its reason quoted, if another copy got no answer, or if a rebooted hospital cannot reach the hub.
+**Cost.** A true refusal reads as `UnavailableError` if a rebooted hospital cannot reach the hub, or if it is of those three kinds and another copy got no answer.
 
 **Tests.** `tests/simulation/test_repeated_calls.py`, and `test_a_change_that_is_in_force_is_not_refused_when_it_is_repeated_after_a_restore` in `tests/simulation/test_hospital_scenarios.py`.

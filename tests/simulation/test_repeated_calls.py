@@ -141,3 +141,13 @@ def test_an_unconfirmed_ledger_applies_a_revocation_and_a_lower_budget(scenario)
     assert scenario.run_task(change) is UnavailableError
     assert get_state(scenario).governance.requests[request_id, DATASET].block_position
     assert get_state(scenario).budgets.get_budget(DATASET).policy.budget == 1
+
+
+def test_a_lost_reply_hides_no_refusal_of_a_hospital_without_a_recovery(scenario, monkeypatch):
+    call = build_decision(NEW_OWNER, scenario.workload._request_ids[0], "revoke")
+    with monkeypatch.context() as patch:
+        drop_replies(patch, owner_calls.Decide)
+        task = scenario.workload.start_task(get_error_type(send_call(scenario, NEW_OWNER, call)))
+        scenario.simulation.run_for(2)
+    wait_until(scenario.simulation, task.done, "the decision")
+    assert task.result() is PermissionDeniedError

@@ -84,7 +84,7 @@ class OwnerApi:
             return self._list_own_datasets(caller, dataset)
 
     @contextlib.asynccontextmanager
-    async def _confirm_refusal(self) -> AsyncIterator[None]:
+    async def _confirm_refusal(self, is_write: bool = False) -> AsyncIterator[None]:
         """Raise the block's refusal only if its ledger had every acknowledged change.
 
         The block must follow a read barrier or commit a command, so that the epoch is current.
@@ -104,6 +104,8 @@ class OwnerApi:
             await self._wait_until(self._is_ledger_confirmed, failure)
             if self._state.restoration.get_recovered_id() != recovered_id:
                 raise UnavailableError(failure) from None
+            if is_write and recovered_id:
+                raise type(error)(f"{error}{owner_calls.RECOVERY_SUFFIX}") from None
             raise
 
     def _is_ledger_confirmed(self) -> bool:
@@ -184,7 +186,7 @@ class OwnerApi:
         check_prose(decision.reason, "reason")
         request = call.request if self._is_returnable(call.request, decision.request_id) else None
         fields = (caller.name, caller.public_key, call.decision, call.attempt_id)
-        async with self._confirm_refusal():
+        async with self._confirm_refusal(is_write=True):
             position = await record_command(
                 self._replica, commands.Decide, *fields, caller.serial_number, caller.group, request
             )
@@ -209,7 +211,7 @@ class OwnerApi:
             await self._replica.read_barrier()
             await self._wait_for_current_budgets()
         fields = (call.nonce, caller.name, caller.public_key, call.dataset, call.changes)
-        async with self._confirm_refusal():
+        async with self._confirm_refusal(is_write=True):
             await record_command(
                 self._replica,
                 commands.SetPolicy,

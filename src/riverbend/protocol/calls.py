@@ -1,7 +1,7 @@
 """The base of all remote calls, and the calls that every node answers."""
 
 import functools
-from typing import Annotated, Any, ClassVar, Generic, TypeVar, get_args
+from typing import Annotated, Any, Generic, TypeVar, get_args
 
 import msgspec
 
@@ -15,9 +15,6 @@ Reply = TypeVar("Reply")
 class Call(msgspec.Struct, Generic[Reply], frozen=True, tag=True, array_like=True):
     """A remote call whose reply has type Reply. Every call is idempotent."""
 
-    # False if a recovery can restore the effect of one copy, but not its stored outcome.
-    HAS_FINAL_REFUSALS: ClassVar[bool] = True
-
     def decode_reply(self, body: bytes) -> Reply:
         """Decode the reply to this call."""
         reply: Reply = decode_union(body, _get_reply_type(type(self)))
@@ -25,7 +22,7 @@ class Call(msgspec.Struct, Generic[Reply], frozen=True, tag=True, array_like=Tru
 
     def is_refusal_final(self, error: BaseException) -> bool:
         """Return whether error, in reply to one copy of this call, shows that no copy applies."""
-        return self.HAS_FINAL_REFUSALS
+        return True
 
 
 @functools.cache

@@ -25,17 +25,34 @@ FileName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_][A-Za-z0-9_.-]{0,2
 DebitState = Literal["held", "settled", "voided"]
 PolicyChanges = dict[str, str | Count | None]
 
+STALE_CHANGE_MESSAGE = "another change was made at the same time; repeat this one"
+# Ends the refusal of a decision or change by a ledger that has had a recovery.
+RECOVERY_SUFFIX = " (according to the recovered ledger)"
+
+
+def _is_stored_outcome(error: BaseException) -> bool:
+    """Return whether every copy of a decision or change gets error.
+
+    A recovery restores the effect of a copy without its outcome, and makes its nonce stale.
+    A certificate is checked before the outcome is looked up.
+    """
+    message = str(error)
+    return not (
+        message.endswith((RECOVERY_SUFFIX, STALE_CHANGE_MESSAGE)) or "certificate" in message
+    )
+
 
 class Decide(Call[None], frozen=True):
     """Commit a signed DecisionDocument. The reply waits until the hub has committed it too."""
-
-    HAS_FINAL_REFUSALS = False
 
     decision: Signed
     # Every copy of the call gets the outcome of the first, also a refusal.
     attempt_id: Nonce = msgspec.field(default_factory=lambda: os.urandom(16))
     # The signed RequestDocument, which the hospital returns to a hub that loses it.
     request: Signed | None = None
+
+    def is_refusal_final(self, error: BaseException) -> bool:
+        return _is_stored_outcome(error)
 
 
 class ListRequestDatasets(Call[tuple[list[Name], list[Name]]], frozen=True):
@@ -68,9 +85,6 @@ class ListBudgets(Call[list[BudgetStatus]], frozen=True):
     """Read the open year's budget of each dataset that the caller may act for."""
 
 
-STALE_CHANGE_MESSAGE = "another change was made at the same time; repeat this one"
-
-
 def build_nonce(position: int, record_hash: bytes) -> bytes:
     """Return the nonce of the change that starts with the ledger record at position."""
     return position.to_bytes(8) + record_hash[:8]
@@ -97,13 +111,14 @@ class GetBudget(Call[BudgetStatus], frozen=True):
 class SetPolicy(Call[BudgetStatus], frozen=True):
     """Change some fields of a dataset's Policy."""
 
-    HAS_FINAL_REFUSALS = False
-
     nonce: Nonce
     dataset: Name
     changes: PolicyChanges
     # Unless None, a policy with another BudgetStatus.policy_version is not changed.
     expected_version: Name | None = None
+
+    def is_refusal_final(self, error: BaseException) -> bool:
+        return _is_stored_outcome(error)
 
 
 class DebitRow(msgspec.Struct, frozen=True, array_like=True):
@@ -177,20 +192,22 @@ class ListDataOwners(Call[list[DataOwner]], frozen=True):
 class AddDataOwner(Call[None], frozen=True):
     """List the key of a DER certificate."""
 
-    HAS_FINAL_REFUSALS = False
-
     nonce: Nonce
     certificate: bytes
     datasets: tuple[Name, ...]
+
+    def is_refusal_final(self, error: BaseException) -> bool:
+        return _is_stored_outcome(error)
 
 
 class RemoveDataOwner(Call[None], frozen=True):
     """Remove a data owner. Her earlier decisions stand."""
 
-    HAS_FINAL_REFUSALS = False
-
     nonce: Nonce
     name: Name
+
+    def is_refusal_final(self, error: BaseException) -> bool:
+        return _is_stored_outcome(error)
 
 
 class DatasetSchema(msgspec.Struct, frozen=True):
@@ -225,9 +242,10 @@ class InstallSnapshot(Call[bool], frozen=True):
 class PublishDataset(Call[None], frozen=True):
     """Switch a dataset to a snapshot that a majority has. budget applies to a new dataset only."""
 
-    HAS_FINAL_REFUSALS = False
-
     nonce: Nonce
     dataset: Name
     snapshot_id: SnapshotId
     budget: Count
+
+    def is_refusal_final(self, error: BaseException) -> bool:
+        return _is_stored_outcome(error)
