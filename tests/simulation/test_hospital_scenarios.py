@@ -423,6 +423,21 @@ def test_a_hospital_that_is_excluded_after_its_acceptance_is_not_charged(scenari
     require_outcome(debit.state, "voided")
 
 
+@mark_known_issue("the hub cannot reverse an acceptance, except by a removal")
+def test_a_lost_claim_whose_envelope_never_left_is_not_charged(scenario):
+    set_policy(scenario, escrow_allowance=0)
+    backup = scenario.deployment.create_backup(OWNER)
+    scenario.is_lost = functools.partial(is_after_claim, scenario)
+    scenario.start_run()
+    scenario.is_lost = opens_session
+    scenario.deployment.restore_backup(OWNER, backup)
+    scenario.run_task(scenario.workload.import_rows(OWNER, SNAPSHOT_IDS[1]))
+    assert scenario.finish()[0] == "lost"
+    assert not any(has_envelope(body) for *_, body in scenario.lost_calls)
+    debits = scenario.deployment.get_leader_state(OWNER).debits
+    require_outcome(debits.find_state(scenario._run_id), "voided")
+
+
 @mark_known_issue("a run waits past its deadline for the envelope of an accepted strict claim")
 @pytest.mark.parametrize("allowance", [0, None])
 def test_a_strict_run_ends_at_its_deadline(scenario, allowance):
