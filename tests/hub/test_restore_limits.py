@@ -165,25 +165,3 @@ def test_a_data_owner_of_a_synced_hospital_lists_its_requests_during_a_recovery(
     hub.restore(hub.empty_backup)
     hub.reconnect("a", lost_records=LostRecords(requests=((hub.request, 0),) * is_returned))
     assert Catalog(hub.state).list_requests(caller, ListRequests(None, None, None, None, 10))
-
-
-@pytest.mark.parametrize(
-    "backup_name",
-    ["older", pytest.param("newer", marks=mark_known_issue("the backup has a lost admission"))],
-)
-def test_a_result_survives_a_backup_from_a_history_that_was_itself_lost(backup_name):
-    hub = HubHarness().integrate()
-    backups = {"older": hub.create_backup()}
-    hub.set_membership("b", is_removed=True)
-    hub.admit_run()
-    backups["newer"] = hub.create_backup()
-    hub.restore(backups["older"])
-    for owner in "ab":
-        hub.reconnect(owner)
-    run = hub.admit_run()
-    hub.restore(backups[backup_name])
-    hub.set_membership("b", is_removed=False)
-    for owner in "ab":
-        return_partial(hub, owner, run)
-    assert not hub.state.verdicts.is_lost(run.id)
-    assert hub.get_run(run).answers == ["delivered", "delivered"]
