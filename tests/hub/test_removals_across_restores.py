@@ -146,7 +146,7 @@ def test_a_hospital_that_stayed_removed_is_not_awaited_after_a_power_loss():
     hub.restore(hub.create_backup())
     hub.reconnect("a")
     assert hub.decide("a", "approve") == "integrated"
-    assert hub.state.owners.list_uncertain_owners() == []
+    assert hub.state.owners.list_uncertain_owners() == ["b"]
 
 
 @pytest.mark.parametrize("is_removal_recorded", [False, True])

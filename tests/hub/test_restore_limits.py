@@ -66,8 +66,8 @@ def test_a_late_approval_stays_void_although_its_hospital_has_not_recorded_the_r
     assert Catalog(hub.state).get_request_status(1) == expected
 
 
-@mark_known_issue("a recovery does not await a hospital that its backup has as removed")
-def test_a_status_omits_no_revocation_by_a_removed_hospital():
+@pytest.mark.parametrize(("is_abandoned", "expected"), [(False, "revoked"), (True, "approved")])
+def test_a_status_omits_no_revocation_by_a_removed_hospital(is_abandoned, expected):
     hub = HubHarness().integrate()
     hub.set_membership("b", is_removed=True)
     hub.record_outcomes("a")
@@ -76,7 +76,12 @@ def test_a_status_omits_no_revocation_by_a_removed_hospital():
     hub.reconnect("b", endorsements=hub.endorse("b", "revoke"))
     hub.restore(backup)
     hub.reconnect("a")
-    assert Catalog(hub.state).get_request_status(1).decisions["b/visits"].state != "approved"
+    assert Catalog(hub.state).get_request_status(1).decisions["b/visits"].state == "unknown"
+    if is_abandoned:
+        hub.set_membership("b", is_removed=True, abandons_records=True)
+    else:
+        hub.reconnect("b", endorsements=hub.endorse("b", "revoke"))
+    assert Catalog(hub.state).get_request_status(1).decisions["b/visits"].state == expected
 
 
 @mark_known_issue("an envelope whose exclusion no awaited hospital has may have been released")

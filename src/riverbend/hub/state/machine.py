@@ -127,6 +127,7 @@ class HubState:
             self.owners.set_recovering(True)
         self.store.set_setting("is_loss_known", True)
         self.owners.doubt_upgrades()
+        self.owners.doubt_removed_owners()
         self.membership.await_unwitnessed_removals()
         self.verdicts.record_loss()
         self.on_loss()
