@@ -1,4 +1,4 @@
-# After a hub restore, a status omits a removed hospital's revocation (open)
+# After a hub restore, a status omitted a removed hospital's revocation
 
 **Found by** seed 880176 of `hub_loss_campaign`. It was not tried on real processes.
 
@@ -7,6 +7,9 @@ No run was affected: runs exclude a removed hospital, and its own ledger blocks 
 
 **Cause.** A recovery does not await a hospital that the backup has as removed, although such a hospital's [decisions count](bug-removed-hospital-approval.md).
 
-**Fix.** None was tried. Its decisions could read `unknown` until it syncs, which for a hospital that has left is for ever, with a wait of 2 s in each read. Or another hospital could witness the decision first.
+**Fix.** After a known loss of history, its approvals and missing decisions read `unknown` until it syncs or the admin abandons its records.
+A read waits for it only during the recovery and its grace period.
 
-**Test.** `test_a_status_omits_no_revocation_by_a_removed_hospital` in `tests/hub/test_restore_limits.py`, as an expected failure.
+**Cost.** For a hospital that has left, they stay `unknown` after each restore until `hospital remove NAME --abandon-records`.
+
+**Test.** `test_a_status_omits_no_revocation_by_a_removed_hospital` in `tests/hub/test_restore_limits.py`.

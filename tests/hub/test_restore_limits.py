@@ -170,3 +170,31 @@ def test_a_data_owner_of_a_synced_hospital_lists_its_requests_during_a_recovery(
     hub.restore(hub.empty_backup)
     hub.reconnect("a", lost_records=LostRecords(requests=((hub.request, 0),) * is_returned))
     assert Catalog(hub.state).list_requests(caller, ListRequests(None, None, None, None, 10))
+
+
+@mark_known_issue("no disk tells which of two histories that ended the run came last")
+def test_a_result_survives_a_backup_in_which_its_run_failed_without_a_witness():
+    hub = HubHarness().integrate()
+    older_backup = hub.create_backup()
+    hub.close_run(hub.admit_run())
+    newer_backup = hub.create_backup()
+    hub.restore(older_backup)
+    for owner in "ab":
+        hub.reconnect(owner)
+    run = hub.admit_run()
+    hub.restore(newer_backup)
+    for owner in "ab":
+        return_partial(hub, owner, run)
+    assert not hub.state.verdicts.is_lost(run.id)
+
+
+@mark_known_issue("no disk tells whether the result had the envelope of a held debit")
+def test_a_result_survives_although_its_exclusion_has_no_witness():
+    hub = HubHarness().integrate()
+    backup, run = hub.create_backup(), hub.admit_run()
+    hub.answer("a", run, partial=b"a")
+    hub.close_run(run)
+    hub.restore(backup)
+    return_partial(hub, "a", run)
+    hub.reconnect("b", answers=build_query(run))
+    assert not hub.state.verdicts.is_lost(run.id)
