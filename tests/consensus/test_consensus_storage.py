@@ -8,6 +8,7 @@ import shutil
 import stat
 from unittest import mock
 
+import apsw
 import pytest
 
 from riverbend.consensus import files, log_storage, state_storage, witness
@@ -344,3 +345,16 @@ def test_unknown_format_version_is_refused_and_left_alone(root, monkeypatch):
 def test_directory_is_locked(root):
     with open_storage(root), pytest.raises(InvalidRequestError, match="another process"):
         load_state(root)
+
+
+def test_full_disk_during_recovery_does_not_count_as_damage(root):
+    with open_storage(root):
+        pass
+    error = apsw.exception_for(apsw.SQLITE_IOERR_SHMSIZE)
+    with (
+        mock.patch.object(state_storage.StateStorage, "recover_database", side_effect=error),
+        pytest.raises(apsw.IOError),
+        open_storage(root),
+    ):
+        pass
+    assert not (root / "consensus/damaged").exists()

@@ -71,6 +71,9 @@ class Storage:
             except (OSError, apsw.IOError) as error:
                 if isinstance(error, OSError) and error.errno != errno.EIO:
                     raise
+                # SQLite's result when a full disk has no space for the WAL index.
+                if getattr(error, "extendedresult", None) == apsw.SQLITE_IOERR_SHMSIZE:
+                    raise
                 # The error may be that of a sync.
                 self.witness.delete()
                 reason, self._is_unreadable = str(error), attempt_number == _READ_ATTEMPT_COUNT
