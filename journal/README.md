@@ -170,7 +170,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A hub backup from during a removal turned `rejected` into `integrated`](bug-backup-during-removal-reverses-outcome.md)
 - [A hub backup could keep a refused envelope](bug-backup-keeps-refused-envelope.md)
 - [A hub backup of an abandoned history turned a result that was read into `failed`](bug-backup-of-abandoned-history.md)
-- [A backup from a lost history loses a later result (open)](bug-backup-of-lost-admission.md)
+- [A backup from a lost history lost a later result](bug-backup-of-lost-admission.md)
 - [At an epsilon above 50, noise alone could make a result say "biased"](bug-bias-claim-at-small-scales.md)
 - [Rows cut off from a few patients move a total beyond its interval (open)](bug-bias-outside-intervals.md)
 - [The blocking client was not thread-safe, and a callback could deadlock it](bug-blocking-client-threads.md)
@@ -223,6 +223,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A restored hospital's fetch of its partials was late to show, and delayed runs](bug-fetch-of-partials.md)
 - [A hub that was restored from a backup of 0.1 awaited no absent hospital](bug-first-release-backup-awaits-nobody.md)
 - [One follower's clock jump made its hospital decline valid runs](bug-follower-error-declines-runs.md)
+- [A start on a full disk reported damaged storage](bug-full-disk-counts-as-damage.md)
 - [COALESCE of patient ids after two full joins lost patients](bug-full-join-coalesce.md)
 - [Below a FULL JOIN of cells, LIMIT and DISTINCT ON picked empty cells](bug-full-join-fills-empty-cells.md)
 - [One row decided whether a run with a global replacement missed its deadline](bug-global-replacement-time.md)
@@ -342,6 +343,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Runs that got a definite refusal were executed and charged](bug-refused-runs-are-charged.md)
 - [A hub restore lost the results that a removal had ended while they were `delivering`](bug-removal-during-delivery-loses-result.md)
 - [A removal just after a deadline gave an exclusion two records](bug-removal-during-expiry.md)
+- [Results that are stored during `group remove` can have too few copies (open)](bug-removal-races-write.md)
 - [After a hub restore, a removal or a power loss refunded a partial that had been read](bug-removal-refunds-released-partial.md)
 - [`group remove` could take away the only copies of a dataset](bug-removal-takes-snapshot-copies.md)
 - [A removal that preceded every answer of a run had no witness](bug-removal-without-witness.md)
@@ -349,12 +351,12 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A removed hospital's approval integrates a request (not a bug)](bug-removed-hospital-approval.md)
 - [A removed hospital's import failed after 30 s](bug-removed-hospital-cannot-import.md)
 - [A restored hub refused a removed hospital's sync, and that hospital's next restore lost its debits](bug-removed-hospital-cannot-sync.md)
-- [After a hub restore, a status omits a removed hospital's revocation (open)](bug-removed-hospital-decision-after-restore.md)
+- [After a hub restore, a status omitted a removed hospital's revocation](bug-removed-hospital-decision-after-restore.md)
 - [The recovery of a removed hospital stopped the hub for 7 to 18 s](bug-removed-hospital-recovery-stalls-hub.md)
 - [A removed hospital that rebooted showed no budget until it was admitted](bug-removed-hospital-shows-no-budget.md)
 - [After a rollback, a removed hospital's proof and partials were dropped, and a paid result was lost](bug-removed-hospital-shows-rollback.md)
 - [After a renewal, every run failed once the hub's old certificates expired](bug-renewed-hub-certificate-unused.md)
-- [A change that is in force is refused if its hospital is restored during the call (open)](bug-repeated-change-refused-after-restore.md)
+- [A change that was in force was refused if its hospital was restored during the call](bug-repeated-change-refused-after-restore.md)
 - [ORDER BY took an earlier column in place of an alias with its name](bug-repeated-output-name.md)
 - [Revoking again left a renewed certificate valid](bug-repeated-revocation-omits-key.md)
 - [A hospital's restore refunded a partial that was read before a restore of the hub](bug-repeated-run-drops-verdict.md)
@@ -368,6 +370,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A restore reused the terms of the history that it lost](bug-restore-reuses-term.md)
 - [A restore revived the undone change of a revoked data owner](bug-restore-revives-undone-change.md)
 - [A restore undid an import, and runs used the replaced rows and schema](bug-restore-undoes-import.md)
+- [A removal left a restored strict claim charged although its envelope never left](bug-restored-claim-stays-charged.md)
 - [A hub restore lost a result that excluded a hospital as `restored`](bug-restored-exclusion-has-no-record.md)
 - [A restored hospital kept the changes of a revoked certificate](bug-restored-hospital-accepts-revoked-certificate.md)
 - [Before its recovery, a restored hospital listed the wrong data owners and refused a removal](bug-restored-listing-is-stale.md)
@@ -415,6 +418,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A snapshot's `verify` missed faults that give wrong results](bug-snapshot-verify-gaps.md)
 - [The estimate of sorts crashed the compiler, and limited distinct visits](bug-sort-estimate-errors.md)
 - [The interval of a quantile of sparse values covered in half of the runs](bug-sparse-quantile-interval.md)
+- [After a rollback of the hub to machine images, reads showed the image's state](bug-stale-reads-after-rollback.md)
 - [Two checker rules reported correct histories](bug-stale-supersession-and-budget-checks.md)
 - [A start under disk faults ended in a traceback](bug-start-ends-in-traceback.md)
 - [After a restore, `group status` advised starting a removed machine](bug-status-advises-removed-machine.md)

@@ -14,3 +14,6 @@ and the hub accepted all but one, which had no verdict yet when the test ended.
 Three random outages precede this and one follows, where one outage in all was the minimum. The load, seed, deadline, checker and assertions are unchanged.
 
 **Tests.** The three `test_late_claims_*` cases of `tests/faults/test_changed_nodes.py` each passed 21 of 21 runs, in 28 to 34 s.
+
+**Independent check.** A model reviewer found the new soak as strict, and one more race: after a takeover, an envelope that never left could use up the allowance
+(1 of 28 soaks with injected leader pauses, 0 of 72 without). The soak now makes room for one envelope in that case.

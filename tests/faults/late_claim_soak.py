@@ -22,6 +22,17 @@ def _find_refused_run_ids(events, hospital):
     return {answer.run_id for answer in answers if answer.commitment} & refused_ids
 
 
+async def _restore_allowance(scenario, hospital):
+    """Make room for one envelope. After a takeover, one that never left can use the allowance."""
+    dataset, recorder = f"{hospital}/visits", scenario.recorder
+    client = recorder.get_client(recorder.get_data_owner(dataset))
+    # The verdicts of earlier debits precede those of these runs.
+    await scenario.complete_runs(scenario.workload.runs[0].request_id, datasets=[dataset])
+    if not _find_refused_run_ids(scenario.load_tap_events(), hospital):
+        reserved = (await client.get_budget(dataset)).reserved
+        await scenario.set_escrow_allowance(dataset, reserved + scenario.workload.epsilon)
+
+
 async def _lose_envelope(scenario, hospital):
     """Delay an escrow envelope in the proxy until its run has ended, and wait for its refusal."""
 
@@ -61,6 +72,7 @@ async def _lose_claims(scenario, hospital, end_time):
 
     for _ in range(_RANDOM_OUTAGE_COUNT):
         await run_outage()
+    await _restore_allowance(scenario, hospital)
     await _lose_envelope(scenario, hospital)
     await run_outage()
     while time.monotonic() < end_time:

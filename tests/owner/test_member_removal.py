@@ -10,6 +10,8 @@ import pytest
 import riverbend
 from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.node import OwnerNode
+from riverbend.protocol.owner_calls import PublishDataset
+from riverbend.system.configuration import Member
 from tests.deploy.joiners import provision_joiner
 from tests.deploy.waiting import wait_until
 from tests.owner.state_harness import OwnerHarness
@@ -89,3 +91,28 @@ def test_a_fetch_asks_a_silent_peer_last():
     node.snapshots.install_snapshot.return_value = False
     assert asyncio.run(OwnerNode._obtain_snapshot(node, "id"))
     node.snapshots.fetch_snapshot.assert_awaited_once_with("id", answering.endpoint)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="copies are counted only before the commit"
+)
+def test_an_import_counts_the_copies_again_after_a_concurrent_removal(monkeypatch):
+    state = OwnerHarness().state
+    entry = next(iter(state.governance.datasets.values()))
+    members = [Member(name, f"{name}:1", f"{name}:2") for name in "abcde"]
+    replica, snapshots, peers = mock.AsyncMock(members=members), mock.AsyncMock(), mock.AsyncMock()
+    snapshots.get_manifest = lambda _: entry
+    snapshots.list_snapshot_ids = lambda: {entry.snapshot_id}
+    peers.list_peers = lambda: [
+        mock.Mock(
+            endpoint=member,
+            status=mock.Mock(snapshot_ids={entry.snapshot_id} if member.name in "bc" else set()),
+        )
+        for member in members[1:]
+    ]
+    record_command = mock.AsyncMock(side_effect=lambda *_: members.pop(2))
+    monkeypatch.setattr("riverbend.owner.dataset_api.record_command", record_command)
+    api = DatasetApi("a", state, replica, snapshots, peers, None, mock.AsyncMock())
+    call = PublishDataset(bytes(16), entry.dataset, entry.snapshot_id, 1)
+    with pytest.raises(riverbend.UnavailableError, match="only 2 of the 4 replicas"):
+        asyncio.run(api._publish_dataset(mock.Mock(group=entry.dataset.split("/")[0]), call))
