@@ -170,7 +170,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A hub backup from during a removal turned `rejected` into `integrated`](bug-backup-during-removal-reverses-outcome.md)
 - [A hub backup could keep a refused envelope](bug-backup-keeps-refused-envelope.md)
 - [A hub backup of an abandoned history turned a result that was read into `failed`](bug-backup-of-abandoned-history.md)
-- [A backup from a lost history lost a later result](bug-backup-of-lost-admission.md)
+- [A backup from a lost history loses a later result (open)](bug-backup-of-lost-admission.md)
 - [At an epsilon above 50, noise alone could make a result say "biased"](bug-bias-claim-at-small-scales.md)
 - [Rows cut off from a few patients move a total beyond its interval (open)](bug-bias-outside-intervals.md)
 - [The blocking client was not thread-safe, and a callback could deadlock it](bug-blocking-client-threads.md)
@@ -351,7 +351,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A removed hospital's approval integrates a request (not a bug)](bug-removed-hospital-approval.md)
 - [A removed hospital's import failed after 30 s](bug-removed-hospital-cannot-import.md)
 - [A restored hub refused a removed hospital's sync, and that hospital's next restore lost its debits](bug-removed-hospital-cannot-sync.md)
-- [After a hub restore, a status omitted a removed hospital's revocation](bug-removed-hospital-decision-after-restore.md)
+- [After a hub restore, a status omits a removed hospital's revocation (open)](bug-removed-hospital-decision-after-restore.md)
 - [The recovery of a removed hospital stopped the hub for 7 to 18 s](bug-removed-hospital-recovery-stalls-hub.md)
 - [A removed hospital that rebooted showed no budget until it was admitted](bug-removed-hospital-shows-no-budget.md)
 - [After a rollback, a removed hospital's proof and partials were dropped, and a paid result was lost](bug-removed-hospital-shows-rollback.md)
@@ -418,7 +418,6 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [A snapshot's `verify` missed faults that give wrong results](bug-snapshot-verify-gaps.md)
 - [The estimate of sorts crashed the compiler, and limited distinct visits](bug-sort-estimate-errors.md)
 - [The interval of a quantile of sparse values covered in half of the runs](bug-sparse-quantile-interval.md)
-- [After a rollback of the hub to machine images, reads showed the image's state](bug-stale-reads-after-rollback.md)
 - [Two checker rules reported correct histories](bug-stale-supersession-and-budget-checks.md)
 - [A start under disk faults ended in a traceback](bug-start-ends-in-traceback.md)
 - [After a restore, `group status` advised starting a removed machine](bug-status-advises-removed-machine.md)

@@ -7,7 +7,6 @@
 **Fix.** A gateway withholds both from hospitals and researchers once no majority of the stores has answered for 1 s. It still attempts every call.
 The threshold is above the 0.3 s of a suspicion, so that load alone causes no hedges. The tester's script now completes 60 of 60 runs.
 
-If all such links were cut, runs still failed while every node was healthy. Each machine now probes the other stores once a second, and reports a problem
-after three rounds without a majority.
+**What remains.** The machine itself reports no problem, unless it lacks blobs that the others have stored meanwhile. If all such links are cut, runs fail while every node is healthy. That is open, and no fix was tried.
 
-**Tests.** `test_a_gateway_without_a_quorum_of_blob_stores_withholds_health_checks` in `tests/hub/test_health_checks.py`, and the test after it.
+**Test.** `test_a_gateway_without_a_quorum_of_blob_stores_withholds_health_checks` in `tests/hub/test_health_checks.py`, and the expected failure after it.

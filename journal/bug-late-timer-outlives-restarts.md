@@ -7,9 +7,10 @@
 **Fix.** The reviewer's: a follower does not share a late timer until another's, or every machine's clock, has confirmed it. The leader is exempt, since its commit starts the run.
 Otherwise a slow commit would make every timer late, and the wall clocks would take its duration from the hospitals' time.
 
-**What it broke.** A second reviewer showed that followers took a slow leader's skew for their own lag. If that leader restarted with a corrected clock, the
-runs of its last second closed early. A follower now withholds a timer only if no read barrier that it started in the last 1.5 s has completed, which bounds its lag on the monotonic clock.
-Cost: if only a lagging follower keeps running, a run can close 1.5 s late instead of 0.5 s.
+**What it broke (open).** A second reviewer showed that followers take a slow leader's skew for their own lag. If that leader restarts with a corrected clock, the
+runs of its last second close early. The fix stays, since the old bug charged a late hospital and this one does not. `test_the_restart_of_a_leader_with_a_corrected_clock_closes_no_run_early` is the expected failure.
 
-**Tests.** `test_a_run_closes_at_its_deadline_if_only_a_lagging_replica_keeps_running` and `test_the_restart_of_a_leader_with_a_corrected_clock_closes_no_run_early`
-in `tests/simulation/test_hub_deadlines.py`.
+**Test.** `test_a_run_closes_at_its_deadline_if_only_a_lagging_replica_keeps_running` in `tests/simulation/test_hub_deadlines.py`.
+
+**Reverted attempt.** Commit f1ea0fa passed this bug's test. With 5f7be33 and f1ea0fa, a hub of 0.1 no longer started after its upgrade ("SQLite has rolled back the
+applied state"), so both were undone. The unconfirmed suspect is the table that 5f7be33 creates in the constructor of `RunTable`.

@@ -1,4 +1,4 @@
-# After a hub restore, a status omitted a removed hospital's revocation
+# After a hub restore, a status omits a removed hospital's revocation (open)
 
 **Found by** seed 880176 of `hub_loss_campaign`. It was not tried on real processes.
 
@@ -7,9 +7,9 @@ No run was affected: runs exclude a removed hospital, and its own ledger blocks 
 
 **Cause.** A recovery does not await a hospital that the backup has as removed, although such a hospital's [decisions count](bug-removed-hospital-approval.md).
 
-**Fix.** After a known loss of history, its approvals and missing decisions read `unknown` until it syncs or the admin abandons its records.
-A read waits for it only during the recovery and its grace period.
+**Fix.** None was tried. Its decisions could read `unknown` until it syncs, which for a hospital that has left is for ever, with a wait of 2 s in each read. Or another hospital could witness the decision first.
 
-**Cost.** For a hospital that has left, they stay `unknown` after each restore until `hospital remove NAME --abandon-records`.
+**Test.** `test_a_status_omits_no_revocation_by_a_removed_hospital` in `tests/hub/test_restore_limits.py`, as an expected failure.
 
-**Test.** `test_a_status_omits_no_revocation_by_a_removed_hospital` in `tests/hub/test_restore_limits.py`.
+**Reverted attempt.** Commit f1ea0fa passed this bug's test. With 5f7be33 and f1ea0fa, a hub of 0.1 no longer started after its upgrade ("SQLite has rolled back the
+applied state"), so both were undone. The unconfirmed suspect is the table that 5f7be33 creates in the constructor of `RunTable`.

@@ -292,7 +292,6 @@ def test_an_admission_does_not_end_the_wait_for_an_outside_witness():
 def test_a_witness_that_is_newer_than_the_backup_is_awaited():
     hub = HubHarness()
     hub.set_membership("b", is_removed=True)
-    hub.record_outcomes("a")
     backup = hub.create_backup()
     hub.reconnect("c")
     outcomes = hub.list_notices("a")

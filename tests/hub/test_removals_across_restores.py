@@ -142,11 +142,10 @@ def test_a_hospital_that_stayed_removed_is_not_awaited_after_a_power_loss():
     hub = HubHarness()
     hub.decide("b", "approve")
     hub.set_membership("b", is_removed=True)
-    hub.record_outcomes("a")
     hub.restore(hub.create_backup())
     hub.reconnect("a")
     assert hub.decide("a", "approve") == "integrated"
-    assert hub.state.owners.list_uncertain_owners() == ["b"]
+    assert hub.state.owners.list_uncertain_owners() == []
 
 
 @pytest.mark.parametrize("is_removal_recorded", [False, True])

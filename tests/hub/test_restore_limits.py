@@ -66,8 +66,8 @@ def test_a_late_approval_stays_void_although_its_hospital_has_not_recorded_the_r
     assert Catalog(hub.state).get_request_status(1) == expected
 
 
-@pytest.mark.parametrize(("is_abandoned", "expected"), [(False, "revoked"), (True, "approved")])
-def test_a_status_omits_no_revocation_by_a_removed_hospital(is_abandoned, expected):
+@mark_known_issue("a recovery does not await a hospital that its backup has as removed")
+def test_a_status_omits_no_revocation_by_a_removed_hospital():
     hub = HubHarness().integrate()
     hub.set_membership("b", is_removed=True)
     hub.record_outcomes("a")
@@ -76,12 +76,7 @@ def test_a_status_omits_no_revocation_by_a_removed_hospital(is_abandoned, expect
     hub.reconnect("b", endorsements=hub.endorse("b", "revoke"))
     hub.restore(backup)
     hub.reconnect("a")
-    assert Catalog(hub.state).get_request_status(1).decisions["b/visits"].state == "unknown"
-    if is_abandoned:
-        hub.set_membership("b", is_removed=True, abandons_records=True)
-    else:
-        hub.reconnect("b", endorsements=hub.endorse("b", "revoke"))
-    assert Catalog(hub.state).get_request_status(1).decisions["b/visits"].state == expected
+    assert Catalog(hub.state).get_request_status(1).decisions["b/visits"].state != "approved"
 
 
 @mark_known_issue("an envelope whose exclusion no awaited hospital has may have been released")
@@ -172,29 +167,23 @@ def test_a_data_owner_of_a_synced_hospital_lists_its_requests_during_a_recovery(
     assert Catalog(hub.state).list_requests(caller, ListRequests(None, None, None, None, 10))
 
 
-@mark_known_issue("no disk tells which of two histories that ended the run came last")
-def test_a_result_survives_a_backup_in_which_its_run_failed_without_a_witness():
+@pytest.mark.parametrize(
+    "backup_name",
+    ["older", pytest.param("newer", marks=mark_known_issue("the backup has a lost admission"))],
+)
+def test_a_result_survives_a_backup_from_a_history_that_was_itself_lost(backup_name):
     hub = HubHarness().integrate()
-    older_backup = hub.create_backup()
-    hub.close_run(hub.admit_run())
-    newer_backup = hub.create_backup()
-    hub.restore(older_backup)
+    backups = {"older": hub.create_backup()}
+    hub.set_membership("b", is_removed=True)
+    hub.admit_run()
+    backups["newer"] = hub.create_backup()
+    hub.restore(backups["older"])
     for owner in "ab":
         hub.reconnect(owner)
     run = hub.admit_run()
-    hub.restore(newer_backup)
+    hub.restore(backups[backup_name])
+    hub.set_membership("b", is_removed=False)
     for owner in "ab":
         return_partial(hub, owner, run)
     assert not hub.state.verdicts.is_lost(run.id)
-
-
-@mark_known_issue("no disk tells whether the result had the envelope of a held debit")
-def test_a_result_survives_although_its_exclusion_has_no_witness():
-    hub = HubHarness().integrate()
-    backup, run = hub.create_backup(), hub.admit_run()
-    hub.answer("a", run, partial=b"a")
-    hub.close_run(run)
-    hub.restore(backup)
-    return_partial(hub, "a", run)
-    hub.reconnect("b", answers=build_query(run))
-    assert not hub.state.verdicts.is_lost(run.id)
+    assert hub.get_run(run).answers == ["delivered", "delivered"]

@@ -5,7 +5,6 @@ owner with a long queue is timed, on this replica's own clock. Owners seem far t
 seconds of a burst, so a few runs may wait. After them, every refusal is immediate.
 """
 
-import asyncio
 import collections
 import math
 from collections.abc import Callable, Iterable
@@ -36,9 +35,8 @@ _BACKLOG_SECONDS = 1.0
 # Up to this many runs wait for one owner at one machine, for this long, before any is refused.
 MAX_DELAYED_RUN_COUNT = 300
 _MAX_DELAY_SECONDS = 5.0
-# After an epoch begins, runs and reads wait this long for a hospital to show a loss of history.
+# After an epoch begins, runs wait this long for the hospitals to report lost runs and removals.
 _SYNC_WAIT_SECONDS = 3.0
-_SYNC_POLL_SECONDS = 0.02
 _MIN_RETRY_SECONDS, _DEFAULT_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.1, 1.0, 60.0
 
 
@@ -134,15 +132,6 @@ class AdmissionControl:
         """Note that an epoch has just begun."""
         self._epoch_time = self._get_time()
 
-    def _is_sync_pending(self) -> bool:
-        is_epoch_new = self._get_time() < self._epoch_time + _SYNC_WAIT_SECONDS
-        return is_epoch_new and not self._state.owners.are_all_synced()
-
-    async def wait_for_sync(self) -> None:
-        """Delay a read in a new epoch, whose state may be that of a machine image."""
-        while self._is_sync_pending():
-            await asyncio.sleep(_SYNC_POLL_SECONDS)
-
     def build_refusal(self, overload: Overload) -> OverloadedError:
         """Return the error for one refused run, whose retry follows those of earlier ones."""
         self.refusal_count += 1
@@ -161,7 +150,8 @@ class AdmissionControl:
 
     def _find_obstacle(self, run: Admission) -> Overload | Undecided | None:
         config, runs = self._config, self._state.runs
-        if self._is_sync_pending():
+        is_epoch_new = self._get_time() < self._epoch_time + _SYNC_WAIT_SECONDS
+        if is_epoch_new and not self._state.owners.are_all_synced():
             return Undecided()
         own_count = runs.running_counts[run.researcher] + self._researcher_counts[run.researcher]
         if own_count >= config.max_open_runs_per_researcher:

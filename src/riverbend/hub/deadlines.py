@@ -9,7 +9,6 @@ admission late corrects its timer through deadline_exchange.py.
 import asyncio
 import heapq
 import math
-import statistics
 from collections.abc import Callable
 
 from riverbend.hub.state.machine import HubState
@@ -23,11 +22,7 @@ _WITNESS_TIMEOUT_SECONDS = 0.25
 _CHECK_INTERVAL_SECONDS = 0.05
 # An admitted_at this far from the wall clock suggests that the admission was applied late.
 _LAG_MILLISECONDS = 500
-# A read barrier this recent shows that the cause is clock skew. A replica passes one each second.
-_MAX_BARRIER_AGE_SECONDS = 1.5
 _MIN_CORRECTION_SECONDS = 0.02
-# The median of this many stamps is correct despite one wrong clock.
-_MIN_STAMP_COUNT = 3
 
 
 def _get_duration_seconds(run: Run) -> float:
@@ -67,11 +62,6 @@ class Deadlines:
         # For each run whose check time has passed: when this replica first saw it announced.
         self._overdue_runs: dict[str, float] = {}
         self._timer = Timer(self._check_runs)
-        self._barrier_time = -math.inf
-
-    def record_barrier(self, started_at: float) -> None:
-        """Note that every command is applied which was committed before loop time started_at."""
-        self._barrier_time = max(self._barrier_time, started_at)
 
     def track_run(self, run: Run, is_replayed: bool) -> None:
         """Start timing a running run. is_replayed is True if it may have opened long ago."""
@@ -79,8 +69,7 @@ class Deadlines:
         if is_replayed:
             self.untimed_run_ids.add(run.id)
         is_late = abs(self._get_unix_milliseconds() - run.admitted_at) > _LAG_MILLISECONDS
-        may_lag = self._loop.time() - self._barrier_time > _MAX_BARRIER_AGE_SECONDS
-        if is_late and may_lag and not (is_replayed or self._is_leader()):
+        if is_late and not (is_replayed or self._is_leader()):
             # A follower may have lagged, so its timer is not shared until it is confirmed.
             self._restarted_run_ids.add(run.id)
         if is_replayed or is_late:
@@ -106,13 +95,9 @@ class Deadlines:
             if run.id not in self.expiry_times:
                 self.track_run(run, is_replayed=True)
         # A lost history may have shown that these runs ended, so the fastest clock closes them.
-        stamps_by_run = self._state.expiry_stamps.group_stamps_by_run()
         for run_id in sorted(self.untimed_run_ids | self._restarted_run_ids):
             if self._state.verdicts.precedes_loss(run := running[run_id]):
-                stamps = stamps_by_run.get(run.sequence, [])
-                if len(stamps) < _MIN_STAMP_COUNT:
-                    stamps = [_get_admission_stamp(run)]
-                self._time_run(run, statistics.median_low(stamps) - self._get_unix_milliseconds())
+                self._time_run(run, _get_admission_stamp(run) - self._get_unix_milliseconds())
 
     def get_age_seconds(self, run: Run) -> float:
         """Return the time since the submission of a tracked run."""

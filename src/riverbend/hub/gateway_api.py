@@ -119,12 +119,10 @@ class GatewayApi:
 
     async def _find_runs(self, _caller: Identity, call: messages.FindRuns) -> list[object]:
         await self._pass_barrier()
-        await self._admission.wait_for_sync()
         return [self._describe_entry(self._find_entry(run_id)) for run_id in call.run_ids]
 
     async def _find_own_runs(self, _caller: Identity, call: messages.FindOwnRuns) -> object:
         await self._pass_barrier()
-        await self._admission.wait_for_sync()
         if error := self._state.owners.find_recovery_error():
             raise error
         return Catalog(self._state).list_runs(call.researcher, call.listing)

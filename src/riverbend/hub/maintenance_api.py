@@ -1,6 +1,5 @@
 """The calls that a replica's maintenance process makes to it."""
 
-import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -36,10 +35,6 @@ class MaintenanceApi:
         archive_run_count: int,
     ) -> None:
         self.missing_count: int | None = None
-        # The consecutive rounds of probes that no majority of the blob stores has answered.
-        self.failed_probe_count = 0
-        # Called with the loop time at which a completed read barrier started.
-        self.on_barrier: Callable[[float], None] = lambda _: None
         self._replica = replica
         self._state = state
         self._proposer = proposer
@@ -52,22 +47,16 @@ class MaintenanceApi:
         register(messages.ListBlobs, ["hub"], self._list_blobs)
         register(messages.FenceStore, ["hub"], lambda _, call: self._proposer.fence_store())
         register(messages.ReportStoreHealth, ["hub"], self._record_health)
-        register(messages.ReportProbes, ["hub"], self._record_probes)
         register(messages.ReportLostBlob, ["hub"], self._drop_blob)
         register(messages.PlanArchive, ["hub"], self._plan_archive)
         register(
             messages.FinishArchive, ["hub"], lambda _, call: self._commit_command(call.command)
         )
 
-    async def _pass_barrier(self) -> None:
-        started_at = asyncio.get_running_loop().time()
-        await self._replica.read_barrier()
-        self.on_barrier(started_at)
-
     async def _list_blobs(self, _caller: Identity, _call: messages.ListBlobs) -> object:
         # Every blob that counts an earlier incarnation of this store is then in the listing.
         await self._proposer.open_store()
-        await self._pass_barrier()
+        await self._replica.read_barrier()
         name = self._proposer.session.name
         is_voter = any(item.name == name and not item.is_learner for item in self._replica.members)
         rows = self._state.blobs.list_blobs(name)
@@ -80,11 +69,6 @@ class MaintenanceApi:
 
     async def _record_health(self, _caller: Identity, call: messages.ReportStoreHealth) -> None:
         self.missing_count = call.missing_count
-
-    async def _record_probes(self, _caller: Identity, call: messages.ReportProbes) -> None:
-        # A round does not count while the other machines are down, which is another problem.
-        await self._pass_barrier()
-        self.failed_probe_count = 0 if call.has_quorum else self.failed_probe_count + 1
 
     async def _drop_blob(self, _caller: Identity, call: messages.ReportLostBlob) -> None:
         if await self._commit_command(

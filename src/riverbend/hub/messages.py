@@ -238,12 +238,6 @@ class ReportStoreHealth(Call[None], frozen=True):
     missing_count: int
 
 
-class ReportProbes(Call[None], frozen=True):
-    """Tell the replica whether this machine reaches a majority of the blob stores."""
-
-    has_quorum: bool
-
-
 class ReportLostBlob(Call[None], frozen=True):
     """Commit that no machine has a blob's items from offset to end_offset."""
 

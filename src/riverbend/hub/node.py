@@ -42,7 +42,6 @@ from riverbend.transport.sockets import bind_socket
 _logger = logging.getLogger(__name__)
 _MAX_DEFAULT_GATEWAY_COUNT = 8
 _OPENING_RETRY_SECONDS = 0.05
-_MAX_FAILED_PROBE_COUNT = 3
 # Gateways refuse calls once the replica has known no leader for longer than an election takes.
 _OUTAGE_SECONDS = 0.5
 # The hospitals get this long to reconnect after an epoch begins, and after a known loss of history.
@@ -76,10 +75,7 @@ class HubNode(Node):
         self._maintenance_api = MaintenanceApi(
             replica, state, self._proposer, commit, config.archive_run_count
         )
-        self._maintenance_api.on_barrier = self._deadlines.record_barrier
-        request_api = RequestApi(
-            replica, state, commit, self.commit_revocations, self._admission.wait_for_sync
-        )
+        request_api = RequestApi(replica, state, commit, self.commit_revocations)
         request_api.register_calls(self.service)
         self._maintenance_child: Connection | None = None
         self._opening: asyncio.Task[None] | None = None
@@ -133,8 +129,6 @@ class HubNode(Node):
         """Add the blobs that this machine has yet to fetch."""
         if problems := super().get_problems():
             return problems
-        if self._maintenance_api.failed_probe_count >= _MAX_FAILED_PROBE_COUNT:
-            return ["this machine cannot reach a majority of the hub's blob stores (first port)"]
         missing_count = self._maintenance_api.missing_count
         if missing_count is None:
             return ["the blob store has not been compared with the state yet"]

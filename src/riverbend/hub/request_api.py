@@ -48,7 +48,6 @@ class RequestApi:
         state: HubState,
         commit_command: Callable[[Command], Awaitable[Any]],
         commit_revocations: Callable[[bytes], Awaitable[None]],
-        wait_for_sync: Callable[[], Awaitable[None]],
     ) -> None:
         self.waiters = Waiters()
         self._replica = replica
@@ -57,7 +56,6 @@ class RequestApi:
         self._read_barrier = replica.read_barrier
         self._commit_command = commit_command
         self._commit_revocations = commit_revocations
-        self._wait_for_sync = wait_for_sync
 
     def register_calls(self, service: Service) -> None:
         """Let service answer the calls that gateways forward."""
@@ -77,15 +75,9 @@ class RequestApi:
         register(hub_calls.StartMembershipChange, ["admin"], self._start_membership_change)
         register(hub_calls.SetOwnerRemoved, ["admin"], self._set_owner_removed)
 
-    async def _prepare_read(self, caller: Identity) -> None:
-        await self._read_barrier()
-        # A hospital's own sync can need the read.
-        if caller.role != "owner":
-            await self._wait_for_sync()
-
     async def _find_request(self, caller: Identity, request_id: str) -> int:
         if not self._replica.is_active or not self._state.requests.find_state(request_id):
-            await self._prepare_read(caller)
+            await self._read_barrier()
         return self._catalog.find_request(caller, request_id)
 
     async def _wait_until_certain(self, request_id: str) -> None:
@@ -140,7 +132,7 @@ class RequestApi:
     async def _get_request_status(
         self, caller: Identity, call: hub_calls.GetRequestStatus
     ) -> hub_calls.RequestStatus:
-        await self._prepare_read(caller)
+        await self._read_barrier()
         sequence = self._catalog.find_request(caller, call.request_id)
         if call.wait and self._catalog.get_request_status(sequence).state == "pending":
             await self.waiters.wait_for_key(call.request_id, hub_calls.MAX_WAIT_SECONDS)
@@ -150,11 +142,7 @@ class RequestApi:
             await self._wait_until_certain(call.request_id)
             status = self._catalog.get_request_status(sequence)
             is_known = all(decision.state != "unknown" for decision in status.decisions.values())
-            # A removed hospital that has missed the grace period may never reconnect.
-            is_sync_expected = (
-                self._state.verdicts.is_in_grace_period or not self._state.owners.is_history_known()
-            )
-            if is_known or not is_sync_expected or loop.time() >= expiry_time:
+            if is_known or loop.time() >= expiry_time:
                 return status
             await self.waiters.wait_for_key(call.request_id, _OUTCOME_POLL_SECONDS)
 
@@ -168,17 +156,17 @@ class RequestApi:
     async def _list_requests(
         self, caller: Identity, call: hub_calls.ListRequests
     ) -> list[hub_calls.RequestRow]:
-        await self._prepare_read(caller)
+        await self._read_barrier()
         return self._catalog.list_requests(caller, call)
 
     async def _resolve_id(self, caller: Identity, call: hub_calls.ResolveId) -> str:
-        await self._prepare_read(caller)
+        await self._read_barrier()
         return self._catalog.resolve_id(caller, call)
 
     async def _list_datasets(
-        self, caller: Identity, call: hub_calls.ListDatasets
+        self, _caller: Identity, call: hub_calls.ListDatasets
     ) -> list[msgspec.Raw]:
-        await self._prepare_read(caller)
+        await self._read_barrier()
         datasets = self._catalog.list_datasets(call.datasets)
         may_omit = call.datasets is None or len(datasets) < len(set(call.datasets))
         if may_omit and (error := self._state.owners.find_recovery_error()):

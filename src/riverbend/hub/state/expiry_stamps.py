@@ -22,14 +22,6 @@ class ExpiryStamps:
         encoded = self._store.fetch_value(query, machine)
         return dict(decode_union(encoded, list[tuple[int, int]])) if encoded else {}
 
-    def group_stamps_by_run(self) -> dict[int, list[int]]:
-        """Return every machine's latest stamp, by run sequence."""
-        stamps_by_run: dict[int, list[int]] = {}
-        for (machine,) in self._store.execute("SELECT machine FROM expiry_stamps").fetchall():
-            for sequence, stamp in self.load_stamps(machine).items():
-                stamps_by_run.setdefault(sequence, []).append(stamp)
-        return stamps_by_run
-
     def save_stamps(self, command: ShareDeadlines, running_sequences: Container[int]) -> None:
         """Add the timers of command, and drop its machine's stamps of runs that have closed."""
         stamps = self.load_stamps(command.store.name) | {

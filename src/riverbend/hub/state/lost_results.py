@@ -48,10 +48,8 @@ class _Certainty(enum.IntEnum):
     DEBIT = 0
     # The owner has declined it, perhaps too late.
     DECLINE = 1
-    # An unfinished run of the backup excludes it. Another history may have replaced that one.
-    BACKUP_EXCLUSION = 2
     # The hub had committed this answer.
-    COMMITTED = 3
+    COMMITTED = 2
 
 
 class LostResults:
@@ -143,14 +141,11 @@ class LostResults:
             if run.is_final or not is_inherited:
                 # This history may have shown a result of its own.
                 answer = _UNKNOWN
-            elif self._runs.is_unoffered(run.id, owner):
-                # Each returned partial has the exclusions of its own admission.
-                continue
             is_stored = self._owners.is_recovering and answer != PENDING
             answer = DELIVERED if answer == ACCEPTED else answer
-            is_excluded = answer not in (DELIVERED, _UNKNOWN)
-            certainty = _Certainty.BACKUP_EXCLUSION if is_excluded else _Certainty.COMMITTED
-            if not (is_stored and self._add_answer(run.id, owner, certainty, answer, item)):
+            if not (
+                is_stored and self._add_answer(run.id, owner, _Certainty.COMMITTED, answer, item)
+            ):
                 self._blobs.release_items([item])
 
     def lose_blob(self, blob_id: int, offset: int, end_offset: int) -> None:
@@ -189,8 +184,8 @@ class LostResults:
             # A removal may have excluded the owner before a witness had committed that.
             is_excluded = owner in self._owners.removed_names or self._store.fetch_value(
                 "SELECT 1 FROM returned_answers"
-                " WHERE run_id = ? AND owner = ? AND certainty >= ? AND answer != ?",
-                *(run_id, owner, int(_Certainty.BACKUP_EXCLUSION), DELIVERED),
+                " WHERE run_id = ? AND owner = ? AND certainty = ? AND answer != ?",
+                *(run_id, owner, int(_Certainty.COMMITTED), DELIVERED),
             )
             if is_excluded or not self._add_answer(
                 run_id, owner, _Certainty.COMMITTED, DELIVERED, item
@@ -232,7 +227,7 @@ class LostResults:
             " ORDER BY certainty DESC",
             (run_id, owner),
         ).fetchall()
-        if any(row[0] > _Certainty.DECLINE and row[1] in UNDELIVERED_REASONS for row in rows):
+        if any((_Certainty.COMMITTED, reason, None) in rows for reason in UNDELIVERED_REASONS):
             rows = [row for row in rows if row[1:] != (DELIVERED, None)]
         if not rows:
             return _UNKNOWN, None

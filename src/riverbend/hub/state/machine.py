@@ -127,8 +127,6 @@ class HubState:
             self.owners.set_recovering(True)
         self.store.set_setting("is_loss_known", True)
         self.owners.doubt_upgrades()
-        self.owners.doubt_removed_owners()
-        self.membership.await_unwitnessed_removals()
         self.verdicts.record_loss()
         self.on_loss()
 
@@ -261,8 +259,6 @@ class HubState:
         quota.count_run()
         run = self.runs.add_run(admission, quota.sequence)
         self.runs.exclude_owners(run, quota.revoked_owners, self.owners.removed_names)
-        if not self.rules.is_legacy:
-            self.runs.save_unoffered_owners(run)
         for owner in run.list_owners("removed")[:1] if run.is_final else ():
             self.verdicts.announce_removal(run, owner)
         return RunEntry(run.sequence, run.researcher, admission.fingerprint, run, None, [])
@@ -487,9 +483,6 @@ class HubState:
                 self.verdicts.reconcile_delivery(owner, run_id)
             if self.lost_results.add_partial(owner, returned, item, answer):
                 adopted_items.append(item)
-        for claim in report.answers:
-            if claim.may_have_left and self.runs.is_unoffered(claim.run_id, owner):
-                self.verdicts.reconcile_delivery(owner, claim.run_id)
         for endorsement in report.lost_records.endorsements:
             self.requests.add_returned_endorsement(endorsement)
         self.lost_results.add_report(owner, report)

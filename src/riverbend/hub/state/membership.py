@@ -3,7 +3,7 @@
 A change starts by drawing a number, and applies only over a lower one. Every hospital is asked to
 commit it, and a restored hub learns it back from their ledgers. A removal takes effect at once. An
 admission does when another member has committed it, so a hub whose members are synced knows that
-its removed hospitals took no part in a lost history, unless their removal had no witness.
+its removed hospitals took no part in a lost history.
 
 A new hospital's joining is an admission with the number 0. It needs no witness to take part, but
 witnesses no change until an established member has committed that. So any backup leads to it.
@@ -99,13 +99,6 @@ class MembershipTable:
             change = self.get_change(owner)
             change.is_from_this_epoch = False
             self._save_change(owner, change)
-
-    def await_unwitnessed_removals(self) -> None:
-        """Begin a recovery. Another restore may have undone a removal that has no witness."""
-        for owner in sorted(self._owners.removed_names):
-            change = self.get_change(owner)
-            if change.number and not (change.is_from_this_epoch or self.is_durable(owner)):
-                self._owners.await_removed_owner(owner)
 
     def _list_established_members(self) -> list[str]:
         names = sorted(self._owners.records.keys() - self._owners.removed_names)

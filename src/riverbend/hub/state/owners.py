@@ -76,18 +76,8 @@ class OwnerTable:
             f"the only record of it; {build_abandonment_advice(names[0])}"
         )
 
-    def doubt_removed_owners(self) -> None:
-        """Note that a lost history may have acknowledged decisions of the removed owners."""
-        for name in sorted(self.removed_names):
-            self._store.set_setting(f"has_doubtful_decisions/{name}", not self.has_reported(name))
-
-    def _trust_decisions(self, owner: str) -> None:
-        if self._store.get_setting(f"has_doubtful_decisions/{owner}"):
-            self._store.set_setting(f"has_doubtful_decisions/{owner}", False)
-
     def abandon_owner(self, owner: str) -> None:
         """Stop awaiting a removed owner."""
-        self._trust_decisions(owner)
         if record := self.records.get(owner):
             record.is_removed_unsynced = False
             self.unsaved_names.add(owner)
@@ -148,7 +138,6 @@ class OwnerTable:
         """Note that owner has sent a complete report."""
         self.records[owner].is_synced = True
         self.records[owner].is_removed_unsynced = False
-        self._trust_decisions(owner)
 
     def is_synced(self, owner: str) -> bool:
         """Return whether the hub expects nothing from owner about an earlier epoch."""
@@ -161,14 +150,11 @@ class OwnerTable:
         return self._are_all_synced
 
     def may_know_outcomes(self, owner: str) -> bool:
-        """Return whether the ledger of owner may hold a decision or outcome that the hub lost."""
+        """Return whether the ledger of owner may hold a request's outcome that the hub has lost."""
         if self.is_awaited(owner):
             return True
         is_absent = owner in self.removed_names and not self.has_reported(owner)
-        return is_absent and (
-            bool(self._store.get_setting(f"has_doubtful_decisions/{owner}"))
-            or not self.is_history_known()
-        )
+        return is_absent and not self.is_history_known()
 
     def is_awaited(self, owner: str) -> bool:
         """Return whether owner was a member in an earlier epoch, and has not synced since."""

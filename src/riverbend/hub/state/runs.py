@@ -30,12 +30,6 @@ CREATE TABLE final_runs (
 CREATE TABLE run_records (sequence INTEGER PRIMARY KEY, record BLOB);
 CREATE TABLE answer_batches (id INTEGER PRIMARY KEY, answers BLOB);
 """
-# The owners that were removed at a run's admission.
-_UNOFFERED_RUNS_TABLE = """
-CREATE TABLE IF NOT EXISTS unoffered_runs (
-    run_id TEXT, owner TEXT, PRIMARY KEY (run_id, owner)
-) WITHOUT ROWID
-"""
 # (run sequence, owner index, answer, partial)
 _RecordedAnswer = tuple[int, int, str, Item | None]
 
@@ -69,7 +63,6 @@ class RunTable:
     def __init__(self, store: Store, on_change: Callable[[Run], None]) -> None:
         self._store = store
         self._on_change = on_change
-        store.execute(_UNOFFERED_RUNS_TABLE)
         self.running: dict[str, Run] = {}
         # The running and the delivering runs.
         self.unfinished: dict[str, Run] = {}
@@ -139,7 +132,6 @@ class RunTable:
         """Store the result of a run that is lost or unknown."""
         query = "DELETE FROM runs WHERE id = ? RETURNING sequence"
         rows = self._store.execute(query, (admission.run_id,)).fetchall()
-        self._store.execute("DELETE FROM unoffered_runs WHERE run_id = ?", (admission.run_id,))
         self.last_sequence += not rows
         sequence = rows[0][0] if rows else self.last_sequence
         run = self._insert_run(sequence, admission, request_sequence)
@@ -175,16 +167,6 @@ class RunTable:
                 self.record_answer(run, owner, "removed")
             elif owner in revoked_owners:
                 self.record_answer(run, owner, "revoked")
-
-    def save_unoffered_owners(self, run: Run) -> None:
-        """Store which owners exclude_owners has excluded from a new run as removed."""
-        for owner in run.list_owners("removed") if "removed" in run.answers else ():
-            self._store.execute("INSERT INTO unoffered_runs VALUES (?, ?)", (run.id, owner))
-
-    def is_unoffered(self, run_id: str, owner: str) -> bool:
-        """Return whether a debit of owner for run_id can only stem from another admission."""
-        query = "SELECT 1 FROM unoffered_runs WHERE run_id = ? AND owner = ?"
-        return bool(self._store.fetch_value(query, run_id, owner))
 
     def record_answer(self, run: Run, owner: str, answer: str, partial: Item | None = None) -> None:
         """Set the answer of owner in an unfinished run, and close the run if it was the last."""

@@ -557,16 +557,13 @@ class VerdictRule:
                 self._lose_run(run)
 
     def reconcile_delivery(self, owner: str, run_id: str) -> None:
-        """Lose a run that excludes owner, whose partial another history may have released."""
+        """Lose a final run that excludes owner, whose delivery another history has confirmed."""
         entry = self._runs.find_entry(run_id)
         if not entry or self._owners.is_run_withheld(owner, entry.sequence):
             return
         run, is_excluded = entry.run, owner in entry.refused_owners
-        if run and owner in run.owners:
-            is_excluded = run.get_answer(owner) not in (PENDING, *CHARGED_ANSWERS)
-        elif run:
-            # The other history admitted the idempotency key with other datasets.
-            is_excluded = not (run.is_final or any(map(run.is_charged, run.owners)))
+        if run and run.is_final and owner in run.owners:
+            is_excluded = not run.is_charged(owner)
         if is_excluded and not self._find_lost_verdict(run_id, owner):
             self._save_lost_verdict(run_id, owner, is_accepted=True)
             self.mark_lost(run_id)
@@ -676,7 +673,6 @@ class VerdictRule:
             # A repeated admission can exclude an owner that contributed to the first.
             is_informed = self._is_inherited(run) or self._owners.is_synced(owner)
             is_informed &= not self._owners.is_run_withheld(owner, run.sequence)
-            is_informed &= not self._runs.is_unoffered(run.id, owner)
             if answer == ACCEPTED and not self._rules.is_legacy:
                 # Only its owner can tell whether the envelope has left.
                 is_informed = False
