@@ -1,7 +1,6 @@
 """Tables that a state machine keeps as dicts between checkpoints."""
 
-import sqlite3
-
+from riverbend.migrations.schema import create_memory_database
 from riverbend.node.store import Store
 
 TABLES = """
@@ -11,12 +10,12 @@ CREATE TABLE costs (scope TEXT, key TEXT, cost INTEGER, PRIMARY KEY (scope, key)
 
 
 def open_tables(database):
-    store = Store(database, TABLES)
+    store = Store(database)
     return store, store.open_table("senders", bytes), store.open_table("costs", int, is_lazy=True)
 
 
 def test_flush_stores_insertions_updates_and_deletions_in_order():
-    database = sqlite3.connect(":memory:")
+    database = create_memory_database(TABLES)
     store, senders, costs = open_tables(database)
     senders.update(c=b"1", b=b"2", a=b"3")
     costs["day", "monday"] += 5
@@ -33,11 +32,11 @@ def test_flush_stores_insertions_updates_and_deletions_in_order():
 
 def test_reads_cause_no_write():
     """A query flushes outside the replica's transaction, where a write would be uncheckpointed."""
-    database = sqlite3.connect(":memory:")
+    database = create_memory_database(TABLES)
     store, senders, costs = open_tables(database)
     senders["a"], costs["day", "monday"] = b"sender", 10**9
     store.flush_tables()
-    change_count = database.total_changes
+    change_count = database.total_changes()
     assert (senders["a"], costs["day", "monday"], costs["day", "friday"]) == (b"sender", 10**9, 0)
     store.flush_tables()
-    assert database.total_changes == change_count
+    assert database.total_changes() == change_count

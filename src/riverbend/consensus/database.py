@@ -29,6 +29,15 @@ class _Cursor(apsw.Cursor):
         return self.connection.last_insert_rowid()
 
 
+def open_memory_database(image: bytes = b"") -> apsw.Connection:
+    """Return a database in memory that is empty, or a copy of image from serialize("main")."""
+    connection = apsw.Connection(":memory:")
+    connection.cursor_factory = _Cursor
+    if image:
+        connection.deserialize("main", image)
+    return connection
+
+
 class VerifyingVfs(apsw.VFS):
     """The file access of the only connection that changes a database, whose WAL starts empty.
 

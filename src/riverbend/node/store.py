@@ -1,15 +1,13 @@
-"""What both state machines keep in SQLite: a format version, settings and the revocation list."""
+"""What both state machines keep in SQLite: settings, cached tables and the revocation list."""
 
-import sqlite3
 from typing import Any, TypeVar
 
+import apsw
 import msgspec
 
 from riverbend.protocol.encoding import decode, encode
-from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import RevocationList
 
-STATE_FORMAT_VERSION = 3
 _Value = TypeVar("_Value")
 
 
@@ -26,7 +24,7 @@ class StoreRevocations(Command, frozen=True):
 class _CachedTable(dict[Any, Any]):
     """See Store.open_table."""
 
-    def __init__(self, database: sqlite3.Connection, name: str, value_type: type, is_lazy: bool):
+    def __init__(self, database: apsw.Connection, name: str, value_type: type, is_lazy: bool):
         self._database = database
         self._value_type = value_type
         self._is_lazy = is_lazy
@@ -78,33 +76,13 @@ def _list_columns(item: object) -> tuple[object, ...]:
 
 
 class Store:
-    """A state machine's database.
+    """A state machine's database, whose tables riverbend.migrations has created."""
 
-    table_definitions creates the tables of version 1, and migration brings them to version 2. A
-    new database runs both scripts. The state machines add what version 3 has when they open.
-    """
-
-    def __init__(
-        self, database: sqlite3.Connection, table_definitions: str, migration: str = ""
-    ) -> None:
+    def __init__(self, database: apsw.Connection) -> None:
         self._database = database
         self._tables: list[_CachedTable] = []
         self.execute = database.execute
         self.execute_many = database.executemany
-        self.execute("CREATE TABLE IF NOT EXISTS settings (name TEXT PRIMARY KEY, value)")
-        version = self.get_setting("format_version")
-        if version in (0, 1):
-            script = migration if version else f"{table_definitions};{migration}"
-            # executescript would commit the driver's transaction.
-            for statement in script.split(";"):
-                self.execute(statement)
-        if version < STATE_FORMAT_VERSION:
-            self.set_setting("format_version", STATE_FORMAT_VERSION)
-        elif version > STATE_FORMAT_VERSION:
-            raise RiverbendError(
-                f"the state has format version {version}, and this release reads version "
-                f"{STATE_FORMAT_VERSION}; upgrade Riverbend"
-            )
         encoded = self.fetch_value("SELECT value FROM settings WHERE name = 'revocations'")
         self.revocations = decode(encoded, RevocationList) if encoded else RevocationList()
 
@@ -140,10 +118,7 @@ class Store:
 
     def store_revocations(self, command: StoreRevocations) -> None:
         """Apply StoreRevocations."""
-        revocations = command.revocations
-        # A stored command with a list of version 1 replaced the earlier list when it first applied.
-        if revocations.format_version > 1:
-            revocations = self.revocations.merge(revocations)
+        revocations = self.revocations.merge(command.revocations)
         if revocations.number > self.revocations.number:
             self.revocations = revocations
             self.set_setting("revocations", encode(self.revocations))
