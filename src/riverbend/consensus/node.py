@@ -13,7 +13,7 @@ from riverbend.consensus.epochs import get_epoch, is_history_lost
 from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.records import DiskStatus, SnapshotInfo, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
-from riverbend.consensus.state_machine import EpochObserver, StateMachine
+from riverbend.consensus.state_machine import EpochObserver, ExternallyCopiedState, StateMachine
 from riverbend.consensus.status import describe_problem
 from riverbend.consensus.timing import (
     MAX_TICK_SECONDS,
@@ -67,6 +67,8 @@ class ConsensusNode:
     ) -> None:
         self.clock = Clock(monotonic_time)
         self.core = RaftCore(name, founding_members, stored, self.clock, draw_random, get_unix_time)
+        if isinstance(state_machine, ExternallyCopiedState):
+            self.core.has_external_copy = state_machine.has_external_copy
         self.applied_index = stored.snapshot.position.index
         # The first flush sets both. The second disregards a leader's deferred appends.
         self.tick_time = self._regular_tick_time = math.inf

@@ -41,8 +41,19 @@ class EpochObserver(Protocol):
     """A state machine that must know where its log may have lost committed entries."""
 
     def begin_epoch(self, is_history_lost: bool) -> None:
-        """Called, like apply, before the first entry after a unanimous election or a vouch.
+        """Called, like apply, before the first entry of an epoch; see epochs.py.
 
         is_history_lost is True after a vouch, or if most disks were restored, empty or damaged.
         A rollback to machine images is not recognized.
         """
+
+
+@runtime_checkable
+class ExternallyCopiedState(Protocol):
+    """A state machine that may have a second copy outside its group.
+
+    With has_external_copy, the application acknowledges only what that copy has, and compares the
+    two after each epoch. Its group can therefore resume after a power loss without every voter.
+    """
+
+    has_external_copy: bool
