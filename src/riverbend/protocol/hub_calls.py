@@ -11,8 +11,10 @@ import msgspec
 
 from riverbend.model.schema import Schema
 from riverbend.protocol.calls import Call
+from riverbend.protocol.closures import FinalRunState, RunRecord
 from riverbend.protocol.encoding import Count, Name, Signed
-from riverbend.protocol.ledger import OutcomeEntry, Policy
+from riverbend.protocol.ledger import Policy
+from riverbend.protocol.network_records import NetworkRecords
 from riverbend.system.errors import NotFoundError, PermissionDeniedError
 
 MAX_PAGE_SIZE = 10_000
@@ -28,17 +30,18 @@ Total = Annotated[int, msgspec.Meta(ge=0)]
 RequestState = Literal["pending", "integrated", "rejected", "withdrawn"]
 # "unknown" is the state of a hospital that has not reported since the hub may have lost decisions.
 DecisionState = Literal["pending", "approved", "rejected", "revoked", "unknown"]
-RunState = Literal["running", "delivering", "complete", "incomplete", "failed"]
-# The (owner, reason) pairs that a run excludes as "revoked" or "removed" when an owner pulls it.
-Exclusions = tuple[tuple[Name, Literal["revoked", "removed"]], ...]
+# A run is "interrupted" if its generation of the hub ended before it had a closure.
+RunState = Literal["running", "interrupted", FinalRunState]
 FINAL_RUN_STATES = ("complete", "incomplete", "failed")
+# What has happened to the hub's copy of a ledger since its hospital last synced.
+CopyState = Literal["new", "confirmed", "rebooted", "lost"]
+CancellationCause = Literal["rejected", "withdrawn"]
+Digest = Annotated[bytes, msgspec.Meta(max_length=32)]
 # The decline of an owner that has recovered a run's debit from a receipt, without its value.
 RESTORED_REASON = "restored"
-# The decline of an owner whose debit for the run has its verdict already.
-ANSWERED_REASON = "already_answered"
-# The ConflictError of a SetOwnerRemoved that must start again.
-STALE_MEMBERSHIP_MESSAGE = "an equal change, or a restart of the hub, overtook this one"
-# The start of the ConflictError for a run that was admitted, and whose result is gone.
+# The ConflictError of a SetMembership that must start again.
+STALE_MEMBERSHIP_MESSAGE = "a restore of the hub overtook this change"
+# The start of the ConflictError for a final run with a partial that its hospital has lost too.
 LOST_RESULT_MESSAGE = "the hub lost the result"
 MAX_RUNS_MESSAGE = "the request has used all of its max_runs"
 
@@ -84,12 +87,20 @@ class RunStatus(msgspec.Struct, frozen=True, array_like=True):
     state: RunState
     run: Signed
     admitted_at: int
-    # "pending", "accepted" (not yet delivered), "delivered", or the reason for exclusion.
+    # "pending", "delivered", or the reason for exclusion.
     answers: list[str]
-    # The encoded, signed partials. Empty until the run has closed, and with omits_partials.
+    # The encoded, signed partials. Empty until the run is final, and with omits_partials.
     partials: list[bytes | None]
     # In the reply to SubmitRun: the replica that would serve further runs fastest, if any.
     preferred_address: str = ""
+    # The generation of the hub that last opened the run.
+    generation: Count = 0
+    # The signed ClosureDocument of a final run.
+    closure: Signed | None = None
+    # True if the run is interrupted, and no known loss could have taken a closure of it.
+    may_resume: bool = False
+    # The generations of the run's other closures.
+    other_generations: list[Count] = []
 
 
 class RunRow(msgspec.Struct, frozen=True, array_like=True):
@@ -183,6 +194,8 @@ class ListRequests(Call[list[RequestRow]], frozen=True):
     limit: PageSize
     # A part of the author's name or of the title, in any case of ASCII letters, or an id's prefix.
     search: Name | None = None
+    # Only the requests that name all of these are listed.
+    datasets: list[Name] | None = None
 
 
 class WithdrawRequest(Call[None], frozen=True):
@@ -202,7 +215,10 @@ class ResolveId(Call[str], frozen=True):
 
 
 class SubmitRun(Call[RunStatus], frozen=True):
-    """Admit a signed RunDocument. waited_milliseconds counts toward its deadline."""
+    """Admit a signed RunDocument. waited_milliseconds counts toward its deadline.
+
+    For an interrupted run, it acts as an automatic ResumeRun.
+    """
 
     run: Signed
     # How long the researcher has waited already, for example for the connection.
@@ -218,18 +234,35 @@ class SubmitRun(Call[RunStatus], frozen=True):
 
     def is_refusal_final(self, error: BaseException) -> bool:
         # A restore of the hub, or the caller's revocation, can follow another copy's admission.
-        is_lost = self.is_key_new and str(error).startswith(LOST_RESULT_MESSAGE)
-        is_lost = is_lost or str(error).startswith(MAX_RUNS_MESSAGE)
-        return not (is_lost or isinstance(error, NotFoundError | PermissionDeniedError))
+        is_exhausted = str(error).startswith(MAX_RUNS_MESSAGE)
+        return not (is_exhausted or isinstance(error, NotFoundError | PermissionDeniedError))
+
+
+class ResumeRun(Call[RunStatus], frozen=True):
+    """Open an interrupted run again, with a whole new deadline. Any other run is only read."""
+
+    run_id: Name
+    # True changes nothing unless RunStatus.may_resume.
+    is_automatic: bool = False
+    omits_partials: bool = False
+
+
+class ReturnResult(Call[None], frozen=True):
+    """Give the hub what it lacks of the caller's own final run, and of its signed request."""
+
+    request: Signed
+    record: RunRecord
 
 
 class GetRunStatus(Call[RunStatus], frozen=True):
-    """With wait, the reply is delayed while the run's state is not final."""
+    """With wait, the reply is delayed while the run's state is "running"."""
 
     run_id: Name
     wait: bool = False
     wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_RUN_WAIT_SECONDS)] = MAX_WAIT_SECONDS
     omits_partials: bool = False
+    # Selects one of the run's closures. The default is the first that the hub committed.
+    generation: Count | None = None
 
 
 class RunPage(msgspec.Struct, frozen=True, array_like=True):
@@ -255,26 +288,21 @@ class ListDatasets(Call[list[DatasetStatus]], frozen=True):
 
 
 class PublishRevocations(Call[None], frozen=True):
-    """Distribute a PEM certificate revocation list. An owner returns its own before a sync."""
+    """Distribute a PEM certificate revocation list. The reply waits until most hospitals have it."""
 
     revocation_list: bytes
 
 
 class StartMembershipChange(Call[Count], frozen=True):
-    """Draw the number of a SetOwnerRemoved of owner."""
+    """Draw the number of a MembershipDocument of owner."""
 
     owner: Name
 
 
-class SetOwnerRemoved(Call[None], frozen=True):
-    """Remove a hospital from the network, or admit it again, unless a higher number has applied."""
+class SetMembership(Call[None], frozen=True):
+    """Apply the caller's signed MembershipDocument. The reply waits until a hospital has it."""
 
-    owner: Name
-    is_removed: bool
-    # From StartMembershipChange. Any other number is stale.
-    number: Annotated[int, msgspec.Meta(ge=1, le=2**62)] = 1
-    # True stops waiting for what a removed hospital may know of a lost history.
-    abandons_records: bool = False
+    membership: Signed
 
     def is_refusal_final(self, error: BaseException) -> bool:
         return not isinstance(error, PermissionDeniedError)
@@ -284,26 +312,28 @@ class Session(msgspec.Struct, frozen=True):
     """A session number, which fences all earlier ones, and the owner's latest receipt."""
 
     number: Count
-    receipt: Signed | None
-    receipt_sequence: Count
-    # The runs that await the owner's answer.
+    generation: Count
+    # "confirmed" once the owner has sent a complete Report in this generation.
+    copy_state: CopyState
+    receipt: Signed | None = None
+    receipt_sequence: Count = 0
+    # The running and interrupted runs that await the owner's answer.
     open_run_ids: list[Name] = []
-    # True until the owner has sent a complete report since the hub may have lost its log.
-    needs_sync: bool = False
-    # The runs that have accepted, or may accept, the owner's claim and lack its partial.
-    undelivered_run_ids: list[Name] = []
-    # The hub's revocation list, if it has one.
-    revocation_list: bytes | None = None
-    # Whether the hub knows that it has lost part of its history, and is collecting it.
-    is_recovering: bool = False
 
 
 class OpenSession(Call[Session], frozen=True):
     """The first call of an owner's leader. nonce makes a repeated call return the same session."""
 
     nonce: bytes
-    # Whether a change awaits its receipt. A removed owner then gets a session, without runs.
-    has_changes: bool = False
+
+
+class ExchangeNetworkRecords(Call[NetworkRecords], frozen=True):
+    """The second call of every session. The reply is the union of records and the hub's own."""
+
+    session: Count
+    records: NetworkRecords
+    # True if the hub's copy of the ledger lacks a position that the hub has acknowledged.
+    is_history_lost: bool = False
 
 
 class ListReceipts(Call[list[tuple[Count, Signed]]], frozen=True):
@@ -312,31 +342,37 @@ class ListReceipts(Call[list[tuple[Count, Signed]]], frozen=True):
     last_sequence: Count
 
 
-class ListUndeliveredRuns(Call[list[Signed]], frozen=True):
-    """List the runs that have accepted the owner's claim and lack its partial."""
-
-
 class OpenRun(msgspec.Struct, frozen=True, array_like=True):
     """A run that awaits the owner's answer."""
 
     sequence: Count
     remaining_seconds: float
     run: Signed
-    exclusions: Exclusions = ()
+
+
+class Cancellation(msgspec.Struct, frozen=True, array_like=True):
+    """Asks a hospital to veto a request for one dataset, unless it has decided it."""
+
+    request_id: Name
+    dataset: Name
+    cause: CancellationCause
 
 
 class Work(msgspec.Struct, frozen=True, array_like=True):
     """The reply to PullWork. waited_seconds is the time that the call spent at the hub."""
 
     runs: list[OpenRun]
-    # For the owner to commit and report, oldest first.
-    outcomes: list[OutcomeEntry]
-    last_outcome_sequence: Count
     waited_seconds: float
     # Unix time.
     clock: float
-    # Set if the hub has a newer list than the owner.
-    revocation_list: bytes | None
+    # Every reply repeats these, until the hub has the dataset's vote.
+    cancellations: list[Cancellation] = []
+    # The (sequence, id) of recently integrated requests, which the owner may fetch in advance.
+    integrations: list[tuple[Count, Name]] = []
+    # The final runs that lack the owner's partial, repeated until ReturnRecords answers them.
+    missing_run_ids: list[Name] = []
+    # Set if the digest of the hub's records is not that of the call.
+    network_records: NetworkRecords | None = None
     # The replica that the owner should use, if any.
     preferred_address: str = ""
     # The sequence that runs follow. Above the owner's cursor, it shows that a reply is missing.
@@ -350,8 +386,9 @@ class PullWork(Call[Work], frozen=True):
     """
 
     run_sequence: Count
-    outcome_sequence: Count
-    revocation_number: Count
+    integration_sequence: Count
+    # NetworkRecords.compute_digest of the records that the owner has received.
+    records_digest: Digest
     # Without runs, the reply comes after this long at the latest.
     wait_seconds: Annotated[float, msgspec.Meta(ge=0.01, le=MAX_WAIT_SECONDS)] = (
         DEFAULT_PULL_WAIT_SECONDS
@@ -375,97 +412,85 @@ class GetIntegration(Call[Integration], frozen=True):
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True):
-    """An owner's answer to a run: a decline if it has a reason, and otherwise a claim.
+    """An owner's answer to a run: a claim with partial, or a decline with decline_reason.
 
-    partial is the encoded, signed PartialDocument. Strict release first claims without it.
-    A query only asks for the verdict, and changes nothing.
+    With neither it is a query, which only asks for the verdict.
     """
 
     run_id: Name
     decline_reason: Annotated[str, msgspec.Meta(pattern=r"^[a-z_]{0,40}\Z")] = ""
+    # The encoded, signed PartialDocument, its commitment, and the publication that it read.
     partial: bytes = b""
-    is_query: bool = False
-    # Whether an earlier message may have carried the envelope.
-    may_have_left: bool = False
+    commitment: Digest = b""
+    publication_id: Annotated[str, msgspec.Meta(max_length=64)] = ""
     # The hub drops it. An owner measures its link with it.
     padding: bytes = b""
-    # Whether the debit of a query is settled, so that some history has accepted its strict claim.
-    is_settled: bool = False
-
-
-class ReturnedPartial(msgspec.Struct, frozen=True, array_like=True):
-    """An encoded, signed partial whose claim the hub has accepted, with its signed run."""
-
-    run: Signed
-    held_at: Count
-    partial: bytes
-    exclusions: Exclusions = ()
-
-
-class GetDeliveredPartial(Call[ReturnedPartial | None], frozen=True):
-    """Return the caller's own partial of a run, or None if the run has none."""
-
-    run_id: Name
-    # The reply has only this slice of the partial.
-    offset: Count = 0
-    max_byte_count: Count = 2**31
-
-
-class LostRecords(msgspec.Struct, frozen=True, array_like=True):
-    """What an owner returns to a hub that may have lost part of its history."""
-
-    # True if the hub lacks a receipt or a verdict that it has acknowledged.
-    is_history_lost: bool = False
-    # Decided or integrated requests, each with the time of that entry.
-    requests: tuple[tuple[Signed, Count], ...] = ()
-    partials: tuple[ReturnedPartial, ...] = ()
-    # Every hospital's endorsed approval of the integrated requests.
-    endorsements: tuple[Signed, ...] = ()
-    # True if partials are of settled strict debits, whose delivery the hub has not confirmed.
-    is_unconfirmed: bool = False
 
 
 class Outcome(enum.IntEnum):
-    """The hub's committed verdict on an owner's first answer to a run."""
+    """The hub's committed verdict on an owner's part in a run."""
 
+    # This generation has committed the owner's partial, or a closure lists it.
     ACCEPTED = 1
+    # The run excludes the owner.
     REFUSED = 2
-    UNKNOWN_RUN = 3
-    # For a query: the run awaits the owner's answer or delivery.
+    # The run is interrupted or unknown, so there is no verdict, even if the hub has the partial.
+    INTERRUPTED = 3
+    # The run awaits the owner's answer. An unsynced owner's claim gets this too.
     OPEN = 4
-    # The hub cannot tell yet. The owner sends no envelope, and asks again.
-    UNDECIDED = 5
-    # For a query: an UNDECIDED claim has been accepted, and the run awaits its envelope.
-    UNDELIVERED = 6
 
 
 class Report(Call[list[Outcome]], frozen=True):
     """Everything that an owner has to tell the hub. The reply is parallel to answers.
 
-    A session that is not the owner's latest gets ConflictError, and nothing is applied. A removed
-    hospital gets a session only to sync. Otherwise it may send only queries, with session 0.
+    A session that is not the owner's latest gets ConflictError, and nothing is applied.
     """
 
     session: Count
+    # Counts a session's reports from 1. Of a repeated one, only the answers apply.
+    number: Count = 0
     receipt: Signed | None = None
-    receipt_position: Count = 0
+    # That of the receipt's first record. A sync replaces the votes from this position on.
+    first_position: Count = 0
+    # Every decision among the receipt's records, and the (position, content) of every veto.
     endorsements: list[Signed] = []
+    vetoes: list[tuple[Count, Cancellation]] = []
     answers: list[Answer] = []
     schemas: dict[Name, Schema] = {}
     budgets: list[BudgetStatus] = []
-    # Counts a session's reports from 1.
-    number: Count = 0
-    # The outcomes among the receipt's records.
-    outcomes: list[OutcomeEntry] = []
-    # Whether each debit of the receipt or of Session.undelivered_run_ids that the owner has stopped
-    # claiming was accepted, by run id. The hub knows all of these unless it has lost its log.
-    verdicts: dict[Name, bool] = {}
-    # True if the session has now told every record and every debit that awaits the hub.
+    # True ends a sync: the hub now has every record.
     is_complete: bool = False
-    # The ledger position of each of outcomes, which orders them among endorsements.
-    outcome_positions: list[Count] = []
-    # Until is_complete, in a session that needs a sync: the request id of each debit in the
-    # receipt, by run id. A run that the hub has lost still counts toward max_runs.
-    request_ids: dict[Name, Name] = {}
-    # A session that needs a sync sends these first, in reports with the number 0.
-    lost_records: LostRecords = LostRecords()
+    # With is_complete: the hash of the ledger's first record.
+    ledger_origin: Digest = b""
+    # NetworkRecords.compute_digest of the records that the owner has committed.
+    records_digest: Digest = b""
+
+
+class ReturnedRequest(msgspec.Struct, frozen=True, array_like=True):
+    """A signed request. endorsements has every dataset's approval if it is integrated."""
+
+    request: Signed
+    submitted_at: Count
+    endorsements: list[Signed] = []
+
+
+class ReturnRecords(Call[None], frozen=True):
+    """Give the hub signed records that it may lack. It skips those that it cannot verify.
+
+    A run's request must be in the same call or an earlier one.
+    """
+
+    requests: list[ReturnedRequest] = []
+    runs: list[RunRecord] = []
+    # Those of Work.missing_run_ids whose partial the owner cannot return.
+    lost_run_ids: list[Name] = []
+
+
+class FetchRunRecords(Call[list[RunRecord | None]], frozen=True):
+    """Read the records of a prefix of run_ids. with_partials adds the caller's own partial.
+
+    An item is None for an unknown run. A run that is not final for the caller has no closure.
+    """
+
+    run_ids: Annotated[list[Name], msgspec.Meta(max_length=1000)]
+    with_partials: bool = False

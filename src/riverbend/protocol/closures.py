@@ -1,0 +1,67 @@
+"""Closures: the signed statements of how runs ended, which any holder can return to the hub."""
+
+import hashlib
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+
+from riverbend.protocol.documents import Document, RunDocument
+from riverbend.protocol.encoding import Count, Name, Signed, decode
+from riverbend.system.errors import PermissionDeniedError
+
+# An owner's answer to a run is one of these, or the reason for its exclusion.
+PENDING, DELIVERED = "pending", "delivered"
+FinalRunState = Literal["complete", "incomplete", "failed"]
+
+
+def derive_final_state(answers: Sequence[str]) -> FinalRunState:
+    """Return the state of a run that has closed with answers."""
+    if (delivered_count := answers.count(DELIVERED)) == len(answers):
+        return "complete"
+    return "incomplete" if delivered_count else "failed"
+
+
+class ClosureDocument(Document, frozen=True, kw_only=True):
+    """How one generation of the hub closed a run. The lists are parallel to the run's datasets.
+
+    Generation 0 has the runs that closed before state format 4, without commitments and
+    publication ids.
+    """
+
+    run_id: Name
+    generation: Count
+    # The SHA-256 of the whole encoded RunDocument, as in PartialDocument.
+    run_digest: bytes
+    admitted_at: Count
+    is_resumed: bool
+    answers: list[Name]
+    # Each PartialDocument.commitment, which a recomputed partial matches too. Empty if excluded.
+    commitments: list[bytes]
+    # Empty if excluded.
+    publication_ids: list[str]
+
+
+def decode_closure(closure: Signed, run: Signed) -> ClosureDocument:
+    """Return the document of closure if it closes exactly run. No signature is checked."""
+    document, run_document = (
+        decode(closure.payload, ClosureDocument),
+        decode(run.payload, RunDocument),
+    )
+    lists = (document.answers, document.commitments, document.publication_ids)
+    if (
+        document.run_digest != hashlib.sha256(run.payload).digest()
+        or document.run_id != run_document.compute_id()
+        or any(len(items) != len(run_document.datasets) for items in lists)
+    ):
+        raise PermissionDeniedError(f"the closure is not that of run {run_document.compute_id()}")
+    return document
+
+
+class RunRecord(msgspec.Struct, frozen=True, array_like=True):
+    """What a researcher or a hospital keeps of a run."""
+
+    run: Signed
+    closure: Signed | None = None
+    # The encoded, signed partials that the holder has, in any order.
+    partials: list[bytes] = []
