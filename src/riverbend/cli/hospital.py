@@ -16,17 +16,11 @@ hospital_argument = click.argument("name", metavar="NAME", help="Such as hospita
 
 @command.command("remove")
 @hospital_argument
-@click.option(
-    "--abandon-records",
-    is_flag=True,
-    help="Stop waiting for the hospital after a restore of the hub. What only its ledger records "
-    "of the time since the backup is given up.",
-)
 @profile_option
-def remove_hospital(name: str, abandon_records: bool, profile: Path) -> None:
+def remove_hospital(name: str, profile: Path) -> None:
     """Unlist a hospital's datasets and exclude it from new runs, as the consortium's admin."""
     with connect(profile) as client, show_progress("Calling the hub"):
-        client.set_hospital_removed(name, abandon_records=abandon_records)
+        client.set_hospital_removed(name)
     print_text(f"{name} is removed. Its certificates are valid until they are revoked.")
 
 

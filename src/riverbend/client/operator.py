@@ -186,11 +186,6 @@ class OperatorClient(BaseClient):
         """Distribute the CA's revocation list to every node."""
         await self.call_hub(hub_calls.PublishRevocations(read_file(Path(path))))
 
-    async def set_hospital_removed(
-        self, hospital: str, is_removed: bool = True, *, abandon_records: bool = False
-    ) -> None:
-        """Unlist a hospital's datasets and exclude it from new runs, or admit it again.
-
-        abandon_records makes the hub stop waiting for what a removed hospital's ledger may hold.
-        """
-        await change_membership(self.call_hub, hospital, is_removed, abandon_records)
+    async def set_hospital_removed(self, hospital: str, is_removed: bool = True) -> None:
+        """Unlist a hospital's datasets and exclude it from new runs, or admit it again."""
+        await change_membership(self.call_hub, self.credentials, hospital, is_removed)

@@ -110,6 +110,8 @@ class Profile(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     owner_addresses: list[str] = []
     # A researcher's X25519 private key, which opens partials.
     partial_key: str = ""
+    # For a researcher's copies of her results. The default is NAME.results, beside partial_key.
+    result_directory: str = ""
     proxy: str = ""
 
 
@@ -118,6 +120,7 @@ _PATH_FIELDS = (
     "certificate",
     "private_key",
     "partial_key",
+    "result_directory",
     "data_directory",
     "witness_directory",
 )

@@ -1,0 +1,67 @@
+"""A researcher's own copies of her final runs, which outlive any loss at the hub."""
+
+import contextlib
+import hashlib
+import logging
+import os
+import tempfile
+from pathlib import Path
+from typing import TypeVar
+
+from riverbend.protocol.closures import RunRecord
+from riverbend.protocol.encoding import Signed, decode, encode
+
+_logger = logging.getLogger(__name__)
+_Value = TypeVar("_Value")
+# A file is this header with the format version, the SHA-256 of the rest, and the encoded value.
+_HEADER = b"RBRESULT" + (1).to_bytes(4)
+_CONTENT_OFFSET = len(_HEADER) + hashlib.sha256().digest_size
+
+
+class ResultStore:
+    """One file for each run and each request. The partials in them stay sealed.
+
+    These are copies, so a file that cannot be written or read counts as absent, and none is synced.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+
+    def load_record(self, run_id: str) -> RunRecord | None:
+        """Return the run with its closure, and with its partials if its result was read."""
+        return self._load_file(f"{run_id}.run", RunRecord)
+
+    def save_record(self, run_id: str, record: RunRecord) -> None:
+        """Store a record whose closure has been verified."""
+        self._save_file(f"{run_id}.run", record)
+
+    def load_request(self, request_id: str) -> Signed | None:
+        """Return the signed RequestDocument of a stored run."""
+        return self._load_file(f"{request_id}.request", Signed)
+
+    def save_request(self, request_id: str, request: Signed) -> None:
+        """Store a signed RequestDocument, unless it has a file."""
+        if not os.path.exists(self._directory / (file_name := f"{request_id}.request")):
+            self._save_file(file_name, request)
+
+    def _load_file(self, file_name: str, value_type: type[_Value]) -> _Value | None:
+        path = self._directory / file_name
+        with contextlib.suppress(OSError):
+            data = path.read_bytes()
+            content = data[_CONTENT_OFFSET:]
+            if data[:_CONTENT_OFFSET] == _HEADER + hashlib.sha256(content).digest():
+                return decode(content, value_type)
+        return None
+
+    def _save_file(self, file_name: str, value: object) -> None:
+        content, temporary_name = encode(value), ""
+        try:
+            self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            descriptor, temporary_name = tempfile.mkstemp(".tmp", ".", self._directory)
+            with open(descriptor, "wb") as file:
+                file.writelines((_HEADER, hashlib.sha256(content).digest(), content))
+            os.replace(temporary_name, self._directory / file_name)
+        except OSError as error:
+            _logger.info("cannot store %s in %s: %s", file_name, self._directory, error.strerror)
+            with contextlib.suppress(OSError):
+                os.unlink(temporary_name)
