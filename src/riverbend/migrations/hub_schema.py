@@ -8,8 +8,11 @@ CREATE TABLE blobs (
 CREATE TABLE erasures (
     blob_id INTEGER, offset INTEGER, length INTEGER, PRIMARY KEY (blob_id, offset)
 ) WITHOUT ROWID;
+-- record is an OwnerRecord.
 CREATE TABLE owners (name TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
 CREATE TABLE removed_owners (name TEXT PRIMARY KEY);
+-- document is the Signed MembershipDocument in force. A migrated one has only its payload.
+CREATE TABLE memberships (owner TEXT PRIMARY KEY, document BLOB) WITHOUT ROWID;
 CREATE TABLE datasets (name TEXT PRIMARY KEY, owner TEXT, schema BLOB);
 CREATE TABLE budgets (dataset TEXT PRIMARY KEY, budget BLOB);
 CREATE TABLE receipts (sequence INTEGER PRIMARY KEY AUTOINCREMENT, owner TEXT, item BLOB);
@@ -17,75 +20,50 @@ CREATE INDEX recent_receipts_by_owner ON receipts (owner, sequence);
 CREATE TABLE receipt_pages (
     owner TEXT, sequence INTEGER, item BLOB, PRIMARY KEY (owner, sequence)
 ) WITHOUT ROWID;
-CREATE TABLE notices (
-    sequence INTEGER PRIMARY KEY AUTOINCREMENT, owner TEXT, subject_id TEXT, entry BLOB,
-    UNIQUE (subject_id, owner)
-);
-CREATE INDEX notices_by_owner ON notices (owner, sequence);
 CREATE TABLE refused_attempts (id BLOB PRIMARY KEY) WITHOUT ROWID;
+-- cancellation is a CancellationCause while undecided hospitals are asked for a veto.
 CREATE TABLE requests (
     sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, title TEXT, author TEXT, state TEXT,
     epsilon INTEGER, max_runs INTEGER, run_count INTEGER, dataset_count INTEGER,
-    approval_count INTEGER, submitted_at INTEGER
+    submitted_at INTEGER, cancellation TEXT
 );
 CREATE INDEX pending_requests ON requests (sequence) WHERE state = 'pending';
+CREATE INDEX cancelled_requests ON requests (sequence) WHERE cancellation NOT NULL;
 CREATE TABLE request_documents (sequence INTEGER PRIMARY KEY, document BLOB);
+CREATE TABLE runners (request INTEGER, name TEXT, PRIMARY KEY (request, name)) WITHOUT ROWID;
+-- An owner and a DecisionRecord, in ledger order by rowid. No sync deletes one at position 0.
+CREATE TABLE decision_records (
+    owner TEXT, request_id TEXT, dataset TEXT, kind TEXT, position INTEGER, data_owner TEXT,
+    reason TEXT, endorsement BLOB, UNIQUE (request_id, dataset, kind)
+);
+CREATE INDEX decision_records_by_owner ON decision_records (owner, position);
+-- Derived from decision_records. vote is NULL, approved, rejected or withdrawn.
 CREATE TABLE decisions (
-    request INTEGER, owner TEXT, dataset TEXT, state TEXT, data_owner TEXT, reason TEXT,
+    request INTEGER, owner TEXT, dataset TEXT, state TEXT, data_owner TEXT, reason TEXT, vote TEXT,
     PRIMARY KEY (request, owner)
 ) WITHOUT ROWID;
 CREATE INDEX decisions_by_owner ON decisions (owner, request);
 CREATE INDEX revoked_decisions ON decisions (request) WHERE state = 'revoked';
-CREATE INDEX rejected_decisions ON decisions (request) WHERE state = 'rejected';
-CREATE TABLE endorsements (
-    request INTEGER, owner TEXT, endorsement BLOB, UNIQUE (request, owner)
-);
 CREATE TABLE tentative_outcomes (request_id TEXT PRIMARY KEY, outcome TEXT) WITHOUT ROWID;
-CREATE TABLE recovered_outcomes (request_id TEXT PRIMARY KEY, was_lost INTEGER) WITHOUT ROWID;
-CREATE TABLE deferred_reports (
-    sequence INTEGER PRIMARY KEY, request_id TEXT, owner TEXT, endorsement BLOB, outcome TEXT
-);
-CREATE INDEX deferred_reports_by_request ON deferred_reports (request_id);
+-- The order of integrations, by which hospitals fetch recent ones in advance.
+CREATE TABLE integrations (number INTEGER PRIMARY KEY, request INTEGER);
+-- An attempt is named by its Run.sequence. sequence is that of the first attempt.
 CREATE TABLE runs (
     sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, researcher TEXT, request INTEGER,
-    fingerprint BLOB
+    fingerprint BLOB, shown_attempt INTEGER
 );
 CREATE INDEX all_runs_by_researcher ON runs (researcher, sequence);
-CREATE TABLE final_runs (
-    sequence INTEGER PRIMARY KEY, state TEXT, blob_id INTEGER, offset INTEGER, length INTEGER,
-    refused_owners BLOB
+-- Each final attempt, for good. run is its runs.sequence, and contributors an encoded list of
+-- owners. Its Run is in run_records, or at the location in an archive, or else lost.
+CREATE TABLE closures (
+    attempt INTEGER PRIMARY KEY, run INTEGER, generation INTEGER, contributors BLOB,
+    is_archivable INTEGER, blob_id INTEGER, offset INTEGER, length INTEGER
 );
-CREATE TABLE run_records (sequence INTEGER PRIMARY KEY, record BLOB);
+CREATE INDEX closures_by_run ON closures (run);
+CREATE INDEX archivable_closures ON closures (attempt) WHERE is_archivable;
+CREATE TABLE run_records (attempt INTEGER PRIMARY KEY, record BLOB);
+-- The answers since the records of running attempts were written.
 CREATE TABLE answer_batches (id INTEGER PRIMARY KEY, answers BLOB);
-CREATE TABLE lost_runs (id TEXT PRIMARY KEY) WITHOUT ROWID;
-CREATE TABLE lost_verdicts (
-    run_id TEXT, owner TEXT, is_accepted INTEGER, PRIMARY KEY (run_id, owner)
-) WITHOUT ROWID;
-CREATE TABLE membership_changes (owner TEXT PRIMARY KEY, record BLOB);
-CREATE TABLE recovery_changes (
-    owner TEXT, number INTEGER, is_removed INTEGER, admin BLOB, PRIMARY KEY (owner, number)
-);
-CREATE TABLE lost_admissions (
-    request_id TEXT, run_id TEXT, PRIMARY KEY (request_id, run_id)
-) WITHOUT ROWID;
-CREATE TABLE earlier_outcomes (request_id TEXT PRIMARY KEY, outcome TEXT);
-CREATE TABLE returned_endorsements (
-    request_id TEXT, owner TEXT, endorsement BLOB, PRIMARY KEY (request_id, owner)
-);
-CREATE TABLE runners (request INTEGER, name TEXT, PRIMARY KEY (request, name)) WITHOUT ROWID;
-CREATE TABLE expiry_stamps (machine TEXT PRIMARY KEY, stamps BLOB);
-CREATE TABLE returned_runs (id TEXT PRIMARY KEY, admitted_at INTEGER, admission BLOB);
-CREATE TABLE returned_answers (
-    run_id TEXT, owner TEXT, certainty INTEGER, answer TEXT, item BLOB, UNIQUE (run_id, owner,
-    certainty, answer)
-);
-CREATE TABLE deferred_declines (
-    run_id TEXT, owner TEXT, reason TEXT, PRIMARY KEY (run_id, owner)
-) WITHOUT ROWID;
-CREATE TABLE deferred_claims (
-    run_id TEXT, owner TEXT, PRIMARY KEY (run_id, owner)
-) WITHOUT ROWID;
-CREATE TABLE unconfirmed_removals (
-    owner TEXT, run_id TEXT, PRIMARY KEY (owner, run_id)
-) WITHOUT ROWID;
+-- The delivered partials that the hub has lost, and asks their owners for.
+CREATE TABLE missing_partials (owner TEXT, run_id TEXT, PRIMARY KEY (owner, run_id)) WITHOUT ROWID;
 """

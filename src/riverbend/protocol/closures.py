@@ -22,11 +22,16 @@ def derive_final_state(answers: Sequence[str]) -> FinalRunState:
     return "incomplete" if delivered_count else "failed"
 
 
+def matches_commitment(listed: bytes, commitment: bytes) -> bool:
+    """Return whether a contributor's item of ClosureDocument.commitments allows commitment."""
+    # The hub has no commitment of a partial that it accepted before state format 4.
+    return listed in (b"", commitment)
+
+
 class ClosureDocument(Document, frozen=True, kw_only=True):
     """How one generation of the hub closed a run. The lists are parallel to the run's datasets.
 
-    Generation 0 has the runs that closed before state format 4, without commitments and
-    publication ids.
+    Generation 0 has the runs that closed before state format 4.
     """
 
     run_id: Name
@@ -65,3 +70,5 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True):
     closure: Signed | None = None
     # The encoded, signed partials that the holder has, in any order.
     partials: list[bytes] = []
+    # In a hospital's record without a closure: the Answer.publication_id of its partial.
+    publication_id: str = ""

@@ -371,7 +371,7 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     integrations: list[tuple[Count, Name]] = []
     # The final runs that lack the owner's partial, repeated until ReturnRecords answers them.
     missing_run_ids: list[Name] = []
-    # Set if the digest of the hub's records is not that of the call.
+    # Set if its version is above the call's records_version.
     network_records: NetworkRecords | None = None
     # The replica that the owner should use, if any.
     preferred_address: str = ""
@@ -387,8 +387,8 @@ class PullWork(Call[Work], frozen=True):
 
     run_sequence: Count
     integration_sequence: Count
-    # NetworkRecords.compute_digest of the records that the owner has received.
-    records_digest: Digest
+    # The highest NetworkRecords.version that the session has received.
+    records_version: Count
     # Without runs, the reply comes after this long at the latest.
     wait_seconds: Annotated[float, msgspec.Meta(ge=0.01, le=MAX_WAIT_SECONDS)] = (
         DEFAULT_PULL_WAIT_SECONDS
@@ -462,8 +462,8 @@ class Report(Call[list[Outcome]], frozen=True):
     is_complete: bool = False
     # With is_complete: the hash of the ledger's first record.
     ledger_origin: Digest = b""
-    # NetworkRecords.compute_digest of the records that the owner has committed.
-    records_digest: Digest = b""
+    # The NetworkRecords.version that the owner has committed in this session.
+    records_version: Count = 0
 
 
 class ReturnedRequest(msgspec.Struct, frozen=True, array_like=True):

@@ -1,11 +1,9 @@
 """The facts about the whole network, of which every hospital keeps a copy for the hub."""
 
-import hashlib
-
 import msgspec
 
 from riverbend.protocol.documents import Document
-from riverbend.protocol.encoding import Count, Name, Signed, encode
+from riverbend.protocol.encoding import Count, Name, Signed
 
 
 class MembershipDocument(Document, frozen=True, kw_only=True):
@@ -19,13 +17,11 @@ class MembershipDocument(Document, frozen=True, kw_only=True):
 class NetworkRecords(msgspec.Struct, frozen=True):
     """A hospital stores these as it gets them, and only the hub merges them."""
 
+    # Increases with each change. Only the versions that one session has seen are comparable.
+    version: Count = 0
     # PEM certificate revocation lists. Empty if there are none.
     revocation_list: bytes = b""
     # The signed MembershipDocument in force for each hospital that has one.
     memberships: list[Signed] = []
     # Each known hospital, with every Report.ledger_origin that it has had.
     roster: dict[Name, list[bytes]] = {}
-
-    def compute_digest(self) -> bytes:
-        """Return the hash by which a hospital names the records that it has."""
-        return hashlib.sha256(encode(self)).digest()[:16]

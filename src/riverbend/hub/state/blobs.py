@@ -10,16 +10,6 @@ from riverbend.node.store import Store
 from riverbend.protocol.encoding import decode, encode
 from riverbend.system.errors import UnavailableError
 
-TABLES = """
-CREATE TABLE stores (name TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
-CREATE TABLE blobs (
-    id INTEGER PRIMARY KEY, byte_count INTEGER, store_names TEXT, reference_count INTEGER
-);
-CREATE TABLE erasures (
-    blob_id INTEGER, offset INTEGER, length INTEGER, PRIMARY KEY (blob_id, offset)
-) WITHOUT ROWID;
-"""
-
 
 class StoreRecord(msgspec.Struct, array_like=True):
     """A machine's current StoreSession nonce and incarnation, and the number of its last batch."""
@@ -72,7 +62,6 @@ class BlobTable:
 
     def count_batch(self, session: StoreSession, number: int) -> None:
         """Refuse a repeated batch, which could reference items that the first one had erased."""
-        self.check_session(session)
         record = self.get_store(session.name)
         if number <= record.batch_number:
             raise UnavailableError(f"batch {number} of {session.name} is repeated or overtaken")
@@ -96,9 +85,7 @@ class BlobTable:
         if blob.start_offset and blob.start_offset != self._get_size(blob.id):
             raise UnavailableError(f"blob {blob.id:016x} does not end at {blob.start_offset}")
 
-    def add_blob(
-        self, blob: StoredBlob, reference_count: int, erasures: Iterable[Extent] = ()
-    ) -> None:
+    def add_blob(self, blob: StoredBlob, reference_count: int) -> None:
         """Register a chunk, except a first one that nothing references. The stores delete that."""
         if reference_count or blob.start_offset:
             self._store.execute(
@@ -107,9 +94,14 @@ class BlobTable:
                 " CASE WHEN instr(store_names, ?3) THEN store_names ELSE store_names || ?3 END",
                 (blob.id, blob.byte_count, f"/{'/'.join(blob.store_names)}/", reference_count),
             )
-            for extent in erasures:
+
+    def erase_items(self, items: Iterable[Item | None]) -> None:
+        """Release each extent among items, and make the stores overwrite it."""
+        for item in items:
+            if isinstance(item, Extent):
                 query = "INSERT OR IGNORE INTO erasures VALUES (?, ?, ?)"
-                self._store.execute(query, msgspec.structs.astuple(extent))
+                self._store.execute(query, msgspec.structs.astuple(item))
+                self.release_items([item])
 
     def release_references(self, counts: Mapping[int, int]) -> None:
         """Subtract counts, which is keyed by blob id."""
@@ -144,9 +136,9 @@ class BlobTable:
         """Unregister a blob's items from offset to end_offset, and return whether that is new."""
         if end_offset >= self._get_size(blob_id):
             return self.truncate_blob(blob_id, offset)
-        query = "INSERT OR IGNORE INTO erasures VALUES (?, ?, ?)"
+        query = "INSERT OR IGNORE INTO erasures VALUES (?, ?, ?) RETURNING 1"
         length = end_offset - offset - ITEM_HEADER.size
-        return length >= 0 and self._store.execute(query, (blob_id, offset, length)).rowcount > 0
+        return length >= 0 and any(self._store.execute(query, (blob_id, offset, length)).fetchall())
 
     def list_blobs(self, store_name: str) -> list[tuple[int, int, bool]]:
         """Return each blob's id and byte count, and whether it was written to store_name."""

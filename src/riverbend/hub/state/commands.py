@@ -3,12 +3,12 @@
 import msgspec
 
 from riverbend.hub.blobs.format import Extent, Item
-from riverbend.hub.state.rules import LEGACY_RULES_VERSION
+from riverbend.hub.state.run import ClockReading, Run
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Count, Name, Signed, encode
 from riverbend.protocol.hub_calls import Report
-from riverbend.transport.identity import Identity
+from riverbend.transport.identity import Identity, RevocationList
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -20,6 +20,12 @@ class StoreSession(_Record, frozen=True):
 
     name: Name
     nonce: Count
+
+
+class FencedCommand(Command, frozen=True):
+    """A command that is refused once store has ended, and so in any other generation."""
+
+    store: StoreSession
 
 
 class StoredBlob(_Record, frozen=True):
@@ -73,77 +79,97 @@ class Admission(_Record, frozen=True):
         )
 
 
-class LoggedReport(_Record, frozen=True):
+class LoggedReport(_Record, frozen=True, tag=1):
     """A report without its receipt and partials. partials is parallel to report.answers."""
 
     owner: Name
     report: Report
     receipt: Item | None
     partials: list[Item | None]
-    # Parallel to report.returned_partials.
-    returned_partials: list[Item] = []
+
+    def list_items(self) -> list[Item | None]:
+        """Return everything that may be in a blob."""
+        return [self.receipt, *self.partials]
+
+
+class ReturnedRun(_Record, frozen=True):
+    """A verified RunRecord, as a final or an interrupted attempt."""
+
+    run: Run
+    request_id: Name
+    fingerprint: bytes
+    # Whether the certificate that signed run.closure has been revoked.
+    is_signer_revoked: bool = False
+
+
+class LoggedReturn(_Record, frozen=True, tag=2):
+    """The runs of a ReturnRecords or a ReturnResult. holder is the hospital, if it is one."""
+
+    holder: str
+    runs: list[ReturnedRun]
+    lost_run_ids: list[Name] = []
+
+    def list_items(self) -> list[Item | None]:
+        """Return everything that may be in a blob."""
+        return [item for returned in self.runs for item in returned.run.partials]
 
 
 class ReportGroup(_Record, frozen=True):
     """Reports whose extents are all in blob."""
 
     blob: StoredBlob | None
-    reports: list[LoggedReport]
+    reports: list[LoggedReport | LoggedReturn]
 
 
-class ApplyBatch(Command, frozen=True):
+class ApplyBatch(FencedCommand, frozen=True):
     """What one machine has collected. It is refused unless number exceeds that of its last."""
 
-    store: StoreSession
     number: Count
     # The runs whose deadline has passed. They come first, so that no late claim overtakes them.
     expired_run_ids: list[Name] = []
-    # The expired runs for which no witness has answered in time.
-    closed_run_ids: list[Name] = []
     admissions: list[Admission] = []
     # Each is an encoded ReportGroup.
     report_groups: list[bytes] = []
+    clock: ClockReading = ClockReading()
+
+
+class ConfirmOutcomes(FencedCommand, frozen=True):
+    """Make closes and tentative outcomes final, which the proposer knows to be committed."""
+
+    # (run id, signed ClosureDocument)
+    closures: list[tuple[Name, Signed]]
+    request_ids: list[Name]
 
 
 class OpenStore(Command, frozen=True):
-    """Replace a store's incarnation, which voids its acknowledgments of unreferenced blobs."""
+    """Replace a store's incarnation, which voids its acknowledgments of unreferenced blobs.
+
+    The first of an epoch starts a generation, whose id is its random incarnation.
+    """
 
     store: StoreSession
     previous_incarnation: Count
     incarnation: Count
-    # That of the proposer; see rules.py.
-    rules_version: Count = LEGACY_RULES_VERSION
 
 
-class ShareDeadlines(Command, frozen=True):
-    """Tell the other replicas one's timers; see deadline_exchange.py and expiry_stamps.py."""
+class ShareDeadlines(FencedCommand, frozen=True):
+    """Tell the other replicas one's timers; see deadline_exchange.py."""
 
-    store: StoreSession
     is_request: bool
-    # Unix milliseconds.
-    sent_at: Count
     # (run sequence, milliseconds)
     remaining_milliseconds: list[tuple[Count, Count]]
 
 
-class EndGracePeriod(Command, frozen=True):
-    """End the time that the hospitals get to reconnect after an epoch begins."""
-
-    store: StoreSession
-
-
 class ArchivedRun(_Record, frozen=True):
-    """The location of an encoded Run, and the owners whose claims it refuses."""
+    """The location of an encoded Run."""
 
     sequence: Count
     record: Extent
-    refused_owners: list[str]
 
 
-class CommitArchive(Command, frozen=True):
+class CommitArchive(FencedCommand, frozen=True):
     """Replace rows by their locations in blob, unless the state's generation has changed."""
 
-    store: StoreSession
     generation: Count
     blob: StoredBlob
     runs: list[ArchivedRun]
@@ -163,66 +189,78 @@ class DropBlob(Command, frozen=True):
 
 
 class AddRequest(Command, frozen=True):
-    """Store a signed RequestDocument as pending."""
+    """Store a signed RequestDocument unless it exists."""
 
     request: Signed
     submitted_at: Count
+    # True if a holder returns it, so that its datasets may be unknown.
+    is_returned: bool = False
+    # Every dataset's approval, if the holder has the request as integrated.
+    endorsements: list[Signed] = []
 
 
 class StartWithdrawal(Command, frozen=True):
-    """Make "withdrawn" the tentative outcome of a pending request."""
+    """Ask the undecided hospitals of a pending request for a veto."""
 
     request_id: Name
 
 
 class StartSession(Command, frozen=True):
-    """Start an owner's session."""
+    """Start a session of leader's hospital."""
 
-    owner: Name
+    leader: Identity
     nonce: bytes
-    has_changes: bool = False
 
 
 class DrawChangeNumber(Command, frozen=True):
-    """Return the number of a new SetOwnerMembership. started_at is in Unix milliseconds."""
+    """Return the number of a new MembershipDocument. started_at is in Unix milliseconds."""
 
     started_at: Count
 
 
-class SetOwnerMembership(Command, frozen=True):
-    """Remove a hospital from the network, or admit it again."""
+class StoreMembership(Command, frozen=True):
+    """Apply the admin's signed MembershipDocument."""
+
+    membership: Signed
+
+
+class EndSyncWindow(FencedCommand, frozen=True):
+    """End the time that the hospitals get to reconnect after a generation starts."""
+
+
+class MergeNetworkRecords(Command, frozen=True):
+    """Add the NetworkRecords that owner has stored, and return the union."""
 
     owner: Name
-    is_removed: bool
-    # True lets a removed hospital deliver its accepted claims until FinishRemoval.
-    awaits_deliveries: bool = False
-    # See membership.py. 0 in the log entries of release 0.2, which apply unconditionally.
-    number: Count = 0
-    # True stops waiting for what a removed hospital may know of a lost history.
-    abandons_records: bool = False
-    admin: Identity | None = None
+    session: Count
+    is_history_lost: bool
+    revocations: RevocationList
+    roster: dict[Name, list[bytes]]
+    memberships: list[Signed]
+    # Those from before state format 4, which have no signature, and revoked admins' removals.
+    unverified_memberships: list[Signed]
 
 
-class FinishRemoval(Command, frozen=True):
-    """End the session of a hospital that is still removed, and refuse its undelivered claims."""
+class ReopenRun(FencedCommand, frozen=True):
+    """Apply a researcher's ResumeRun."""
 
-    owner: Name
-    # That of the removal, which must be the latest. 0 in the log entries of release 0.2.
-    number: Count = 0
+    run_id: Name
+    is_automatic: bool
+    clock: ClockReading = ClockReading()
 
 
+RecoveryCommand = EndSyncWindow | MergeNetworkRecords | ReopenRun | DropBlob
 HubCommand = (
     ApplyBatch
+    | ConfirmOutcomes
     | OpenStore
     | ShareDeadlines
-    | EndGracePeriod
     | CommitArchive
-    | DropBlob
     | AddRequest
     | StartWithdrawal
     | StartSession
     | DrawChangeNumber
-    | SetOwnerMembership
-    | FinishRemoval
+    | StoreMembership
     | StoreRevocations
+    | RecoveryCommand
 )

@@ -1,192 +1,90 @@
-"""The hospitals of the network, with their sessions and datasets."""
+"""The hospitals of the network, with their sessions, memberships and datasets."""
 
-import bisect
 import zlib
 
 import msgspec
 
-from riverbend.hub.state.rules import Rules
 from riverbend.node.store import Store
 from riverbend.protocol.documents import get_owner
-from riverbend.protocol.encoding import decode, encode
-from riverbend.system.errors import ConflictError, UnavailableError
-
-TABLES = """
-CREATE TABLE owners (name TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS removed_owners (name TEXT PRIMARY KEY);
-CREATE TABLE IF NOT EXISTS datasets (name TEXT PRIMARY KEY, owner TEXT, schema BLOB);
-CREATE TABLE IF NOT EXISTS budgets (dataset TEXT PRIMARY KEY, budget BLOB);
-"""
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.hub_calls import CopyState
+from riverbend.protocol.network_records import MembershipDocument, NetworkRecords
+from riverbend.system.errors import ConflictError
+from riverbend.transport.identity import Identity
 
 
 class OwnerRecord(msgspec.Struct, array_like=True):
-    """An owner's latest session."""
+    """An owner's latest session, and the state of the hub's copy of its ledger."""
 
+    copy_state: CopyState = "new"
+    # Every Report.ledger_origin that it has had, sorted.
+    origins: list[bytes] = []
     session: int = 0
     nonce: bytes = b""
     is_open: bool = False
-    # The number of the session's last report. Release 0.1 used its last receipt's position.
+    # The number of the session's last report.
     report_number: int = 0
-    # Whether the owner has reported, in this epoch, all that a lost history could have told it.
-    is_synced: bool = False
-    # False while all of the owner's sessions were opened by release 0.1.
-    is_upgraded: bool = False
-    # Whether the owner was removed before it had synced, so that its ledger may hold outcomes, and
-    # the admin has not abandoned those.
-    is_removed_unsynced: bool = False
+    # The node that opened the session.
+    leader: Identity | None = None
+    # Whether it has returned its NetworkRecords in this generation, and the version that it has
+    # stored since.
+    has_returned_records: bool = False
+    records_version: int = 0
 
 
-def build_abandonment_advice(owner: str) -> str:
-    """Return the end of a refusal that only owner or the admin can lift."""
-    return (
-        f"if it will not return, the admin can run `riverbend hospital remove {owner} "
-        "--abandon-records`"
-    )
+def rank_membership(membership: MembershipDocument) -> tuple[int, bool]:
+    """Return the key by which the highest membership of a hospital wins, in any order."""
+    return membership.number, membership.is_removed
 
 
 class OwnerTable:
-    """records has every owner that has opened a session. Only save_changes stores changes."""
+    """records has every hospital that the hub has heard of. Only save_changes stores those."""
 
-    def __init__(self, store: Store, rules: Rules) -> None:
+    def __init__(self, store: Store) -> None:
         self._store = store
-        self._rules = rules
         rows = store.execute("SELECT name, record FROM owners")
         self.records = {name: decode(record, OwnerRecord) for name, record in rows}
         self.removed_names = {name for (name,) in store.execute("SELECT name FROM removed_owners")}
-        self._are_all_synced = False
+        # The owners that may have records which the hub lacks.
+        self.unsynced_names = {
+            name for name, item in self.records.items() if item.copy_state in ("rebooted", "lost")
+        }
         self.unsaved_names: set[str] = set()
         self._unsaved_budgets: dict[str, object] = {}
-        # True from a known loss of history until no owner is awaited.
-        self.is_recovering = bool(store.get_setting("is_recovering"))
-
-    def set_recovering(self, is_recovering: bool) -> None:
-        """Start or end the wait for every owner's records of a lost history."""
-        self.is_recovering = is_recovering
-        self._store.set_setting("is_recovering", is_recovering)
-
-    def find_recovery_error(self) -> UnavailableError | None:
-        """Return the refusal of whatever the record of an awaited owner could contradict."""
-        if not self.is_recovering:
-            return None
-        names = sorted(self.records, key=lambda name: (not self.is_awaited(name), name))
-        if not names:
-            return UnavailableError("no hospital has connected since the hub lost its history")
-        return UnavailableError(
-            f"{names[0]} has not connected since the hub lost part of its history, and may hold "
-            f"the only record of it; {build_abandonment_advice(names[0])}"
-        )
-
-    def abandon_owner(self, owner: str) -> None:
-        """Stop awaiting a removed owner."""
-        if record := self.records.get(owner):
-            record.is_removed_unsynced = False
-            self.unsaved_names.add(owner)
-
-    def await_owner(self, owner: str) -> None:
-        """Note a hospital that has joined in a lost history, unless it is known."""
-        if owner not in self.records:
-            is_removed = owner in self.removed_names
-            self.records[owner] = OwnerRecord(is_upgraded=True, is_removed_unsynced=is_removed)
-            self._store.set_setting(f"first_withheld_run/{owner}", 1)
-            self._are_all_synced = False
-            self.unsaved_names.add(owner)
-
-    def begin_epoch(self, last_run_sequence: int) -> None:
-        """Make every owner unsynced. It gets no run after last_run_sequence until it syncs."""
-        if not self._rules.is_legacy:
-            self.doubt_upgrades()
-        for name, record in sorted(self.records.items()):
-            if record.is_synced and not self._rules.is_legacy:
-                self._store.set_setting(f"first_withheld_run/{name}", last_run_sequence + 1)
-            record.is_synced = False
-
-    def doubt_upgrades(self) -> None:
-        """Note that an owner of release 0.1 may have been upgraded in a lost history."""
-        self._store.set_setting("are_upgrades_in_doubt", True)
-
-    def may_be_upgraded(self, owner: str) -> bool:
-        """Return False if owner runs release 0.1, and so has told no lost history anything."""
-        return self.records[owner].is_upgraded or bool(
-            self._store.get_setting("are_upgrades_in_doubt")
-        )
-
-    def is_run_withheld(self, owner: str, run_sequence: int) -> bool:
-        """Return whether owner has been unsynced ever since the admission of a run."""
-        if self.has_reported(owner):
-            return False
-        return 0 < self._store.get_setting(f"first_withheld_run/{owner}") <= run_sequence
-
-    def has_reported(self, owner: str) -> bool:
-        """Return whether owner, removed or not, has told all that it knows of earlier epochs."""
-        if self._rules.is_legacy:
-            return self.is_synced(owner)
-        return owner in self.records and self.records[owner].is_synced
-
-    def withhold_later_runs(self, last_run_sequence: int) -> None:
-        """Note what begin_epoch would have, for the owners that release 0.2 has left unsynced."""
-        for name, record in sorted(self.records.items()):
-            if not record.is_synced:
-                self._store.set_setting(f"first_withheld_run/{name}", last_run_sequence + 1)
-
-    def await_removed_owner(self, owner: str) -> None:
-        """Note that owner, if it is removed and unsynced, was a member in a lost history."""
-        if owner in self.removed_names and (record := self.records.get(owner)):
-            record.is_removed_unsynced = not record.is_synced
-            self.unsaved_names.add(owner)
-
-    def mark_synced(self, owner: str) -> None:
-        """Note that owner has sent a complete report."""
-        self.records[owner].is_synced = True
-        self.records[owner].is_removed_unsynced = False
+        self._network_records: NetworkRecords | None = None
 
     def is_synced(self, owner: str) -> bool:
-        """Return whether the hub expects nothing from owner about an earlier epoch."""
+        """Return whether the hub's copy of owner's ledger is confirmed in this generation."""
         record = self.records.get(owner)
-        return bool(record and record.is_synced) or owner in self.removed_names
+        return record is not None and record.copy_state == "confirmed"
 
-    def are_all_synced(self) -> bool:
-        """Return whether is_synced holds for every owner."""
-        self._are_all_synced = self._are_all_synced or all(map(self.is_synced, self.records))
-        return self._are_all_synced
+    def list_members(self) -> list[str]:
+        """Return the hospitals that have joined the network and are not removed."""
+        names = self.records.keys() - self.removed_names
+        return sorted(name for name in names if self.records[name].copy_state != "new")
 
-    def may_know_outcomes(self, owner: str) -> bool:
-        """Return whether the ledger of owner may hold a request's outcome that the hub has lost."""
-        if self.is_awaited(owner):
-            return True
-        is_absent = owner in self.removed_names and not self.has_reported(owner)
-        return is_absent and not self.is_history_known()
+    def set_copy_state(self, owner: str, copy_state: CopyState) -> None:
+        """Set the state of the hub's copy of a ledger, which puts owner on the roster."""
+        assert copy_state != "new"
+        record = self.records.setdefault(owner, OwnerRecord())
+        if record.copy_state == "new":
+            self.advance_records_version()
+        record.copy_state = copy_state
+        self.unsaved_names.add(owner)
+        if copy_state == "confirmed":
+            self.unsynced_names.discard(owner)
+        else:
+            self.unsynced_names.add(owner)
 
-    def is_awaited(self, owner: str) -> bool:
-        """Return whether owner was a member in an earlier epoch, and has not synced since."""
-        if not self._rules.is_legacy and owner in self.records and not self.may_be_upgraded(owner):
-            return False
-        return not self.is_synced(owner) or (
-            owner in self.records and self.records[owner].is_removed_unsynced
-        )
+    def add_origins(self, owner: str, origins: list[bytes]) -> None:
+        """Add origins to the roster's entry of owner."""
+        record = self.records[owner]
+        if new_origins := set(origins) - {b"", *record.origins}:
+            record.origins = sorted(new_origins.union(record.origins))
+            self.unsaved_names.add(owner)
+            self.advance_records_version()
 
-    def is_history_known(self) -> bool:
-        """Return whether every hospital has reported that could witness for a removed one."""
-        return self._rules.is_legacy or (
-            any(map(self.has_reported, self.records))
-            and not any(map(self.is_awaited, self.records))
-        )
-
-    def list_uncertain_owners(self) -> list[str]:
-        """Return the owners whose ledgers may hold decisions that the hub has lost."""
-        if self.are_all_synced() and not self.removed_names:
-            return []
-        names = filter(self.may_be_upgraded, self.records)
-        return [name for name in names if self.may_know_outcomes(name)]
-
-    def has_members(self) -> bool:
-        """Return whether any owner is not removed."""
-        return not self.removed_names.issuperset(self.records)
-
-    def list_successors(self, owners: list[str], count: int) -> list[str]:
-        """Return up to count members outside owners, which follow the first of them by name."""
-        names = sorted(self.records.keys() - self.removed_names - set(owners))
-        start = bisect.bisect(names, owners[0])
-        return (names[start:] + names[:start])[:count]
+    # Sessions
 
     def get_session(self, owner: str, session: int) -> OwnerRecord:
         """Return the record of owner, or raise ConflictError unless session is its open one."""
@@ -195,45 +93,71 @@ class OwnerTable:
             raise ConflictError(f"the hub has lost or ended session {session} of {owner}")
         return record
 
-    def open_session(self, owner: str, nonce: bytes, index: int) -> int:
-        """Return the number of the session with nonce, which ends all earlier ones."""
-        record = self.records.setdefault(owner, OwnerRecord())
-        self._are_all_synced &= record.is_synced
+    def open_session(self, leader: Identity, nonce: bytes, index: int) -> OwnerRecord:
+        """Start the session with nonce of leader's hospital, which ends all earlier ones."""
+        record = self.records.setdefault(leader.group, OwnerRecord())
         if record.nonce != nonce or not record.is_open:
-            # A restored log uses its indexes again.
-            record.session = (zlib.crc32(nonce) >> 11 << 40) + index
+            # A restored log uses its indexes again, and a repeated call its nonce.
+            salt = zlib.crc32(encode((nonce, self._store.get_setting("generation"))))
+            record.session = (salt >> 11 << 40) + index
             record.nonce, record.report_number = nonce, 0
-            record.is_open = record.is_upgraded = True
-            self.unsaved_names.add(owner)
-        return record.session
+            record.leader, record.is_open = leader, True
+            self.unsaved_names.add(leader.group)
+        return record
 
     def end_session(self, owner: str) -> None:
         """Refuse the pulls and reports of owner until it opens another session."""
-        if record := self.records.get(owner):
-            record.is_open = self._are_all_synced = False
-            self.unsaved_names.add(owner)
+        self.records[owner].is_open = False
+        self.unsaved_names.add(owner)
 
-    def set_removed(self, owner: str, is_removed: bool) -> None:
-        """Remove a hospital from the network, or admit it again."""
-        if not (is_removed or self._rules.is_legacy or self.has_members()):
-            # No member could have witnessed an admission in a lost history.
-            for name, item in self.records.items():
-                item.is_removed_unsynced = not item.is_synced
-                self.unsaved_names.add(name)
-        record = self.records.get(owner)
-        if record and is_removed != (owner in self.removed_names):
-            is_unsynced = self.may_be_upgraded(owner) and not record.is_synced
-            record.is_removed_unsynced = is_removed and is_unsynced
-            # A new session repeats the notices that the owner could not witness while removed.
-            record.is_open &= is_removed or self._rules.is_legacy
-            self.unsaved_names.add(owner)
-        if is_removed:
+    # Network records
+
+    def draw_membership_number(self, unix_milliseconds: int) -> int:
+        """Return the number of a new change. The clock orders it after those of a lost history."""
+        number = max(self._store.get_setting("last_change_number") + 1, unix_milliseconds)
+        self._store.set_setting("last_change_number", number)
+        return number
+
+    def merge_membership(self, signed: Signed) -> MembershipDocument:
+        """Put a MembershipDocument in force unless a higher one is, and return the one in force."""
+        membership = decode(signed.payload, MembershipDocument)
+        owner, execute = membership.owner, self._store.execute
+        query = "SELECT document FROM memberships WHERE owner = ?"
+        if encoded := self._store.fetch_value(query, owner):
+            previous = decode(decode(encoded, Signed).payload, MembershipDocument)
+            if rank_membership(previous) >= rank_membership(membership):
+                return previous
+        execute("INSERT OR REPLACE INTO memberships VALUES (?, ?)", (owner, encode(signed)))
+        if membership.is_removed:
             self.removed_names.add(owner)
-            self._store.execute("INSERT OR IGNORE INTO removed_owners VALUES (?)", (owner,))
+            execute("INSERT OR IGNORE INTO removed_owners VALUES (?)", (owner,))
         else:
             self.removed_names.discard(owner)
-            self._are_all_synced = False
-            self._store.execute("DELETE FROM removed_owners WHERE name = ?", (owner,))
+            execute("DELETE FROM removed_owners WHERE name = ?", (owner,))
+        if membership.number > self._store.get_setting("last_change_number"):
+            self._store.set_setting("last_change_number", membership.number)
+        self.advance_records_version()
+        return membership
+
+    def advance_records_version(self) -> None:
+        """Note that the revocation list, a membership or the roster has changed."""
+        self._store.set_setting("records_version", self._store.get_setting("records_version") + 1)
+        self._network_records = None
+
+    def get_network_records(self) -> NetworkRecords:
+        """Return what every hospital stores for the hub."""
+        if self._network_records is None:
+            rows = self._store.execute("SELECT document FROM memberships ORDER BY owner")
+            records = sorted(self.records.items())
+            self._network_records = NetworkRecords(
+                version=self._store.get_setting("records_version"),
+                revocation_list=self._store.revocations.encoded,
+                memberships=[decode(document, Signed) for (document,) in rows],
+                roster={name: item.origins for name, item in records if item.copy_state != "new"},
+            )
+        return self._network_records
+
+    # Datasets
 
     def set_schema(self, dataset: str, schema: object) -> None:
         """Store the Schema of a dataset."""

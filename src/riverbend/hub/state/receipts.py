@@ -5,13 +5,6 @@ from riverbend.hub.state.blobs import BlobTable
 from riverbend.node.store import Store
 from riverbend.protocol.encoding import decode_union, encode
 
-TABLES = """
-CREATE TABLE receipts (sequence INTEGER PRIMARY KEY AUTOINCREMENT, owner TEXT, item BLOB);
-CREATE INDEX recent_receipts_by_owner ON receipts (owner, sequence);
-CREATE TABLE receipt_pages (
-    owner TEXT, sequence INTEGER, item BLOB, PRIMARY KEY (owner, sequence)
-) WITHOUT ROWID;
-"""
 _TABLE_NAMES = ("receipt_pages", "receipts")
 
 

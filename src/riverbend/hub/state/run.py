@@ -1,58 +1,111 @@
-"""A run, as the state, the feed and the archives hold it."""
+"""One attempt at a run, and the table of its transitions.
+
+The normal path is RUNNING, CLOSED, FINAL. Only recovery.py causes the other events.
+"""
 
 import bisect
 import enum
-from typing import Final, Literal
+import hashlib
 
 import msgspec
 
 from riverbend.hub.blobs.format import Item
-from riverbend.protocol.hub_calls import LOST_RESULT_MESSAGE, RunState
-from riverbend.system.errors import ConflictError
-
-PENDING, ACCEPTED, DELIVERED = "pending", "accepted", "delivered"
-# An accepted claim whose partial can never arrive. It may have left, so it stays charged.
-VALUE_LOST = "lost"
-CHARGED_ANSWERS = (ACCEPTED, DELIVERED, VALUE_LOST)
-# The state of a run that may have had a result, which the hub has lost with its disks.
-LOST_STATE: Final = "result_lost"
+from riverbend.protocol.closures import DELIVERED, ClosureDocument, derive_final_state
+from riverbend.protocol.encoding import Count, Signed, decode
+from riverbend.protocol.hub_calls import RunState
 
 
-class Stage(enum.IntEnum):
-    """The progress of a running run toward its closure at the deadline."""
+class Phase(enum.IntEnum):
+    """The progress of an attempt."""
 
-    OPEN = 0
-    # The deadline has passed. Only a run from an earlier epoch stays in this stage.
-    EXPIRED = 1
-    # The exclusions have been sent to the witnesses.
-    ANNOUNCED = 2
-    # The run is "delivering". A removed owner may have contributed to it in a lost history.
-    SUSPENDED = 3
+    RUNNING = 1
+    CLOSED = 2
+    FINAL = 3
+    INTERRUPTED = 4
+    SUPERSEDED = 5
+
+
+class Event(enum.Enum):
+    """What changes the phase of an attempt."""
+
+    CLOSE = enum.auto()
+    SIGN = enum.auto()
+    END_GENERATION = enum.auto()
+    RESUME = enum.auto()
+    RETURN_CLOSURE = enum.auto()
+
+
+TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
+    Phase.RUNNING: {
+        # Every owner has answered, or has been excluded at the deadline.
+        Event.CLOSE: Phase.CLOSED,
+        # The log may be an old copy, whose generation went on to close the run.
+        Event.END_GENERATION: Phase.INTERRUPTED,
+        # An earlier generation has closed the run, and a client may have seen that.
+        Event.RETURN_CLOSURE: Phase.SUPERSEDED,
+    },
+    Phase.CLOSED: {
+        # Only now is the result shown, so whoever has seen it holds a proof of it.
+        Event.SIGN: Phase.FINAL,
+        # A disk image can hold a close that was never committed, and that its history replaced.
+        Event.END_GENERATION: Phase.INTERRUPTED,
+        Event.RETURN_CLOSURE: Phase.SUPERSEDED,
+    },
+    Phase.INTERRUPTED: {
+        Event.RESUME: Phase.RUNNING,
+        Event.RETURN_CLOSURE: Phase.SUPERSEDED,
+    },
+    Phase.FINAL: {},
+    Phase.SUPERSEDED: {},
+}
+
+
+class ClockReading(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A time on the monotonic clock of one machine between two of its reboots."""
+
+    clock_id: Count = 0
+    milliseconds: Count = 0
 
 
 class Run(msgspec.Struct, array_like=True, gc=False):
-    """answers and partials are parallel to owners. signed is the encoded, signed RunDocument."""
+    """The lists are parallel to owners. signed is the encoded, signed RunDocument.
 
+    The defaults describe a run that was archived before state format 4.
+    """
+
+    # Unique among attempts, and increasing. Owners pull runs in this order.
     sequence: int
     id: str
     researcher: str
     signed: bytes
     admitted_at: int
     deadline_milliseconds: int
-    # The part of the deadline that had passed at admission.
+    # The part of the deadline that had passed at opened_at.
     waited_milliseconds: int
     owners: list[str]
     answers: list[str]
     partials: list[Item | None]
-    state: RunState | Literal["result_lost"] = "running"
-    stage: Stage = Stage.OPEN
-    # The pending owners whose envelope may have been accepted in a lost history.
-    doubtful_owners: list[str] = []
+    # Those archives have other fields at these three indexes.
+    reserved_text: str = ""
+    reserved_number: int = 0
+    reserved_names: tuple[str, ...] = ()
+    phase: Phase = Phase.FINAL
+    generation: int = 0
+    commitments: list[bytes] = []
+    publication_ids: list[str] = []
+    opened_at: ClockReading = ClockReading()
+    # The signed ClosureDocument of a final run. One of generation 0 is signed when it is read.
+    closure: Signed | None = None
+    is_resumed: bool = False
+    # False once a known loss may have taken a closure of this attempt.
+    may_resume: bool = True
 
     @property
-    def is_final(self) -> bool:
-        """Whether no answer can change the run."""
-        return self.state not in ("running", "delivering")
+    def state(self) -> RunState:
+        """The state that users see."""
+        if self.phase == Phase.FINAL:
+            return derive_final_state(self.answers)
+        return "interrupted" if self.phase == Phase.INTERRUPTED else "running"
 
     def get_owner_index(self, owner: str) -> int:
         """Return the index of one of the run's owners, which clients usually sort."""
@@ -63,20 +116,31 @@ class Run(msgspec.Struct, array_like=True, gc=False):
         """Return the answer of one of the run's owners."""
         return self.answers[self.get_owner_index(owner)]
 
-    def is_charged(self, owner: str) -> bool:
-        """Return whether the claim of one of the run's owners was accepted."""
-        return self.get_answer(owner) in CHARGED_ANSWERS
-
     def list_owners(self, answer: str) -> list[str]:
         """Return the owners that have the given answer."""
         return [
             name for name, item in zip(self.owners, self.answers, strict=True) if item == answer
         ]
 
+    def list_missing_owners(self) -> list[str]:
+        """Return the owners that have delivered a partial which the hub has lost."""
+        rows = zip(self.owners, self.answers, self.partials, strict=True)
+        return [name for name, answer, item in rows if answer == DELIVERED and item is None]
 
-def build_loss_error(run_id: str) -> ConflictError:
-    """Return the refusal to read or repeat a run whose result the hub has lost."""
-    return ConflictError(
-        f"{LOST_RESULT_MESSAGE} that run {run_id} may have had, and does not compute it again; "
-        "any debits stay charged, and a run with another idempotency_key is charged anew"
-    )
+    def compute_digest(self) -> bytes:
+        """Return the SHA-256 of the encoded RunDocument."""
+        return hashlib.sha256(decode(self.signed, Signed).payload).digest()
+
+    def build_closure(self) -> ClosureDocument:
+        """Return the document that states how the run has closed."""
+        assert self.phase in (Phase.CLOSED, Phase.FINAL)
+        return ClosureDocument(
+            run_id=self.id,
+            generation=self.generation,
+            run_digest=self.compute_digest(),
+            admitted_at=self.admitted_at,
+            is_resumed=self.is_resumed,
+            answers=self.answers,
+            commitments=self.commitments or [b""] * len(self.owners),
+            publication_ids=self.publication_ids or [""] * len(self.owners),
+        )

@@ -1,267 +1,243 @@
-"""The bookkeeping of runs. verdicts.py decides which answers are recorded."""
+"""The storage of runs. verdicts.py decides which answers are recorded."""
 
 import collections
-import sys
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import astuple
 
 from riverbend.hub.blobs.format import Extent, Item
-from riverbend.hub.state.commands import Admission, ArchivedRun
-from riverbend.hub.state.run import ACCEPTED, DELIVERED, LOST_STATE, PENDING, Run, Stage
+from riverbend.hub.state.commands import ArchivedRun
+from riverbend.hub.state.run import TRANSITIONS, Event, Phase, Run
 from riverbend.node.counts import decrement_count
 from riverbend.node.store import Store
+from riverbend.protocol.closures import DELIVERED, PENDING
 from riverbend.protocol.encoding import decode, decode_union, encode
-from riverbend.protocol.hub_calls import RunState
 
-# runs and final_runs index every run for good. run_records has each Run until it is archived, and
-# answer_batches the answers that were recorded since the record of an unfinished run was written.
-TABLES = """
-CREATE TABLE runs (
-    sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, researcher TEXT, request INTEGER,
-    fingerprint BLOB
-);
-CREATE INDEX all_runs_by_researcher ON runs (researcher, sequence);
-CREATE TABLE final_runs (
-    sequence INTEGER PRIMARY KEY, state TEXT, blob_id INTEGER, offset INTEGER, length INTEGER,
-    refused_owners BLOB
-);
-CREATE TABLE run_records (sequence INTEGER PRIMARY KEY, record BLOB);
-CREATE TABLE answer_batches (id INTEGER PRIMARY KEY, answers BLOB);
-"""
-# (run sequence, owner index, answer, partial)
-_RecordedAnswer = tuple[int, int, str, Item | None]
+# (attempt sequence, owner index, answer, partial, commitment, publication id)
+_RecordedAnswer = tuple[int, int, str, Item | None, bytes, str]
 
 
-class RunEntry(NamedTuple):
-    """What the state itself knows of any run. run is None once that is archived or lost."""
+class FinalAttempt(msgspec.Struct, array_like=True, gc=False):
+    """An attempt with a closure. record is its encoded Run, or None if its archive is lost."""
 
     sequence: int
+    generation: int
+    contributors: list[str]
+    record: Item | None
+
+
+class RunEntry(msgspec.Struct, array_like=True, gc=False):
+    """All attempts at one run. Reads show the first of final, or else unfinished.
+
+    A run has several only if the hub has lost a closure, and gets it back after a resumption.
+    """
+
     researcher: str
     fingerprint: bytes
-    run: Run | None
-    archived_record: Extent | None
-    # Set only for an archived run.
-    refused_owners: list[str]
+    final: list[FinalAttempt]
+    unfinished: Run | None
 
 
-def _derive_closed_state(answers: list[str]) -> RunState:
-    if ACCEPTED in answers:
-        return "delivering"
-    if (delivered_count := answers.count(DELIVERED)) == len(answers):
-        return "complete"
-    return "incomplete" if delivered_count else "failed"
+def _set_answer(run: Run, recorded: _RecordedAnswer) -> None:
+    _, index, answer, partial, commitment, publication_id = recorded
+    run.answers[index], run.partials[index] = answer, partial
+    run.commitments[index], run.publication_ids[index] = commitment, publication_id
 
 
 class RunTable:
-    """All runs. Unfinished ones are also held in memory. save_changes must end each command.
+    """All runs. Unfinished attempts are also held in memory. save_changes must end each command.
 
-    on_change is called when a run opens, and when its state changes.
+    on_change is called with each attempt that enters a phase.
     """
 
     def __init__(self, store: Store, on_change: Callable[[Run], None]) -> None:
         self._store = store
         self._on_change = on_change
-        self.running: dict[str, Run] = {}
-        # The running and the delivering runs.
+        # Each is keyed by run id. unfinished has the running, closed and interrupted attempts.
         self.unfinished: dict[str, Run] = {}
-        # The runs that await each owner's answer, by id, in order of sequence.
+        self.running: dict[str, Run] = {}
+        self.closed: dict[str, Run] = {}
+        # The running attempts that await each owner's answer, in order of sequence.
         self.inboxes: dict[str, dict[str, Run]] = collections.defaultdict(dict)
         self.running_counts: collections.Counter[str] = collections.Counter()
         self._unsaved_runs: dict[int, Run] = {}
         self._unsaved_answers: list[_RecordedAnswer] = []
-        self.last_sequence: int = store.execute("SELECT MAX(sequence) FROM runs").fetchone()[0] or 0
+        self._last_sequence: int = max(
+            store.fetch_value(f"SELECT MAX(attempt) FROM {table}") or 0
+            for table in ("run_records", "closures")
+        )
         self._load_unfinished_runs()
 
     def _load_unfinished_runs(self) -> None:
         rows = self._store.execute(
-            "SELECT record FROM run_records LEFT JOIN final_runs USING (sequence)"
-            " WHERE state IS NULL ORDER BY sequence"
+            "SELECT record FROM run_records LEFT JOIN closures USING (attempt)"
+            " WHERE run IS NULL ORDER BY attempt"
         )
         runs = {run.sequence: run for run in (decode(record, Run) for (record,) in rows)}
         for (batch,) in self._store.execute("SELECT answers FROM answer_batches ORDER BY id"):
-            for sequence, index, answer, partial in decode_union(batch, list[_RecordedAnswer]):
-                if run := runs.get(sequence):
-                    run.answers[index], run.partials[index] = answer, partial
+            for recorded in decode_union(batch, list[_RecordedAnswer]):
+                if run := runs.get(recorded[0]):
+                    _set_answer(run, recorded)
         for run in runs.values():
             self._index_run(run)
 
     def _index_run(self, run: Run) -> None:
+        if run.phase in (Phase.FINAL, Phase.SUPERSEDED):
+            return
+        assert run.id not in self.unfinished, "a run has at most one unfinished attempt"
         self.unfinished[run.id] = run
-        if run.state == "running":
+        if run.phase == Phase.CLOSED:
+            self.closed[run.id] = run
+        elif run.phase == Phase.RUNNING:
             self.running[run.id] = run
             self.running_counts[run.researcher] += 1
-        for owner, answer in zip(run.owners, run.answers, strict=True):
-            if answer == PENDING:
+            for owner in run.list_owners(PENDING):
                 self.inboxes[owner][run.id] = run
+
+    def _unindex_run(self, run: Run) -> None:
+        del self.unfinished[run.id]
+        self.closed.pop(run.id, None)
+        if self.running.pop(run.id, None):
+            decrement_count(self.running_counts, run.researcher)
+            for owner in run.list_owners(PENDING):
+                del self.inboxes[owner][run.id]
 
     def find_entry(self, run_id: str) -> RunEntry | None:
         """Return the entry of a run in any state."""
-        row = self._store.execute(
-            "SELECT sequence, researcher, fingerprint, record, refused_owners, blob_id, offset,"
-            " length FROM runs LEFT JOIN run_records USING (sequence)"
-            " LEFT JOIN final_runs USING (sequence) WHERE id = ?",
+        rows = self._store.execute(
+            "SELECT researcher, fingerprint, attempt, generation, contributors, record, blob_id,"
+            " offset, length FROM runs LEFT JOIN closures ON run = sequence"
+            " LEFT JOIN run_records USING (attempt) WHERE id = ?"
+            " ORDER BY attempt != shown_attempt, attempt",
             (run_id,),
-        ).fetchone()
-        if row is None:
+        ).fetchall()
+        if not rows:
             return None
-        sequence, researcher, fingerprint, record, refused_owners, *location = row
-        if refused_owners:
-            owners = decode(refused_owners, list[str])
-            return RunEntry(sequence, researcher, fingerprint, None, Extent(*location), owners)
-        run = self.unfinished.get(run_id) or self._unsaved_runs.get(sequence)
-        run = run or (decode(record, Run) if record else None)
-        return RunEntry(sequence, researcher, fingerprint, run, None, [])
+        final = []
+        for _, _, sequence, generation, contributors, record, *location in rows:
+            if sequence is not None:
+                item = record if location[0] is None else Extent(*location)
+                names = decode(contributors, list[str])
+                final.append(FinalAttempt(sequence, generation, names, item))
+        return RunEntry(rows[0][0], rows[0][1], final, self.unfinished.get(run_id))
 
-    def add_run(self, admission: Admission, request_sequence: int) -> Run:
-        """Open a run whose id is new."""
-        self.last_sequence += 1
-        run = self._insert_run(self.last_sequence, admission, request_sequence)
-        self._index_run(run)
-        self._on_change(run)
-        return run
-
-    def restore_run(
-        self,
-        admission: Admission,
-        request_sequence: int,
-        answers: list[str],
-        partials: list[Item | None],
-    ) -> None:
-        """Store the result of a run that is lost or unknown."""
-        query = "DELETE FROM runs WHERE id = ? RETURNING sequence"
-        rows = self._store.execute(query, (admission.run_id,)).fetchall()
-        self.last_sequence += not rows
-        sequence = rows[0][0] if rows else self.last_sequence
-        run = self._insert_run(sequence, admission, request_sequence)
-        run.answers, run.partials = answers, partials
-        run.state = _derive_closed_state(answers)
-        self.save_changes()
-
-    def _insert_run(self, sequence: int, admission: Admission, request_sequence: int) -> Run:
-        run_id, researcher = admission.run_id, admission.researcher
+    def add_run(self, run: Run, request_sequence: int, fingerprint: bytes) -> None:
+        """Store the first attempt at a run whose id is new."""
+        self.add_attempt(run)
         self._store.execute(
-            "INSERT INTO runs VALUES (?, ?, ?, ?, ?)",
-            (sequence, run_id, researcher, request_sequence, admission.fingerprint),
+            "INSERT INTO runs VALUES (?1, ?2, ?3, ?4, ?5, ?1)",
+            (run.sequence, run.id, run.researcher, request_sequence, fingerprint),
         )
-        owner_count = len(admission.owners)
-        self._unsaved_runs[sequence] = run = Run(
-            sequence,
-            run_id,
-            researcher,
-            admission.signed,
-            admission.admitted_at,
-            admission.deadline_milliseconds,
-            admission.waited_milliseconds,
-            list(map(sys.intern, admission.owners)),
-            [PENDING] * owner_count,
-            [None] * owner_count,
-        )
-        return run
 
-    def exclude_owners(self, run: Run, revoked_owners: set[str], removed_owners: set[str]) -> None:
-        """Exclude from a new run the owners that have revoked its request or left the network."""
-        for owner in run.owners if revoked_owners or removed_owners else ():
-            if owner in removed_owners:
-                self.record_answer(run, owner, "removed")
-            elif owner in revoked_owners:
-                self.record_answer(run, owner, "revoked")
+    def add_attempt(self, run: Run) -> None:
+        """Give run the next sequence, and store it."""
+        run.sequence = self._last_sequence = self._last_sequence + 1
+        self._enter_phase(run)
 
-    def record_answer(self, run: Run, owner: str, answer: str, partial: Item | None = None) -> None:
-        """Set the answer of owner in an unfinished run, and close the run if it was the last."""
-        index = run.get_owner_index(owner)
-        self.inboxes[owner].pop(run.id, None)
-        run.answers[index], run.partials[index] = answer, partial
-        self._unsaved_answers.append((run.sequence, index, answer, partial))
-        if PENDING in run.answers:
-            return
-        run.state = _derive_closed_state(run.answers)
-        self.mark_changed(run)
-        self._close_run(run)
+    def show_attempt(self, run: Run, fingerprint: bytes) -> None:
+        """Make run the attempt that reads of its id show."""
+        query = "UPDATE runs SET shown_attempt = ?, fingerprint = ? WHERE id = ?"
+        self._store.execute(query, (run.sequence, fingerprint, run.id))
 
-    def suspend_run(self, run: Run) -> None:
-        """Close a run whose final result must wait for a removed owner."""
-        run.state, run.stage = "delivering", Stage.SUSPENDED
-        self.mark_changed(run)
-        self._close_run(run)
+    def apply_event(self, run: Run, event: Event) -> None:
+        """Move an unfinished attempt to the phase that TRANSITIONS gives."""
+        assert event in TRANSITIONS[run.phase], f"{event.name} in the phase {run.phase.name}"
+        self._unindex_run(run)
+        run.phase = TRANSITIONS[run.phase][event]
+        if run.phase in (Phase.RUNNING, Phase.SUPERSEDED):
+            self._unsaved_runs.pop(run.sequence, None)
+            self._store.execute("DELETE FROM run_records WHERE attempt = ?", (run.sequence,))
+        if run.phase == Phase.RUNNING:
+            # The owners' cursors have passed its earlier sequence.
+            self.add_attempt(run)
+        else:
+            self._enter_phase(run)
 
-    def _close_run(self, run: Run) -> None:
-        if self.running.pop(run.id, None):
-            decrement_count(self.running_counts, run.researcher)
-        if run.is_final:
-            self.unfinished.pop(run.id, None)
+    def _enter_phase(self, run: Run) -> None:
+        assert run.phase not in (Phase.CLOSED, Phase.FINAL) or PENDING not in run.answers
+        assert (run.phase == Phase.FINAL) == (run.closure is not None)
+        self._index_run(run)
+        if run.phase != Phase.SUPERSEDED:
+            self.mark_changed(run)
         self._on_change(run)
+
+    def record_answer(
+        self,
+        run: Run,
+        owner: str,
+        answer: str,
+        partial: Item | None = None,
+        commitment: bytes = b"",
+        publication_id: str = "",
+    ) -> None:
+        """Set the first answer of owner to a running run, and close the run if it was the last."""
+        assert (answer == DELIVERED) == (partial is not None)
+        del self.inboxes[owner][run.id]
+        index = run.get_owner_index(owner)
+        recorded = (run.sequence, index, answer, partial, commitment, publication_id)
+        _set_answer(run, recorded)
+        self._unsaved_answers.append(recorded)
+        if PENDING not in run.answers:
+            self.apply_event(run, Event.CLOSE)
 
     def mark_changed(self, run: Run) -> None:
-        """Note that a field of run other than its answers and partials has changed."""
+        """Note that run has changed other than by record_answer."""
         self._unsaved_runs[run.sequence] = run
 
-    def discard_run(self, run: Run) -> None:
-        """Keep only the id of an unarchived run whose result is lost."""
-        run.state = LOST_STATE
-        for owner in run.owners:
-            self.inboxes[owner].pop(run.id, None)
-        self._unsaved_runs.pop(run.sequence, None)
-        self._store.execute("DELETE FROM run_records WHERE sequence = ?", (run.sequence,))
-        query = "INSERT OR REPLACE INTO final_runs (sequence, state) VALUES (?, ?)"
-        self._store.execute(query, (run.sequence, LOST_STATE))
-        self._close_run(run)
+    def compact_answers(self) -> None:
+        """Move the recorded answers into their runs' records, which may then replace them."""
+        self._store.execute("DELETE FROM answer_batches")
+        self._unsaved_runs |= {run.sequence: run for run in self.unfinished.values()}
 
     def save_changes(self) -> None:
-        """Write the changed runs, and the answers that no final record includes."""
-        runs = self._unsaved_runs.values()
-        final_states = {run.sequence: run.state for run in runs if run.is_final}
-        if runs:
-            rows = [(run.sequence, encode(run)) for run in runs]
-            self._store.execute_many("INSERT OR REPLACE INTO run_records VALUES (?, ?)", rows)
-            query = "INSERT OR REPLACE INTO final_runs (sequence, state) VALUES (?, ?)"
-            self._store.execute_many(query, final_states.items())
-            self._unsaved_runs.clear()
-        if answers := [item for item in self._unsaved_answers if item[0] not in final_states]:
+        """Write the changed runs, and the answers that their records do not include."""
+        if answers := [item for item in self._unsaved_answers if item[0] not in self._unsaved_runs]:
             self._store.execute("INSERT INTO answer_batches VALUES (NULL, ?)", (encode(answers),))
         self._unsaved_answers.clear()
+        if runs := self._unsaved_runs.values():
+            rows = [(run.sequence, encode(run)) for run in runs]
+            self._store.execute_many("INSERT OR REPLACE INTO run_records VALUES (?, ?)", rows)
+            for run in runs:
+                if run.phase == Phase.FINAL:
+                    self._save_closure(run)
+            self._unsaved_runs.clear()
+
+    def _save_closure(self, run: Run) -> None:
+        contributors = encode(run.list_owners(DELIVERED))
+        # An archive cannot take a returned partial.
+        is_archivable = not run.list_missing_owners()
+        self._store.execute(
+            "INSERT OR REPLACE INTO closures (attempt, run, generation, contributors,"
+            " is_archivable) SELECT ?, sequence, ?, ?, ? FROM runs WHERE id = ?",
+            (run.sequence, run.generation, contributors, is_archivable, run.id),
+        )
 
     def count_archivable_runs(self, limit: int) -> int:
-        """Return the number of final runs that are not archived, or limit if that is lower."""
-        query = "SELECT COUNT(*) FROM (SELECT 1 FROM run_records LIMIT ?)"
-        (count,) = self._store.execute(query, (limit + len(self.unfinished),)).fetchone()
-        return int(count) - len(self.unfinished)
+        """Return the number of runs that iterate_archivable_runs yields."""
+        return len(self._list_archivable_sequences(limit))
 
-    def iterate_archivable_runs(self, limit: int = -1) -> Iterator[Run]:
-        """Yield up to limit final runs that are not archived, oldest first."""
-        for (sequence,) in self._store.execute(
-            "SELECT sequence FROM run_records CROSS JOIN final_runs USING (sequence)"
-            " ORDER BY run_records.sequence LIMIT ?",
-            (limit,),
-        ).fetchall():
-            query = "SELECT record FROM run_records WHERE sequence = ?"
-            yield decode(self._store.execute(query, (sequence,)).fetchone()[0], Run)
+    def _list_archivable_sequences(self, limit: int) -> list[int]:
+        rows = self._store.execute(
+            "SELECT attempt FROM closures WHERE is_archivable ORDER BY attempt LIMIT ?", (limit,)
+        )
+        return [sequence for (sequence,) in rows]
+
+    def iterate_archivable_runs(self, limit: int) -> Iterator[Run]:
+        """Yield up to limit final runs that have all partials and no archive, oldest first."""
+        for sequence in self._list_archivable_sequences(limit):
+            query = "SELECT record FROM run_records WHERE attempt = ?"
+            yield decode(self._store.fetch_value(query, sequence), Run)
 
     def archive_runs(self, runs: list[ArchivedRun]) -> None:
-        """Replace the records of final runs by their locations, and compact answer_batches."""
+        """Replace the records of final runs by their locations."""
         self._store.execute_many(
-            "UPDATE final_runs SET blob_id = ?, offset = ?, length = ?, refused_owners = ?"
-            " WHERE sequence = ?",
-            [(*astuple(run.record), encode(run.refused_owners), run.sequence) for run in runs],
+            "UPDATE closures SET is_archivable = 0, blob_id = ?, offset = ?, length = ?"
+            " WHERE attempt = ?",
+            [(*astuple(run.record), run.sequence) for run in runs],
         )
-        query = "DELETE FROM run_records WHERE sequence = ?"
+        query = "DELETE FROM run_records WHERE attempt = ?"
         self._store.execute_many(query, [(run.sequence,) for run in runs])
         # This rewrites every unfinished run, so it waits until a burst has ended.
-        if len(self.unfinished) <= len(runs):
-            self._store.execute("DELETE FROM answer_batches")
-            self._unsaved_runs |= {run.sequence: run for run in self.unfinished.values()}
-
-    def list_archived_run_ids(self, blob_id: int, offset: int, end_offset: int) -> list[str]:
-        """Return the ids of the runs with an item in a range of an archive. It scans all runs."""
-        query = (
-            "SELECT id, offset, length FROM final_runs JOIN runs USING (sequence)"
-            " WHERE blob_id = ? AND offset >= ? ORDER BY offset"
-        )
-        run_ids = []
-        for run_id, *location in self._store.execute(query, (blob_id, offset)).fetchall():
-            run_ids.append(run_id)
-            # A run's record follows its partials.
-            if Extent(blob_id, *location).end_offset >= end_offset:
-                break
-        return run_ids
+        if len(self.running) <= len(runs):
+            self.compact_answers()

@@ -1,0 +1,1 @@
+"""What the hub does after an epoch, when its log may be an old copy. See docs/hub.md."""
