@@ -64,7 +64,7 @@ def has_envelope(group, plaintexts):
     for replica in group.replicas.values():
         entries = (entry for batch in replica.disk.batches for entry in batch.entries)
         parts = [*replica.disk.blobs.values(), *(entry.command or b"" for entry in entries)]
-        content = b"".join([*parts, replica.database.serialize()])
+        content = b"".join([*parts, replica.database.serialize("main")])
         if any(plaintext in content for plaintext in plaintexts):
             return True
     return False

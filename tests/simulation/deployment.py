@@ -5,7 +5,6 @@ import datetime
 from functools import partial
 from typing import NamedTuple
 
-from riverbend.consensus.state_machine import WriteBackState
 from riverbend.hub.node import HubNode
 from riverbend.owner.node import OwnerNode
 from riverbend.protocol.hub_calls import Report
@@ -60,6 +59,12 @@ class NodeProcess(Process):
         )
         self.activate()
         self.node = (HubNode if group.name == HUB_GROUP else OwnerNode)("", config)
+        machine = self._machine = self.node.replica.state_machine
+        self.first_command, self.has_external_copy = (
+            machine.first_command,
+            machine.has_external_copy,
+        )
+        self.get_migration_problem = machine.get_migration_problem
         if group.name != HUB_GROUP:
             self.node.hub.call = partial(self._call_hub, self.node.hub.call)
         self.replica.on_start, self.replica.on_crash = self._start_serving, self._handle_crash
@@ -67,14 +72,24 @@ class NodeProcess(Process):
             setattr(self.replica, callback_name, partial(self._notify, callback_name))
 
     def open(self, database):
-        self.node.state.open(database)
+        self._machine.open(database)
+        self._observe_state()
+
+    def apply_first_command(self, command, epoch):
+        self.activate()
+        is_pending = self.get_migration_problem()
+        self._machine.apply_first_command(command, epoch)
+        if is_pending:
+            self._observe_state()
+
+    def _observe_state(self):
         if self._group_name != HUB_GROUP:
             self._checker.observe_owner_state(self._group_name, self.node.state)
 
     def apply(self, index, command):
         self.activate()
         state = self.node.state
-        result = state.apply(index, command)
+        result = self._machine.apply(index, command)
         if self._group_name == HUB_GROUP:
             self._checker.observe_hub_apply(index, command, result, state)
         else:
@@ -82,12 +97,11 @@ class NodeProcess(Process):
         return result
 
     def flush(self):
-        if isinstance(self.node.state, WriteBackState):
-            self.node.state.flush()
+        self._machine.flush()
 
     def begin_epoch(self, is_history_lost):
         self.activate()
-        self.node.state.begin_epoch(is_history_lost)
+        self._machine.begin_epoch(is_history_lost)
 
     def accept_connection(self, connection, identity):
         """Return the end of connection at one of the gateways, or None if there are none."""

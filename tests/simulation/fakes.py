@@ -64,6 +64,7 @@ class ReplicaAdapter:
         self.members = [
             Member(item.name, Address(item.name), "", item.is_learner) for item in config.members
         ]
+        self.state_machine = state_machine
         self._process = get_process()
         self._replica = self._process.replica
         self.subscribe_to_commits = self._replica.subscribe_to_commits

@@ -100,5 +100,5 @@ class SimulatedGroup:
         assert is_converged, f"{self.name} did not converge"
         for replica in self.get_members():
             replica.flush_state()
-        dumps = {tuple(sorted(replica.database.iterdump())) for replica in self.get_members()}
+        dumps = {replica.dump_database() for replica in self.get_members()}
         assert len(dumps) == 1, f"the databases of {self.name} differ"

@@ -565,7 +565,7 @@ class PromiseChecker:
                 budget = state.budgets.get_budget(f"{owner}/visits", year)
                 assert (budget.spent, budget.held) == (spent, 0), "the totals contradict the ledger"
             state.flush()
-            dump = "\n".join(self._deployment.groups[owner].find_leader().database.iterdump())
+            dump = self._deployment.groups[owner].find_leader().dump_database()
             for run_id in model.debits.keys() - charged.keys():
                 plaintext = self._plaintexts[model.debits[run_id].hold.commitment]
                 assert plaintext.hex().upper() not in dump, "a voided value is still stored"

@@ -2,8 +2,8 @@
 
 import contextlib
 import math
-import sqlite3
 
+from riverbend.consensus.database import open_memory_database
 from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.records import DiskStatus
 from riverbend.consensus.state_machine import WriteBackState
@@ -115,9 +115,7 @@ class SimulatedReplica:
         self.schedule(0, self._notify, "on_start")
 
     def _open_database(self):
-        self.database = sqlite3.connect(":memory:", isolation_level=None)
-        if self.disk.database_image:
-            self.database.deserialize(self.disk.database_image)
+        self.database = open_memory_database(self.disk.database_image)
         self.state_machine.open(self.database)
 
     def crash(self):
@@ -291,11 +289,21 @@ class SimulatedReplica:
         if isinstance(self.state_machine, WriteBackState):
             self.state_machine.flush()
 
+    def dump_database(self):
+        """Return every row as a line of text, with blobs in upper-case hexadecimal."""
+        query = "SELECT name FROM sqlite_schema WHERE type = 'table'"
+        lines = [
+            f"{name} {[item.hex().upper() if isinstance(item, bytes) else item for item in row]}"
+            for (name,) in self.database.execute(query).fetchall()
+            for row in self.database.execute(f"SELECT * FROM {name}")
+        ]
+        return "\n".join(sorted(lines))
+
     def write_checkpoint(self):
         node = self.node
         self.disk.snapshot = node.describe_snapshot()
         self.flush_state()
-        self.disk.database_image = self.database.serialize()
+        self.disk.database_image = self.database.serialize("main")
         self.pass_crash_point("before a compaction", 20)
         if not node.can_compact_log():
             return

@@ -35,6 +35,7 @@ def open_memory_database(image: bytes = b"") -> apsw.Connection:
     connection.cursor_factory = _Cursor
     if image:
         connection.deserialize("main", image)
+    connection.execute("PRAGMA secure_delete = ON").fetchall()
     return connection
 
 

@@ -91,7 +91,7 @@ class Leadership:
         self._has_sent_timeout_now = False
         core.required_record_index = 0
         self._update_followers()
-        self._append_entry()
+        self._append_entry(core.first_command)
 
     def _append_entry(self, command: bytes | None = None, proposal_id: int = 0) -> int:
         core = self._core

@@ -6,14 +6,19 @@ The asyncio driver and the simulator both run this class. After any event they c
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from riverbend.consensus import messages
 from riverbend.consensus.core import RaftCore
-from riverbend.consensus.epochs import get_epoch, is_history_lost
 from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.records import DiskStatus, SnapshotInfo, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
-from riverbend.consensus.state_machine import EpochObserver, ExternallyCopiedState, StateMachine
+from riverbend.consensus.state_machine import (
+    ExternallyCopiedState,
+    StateMachine,
+    VersionedState,
+    apply_entry,
+)
 from riverbend.consensus.status import describe_problem
 from riverbend.consensus.timing import (
     MAX_TICK_SECONDS,
@@ -22,7 +27,12 @@ from riverbend.consensus.timing import (
     Clock,
 )
 from riverbend.system.configuration import Member
-from riverbend.system.errors import ConflictError, InvalidRequestError, UnavailableError
+from riverbend.system.errors import (
+    ConflictError,
+    InvalidRequestError,
+    RiverbendError,
+    UnavailableError,
+)
 
 MAX_COMMAND_BYTES = 32 * 2**20
 _MAX_CACHED_BYTES = 96 * 2**20
@@ -69,6 +79,10 @@ class ConsensusNode:
         self.core = RaftCore(name, founding_members, stored, self.clock, draw_random, get_unix_time)
         if isinstance(state_machine, ExternallyCopiedState):
             self.core.has_external_copy = state_machine.has_external_copy
+        self._get_migration_problem: Callable[[], str] = lambda: ""
+        if isinstance(state_machine, VersionedState):
+            self.core.first_command = state_machine.first_command
+            self._get_migration_problem = state_machine.get_migration_problem
         self.applied_index = stored.snapshot.position.index
         # The first flush sets both. The second disregards a leader's deferred appends.
         self.tick_time = self._regular_tick_time = math.inf
@@ -93,7 +107,9 @@ class ConsensusNode:
     def is_leader(self) -> bool:
         """Whether this replica leads and has applied every entry of earlier terms."""
         leadership = self.core.leadership
-        return bool(leadership and self.applied_index >= leadership.first_index and self.is_active)
+        if not leadership or self.applied_index < leadership.first_index:
+            return False
+        return self.is_active and not self._get_migration_problem()
 
     def measure_lag_seconds(self) -> float:
         """Return a lower bound of the time for which an entry has awaited its sync or apply."""
@@ -114,8 +130,17 @@ class ConsensusNode:
 
     def request_read(self, timeout_seconds: float, complete: Completion) -> None:
         """Complete once the applied state includes all that was committed before this call."""
+        if self._get_migration_problem():
+            complete = partial(self._complete_read_if_migrated, complete)
         if self._admit_request(complete):
             self._requests.add_read(self.clock.monotonic_time + timeout_seconds, complete)
+
+    def _complete_read_if_migrated(
+        self, complete: Completion, result: object, error: RiverbendError | None
+    ) -> None:
+        if not error and (problem := self._get_migration_problem()):
+            error = UnavailableError(f"{self.core.name} is unavailable: {problem}")
+        complete(result, error)
 
     def change_membership(
         self,
@@ -249,12 +274,7 @@ class ConsensusNode:
     def apply_next_entry(self) -> int:
         """Apply one entry, while applied_index is below core.commit_index. Return its size."""
         entry = self.core.log.get_entry(self.applied_index + 1)
-        result = None
-        is_new_epoch = get_epoch(entry.term) != get_epoch(self._applied_term)
-        if is_new_epoch and isinstance(self._state_machine, EpochObserver):
-            self._state_machine.begin_epoch(is_history_lost(entry.term))
-        if entry.command is not None:
-            result = self._state_machine.apply(entry.index, entry.command)
+        result = apply_entry(self._state_machine, entry, self._applied_term)
         self.applied_index = entry.index
         self._applied_term = entry.term
         self._requests.complete_proposal(entry.proposal_id, result)

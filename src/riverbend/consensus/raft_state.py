@@ -78,6 +78,8 @@ class RaftState:
         self.clock = clock
         self.log = stored.log
         self.founding_members = founding_members
+        # See VersionedState.
+        self.first_command: bytes | None = None
         self._draw_random = draw_random
         state = choose_hard_state(stored, self.draw_id())
         self.term = state.term

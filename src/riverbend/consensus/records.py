@@ -42,7 +42,7 @@ class EpochStart(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A command, a new member list, or neither (a leader's first entry, or a rejoin entry)."""
+    """A command, a new member list, or neither, as in a rejoin entry."""
 
     index: int
     term: int

@@ -1,7 +1,11 @@
 """The interface between the replicated log and the application."""
 
-import sqlite3
 from typing import Protocol, runtime_checkable
+
+import apsw
+
+from riverbend.consensus.epochs import get_epoch, is_history_lost
+from riverbend.consensus.records import Entry
 
 
 class StateMachine(Protocol):
@@ -9,13 +13,12 @@ class StateMachine(Protocol):
 
     The replica owns the transaction, which stays open across many commands. Applied state is
     therefore visible only through the connection passed to open, and only apply may write to it.
-    COMMIT, ROLLBACK and ROLLBACK TO are not allowed. A replica passes an APSW connection, so use
-    only execute and executemany, and of a cursor only iteration, fetchone, fetchall, close and,
-    before the next statement, rowcount and lastrowid.
+    COMMIT, ROLLBACK and ROLLBACK TO are not allowed. A cursor's rowcount and lastrowid are valid
+    only until the next statement.
     """
 
-    def open(self, database: sqlite3.Connection) -> None:
-        """Create missing tables and rebuild in-memory caches.
+    def open(self, database: apsw.Connection) -> None:
+        """Attach to database and rebuild in-memory caches, within one transaction.
 
         Called at start, and again with a new connection after a snapshot has been installed.
         """
@@ -57,3 +60,29 @@ class ExternallyCopiedState(Protocol):
     """
 
     has_external_copy: bool
+
+
+@runtime_checkable
+class VersionedState(Protocol):
+    """A state machine whose format changes at a log entry."""
+
+    # The command of this replica's first entry in each term that it leads.
+    first_command: bytes
+
+    def apply_first_command(self, command: bytes, epoch: int) -> None:
+        """Called instead of apply for a term's first entry, and before its begin_epoch."""
+
+    def get_migration_problem(self) -> str:
+        """Return why the replica must neither serve reads nor act as leader, or ""."""
+
+
+def apply_entry(state_machine: StateMachine, entry: Entry, previous_term: int) -> object:
+    """Apply entry, which follows one of previous_term, and return the result for its proposer."""
+    command, epoch = entry.command, get_epoch(entry.term)
+    if entry.term != previous_term:
+        if command is not None and isinstance(state_machine, VersionedState):
+            state_machine.apply_first_command(command, epoch)
+            command = None
+        if epoch != get_epoch(previous_term) and isinstance(state_machine, EpochObserver):
+            state_machine.begin_epoch(is_history_lost(entry.term))
+    return None if command is None else state_machine.apply(entry.index, command)

@@ -12,7 +12,7 @@ import struct
 import time
 from array import array
 from pathlib import Path
-from typing import Any, NoReturn, cast
+from typing import NoReturn
 
 import apsw
 import msgspec
@@ -31,7 +31,6 @@ from riverbend.consensus.page_checksum import (
     read_page_numbers,
 )
 from riverbend.consensus.records import SnapshotInfo
-from riverbend.consensus.state_machine import StateMachine
 from riverbend.system.files import replace_file, sync_path
 
 _MAGIC = b"RBSTATE_"
@@ -189,10 +188,6 @@ class StateStorage:
         self._wal_index_descriptor = os.open(self._get_path("-shm"), os.O_RDONLY)
         # The first call defines the function that later calls redefine.
         self._has_open_cursor()
-
-    def attach_state_machine(self, state_machine: StateMachine) -> None:
-        """Open state_machine on the connection, which has the part of sqlite3 that it may use."""
-        state_machine.open(cast("Any", self.database))
 
     def _has_open_cursor(self) -> bool:
         """Return whether a half-read cursor would keep a checkpoint from completing."""

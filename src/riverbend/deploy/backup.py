@@ -19,14 +19,16 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from riverbend.consensus.epochs import get_epoch, is_history_lost
 from riverbend.consensus.raft_state import StoredState
+from riverbend.consensus.state_machine import apply_entry
 from riverbend.consensus.storage import RESTORE_MARKER_NAME, Storage
 from riverbend.consensus.witness import Witness
 from riverbend.deploy.files import check_file_is_new, link_new_file
 from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.blobs.format import Extent, measure_intact_prefix
 from riverbend.hub.state.machine import HubState
+from riverbend.migrations.hub_conversion import HUB_MIGRATION
+from riverbend.migrations.machine import MigratingState
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.errors import (
     ConflictError,
@@ -271,24 +273,22 @@ def _list_referenced_blobs(storage: Storage, stored: StoredState) -> list[_Refer
     storage.state.open_database()
     storage.state.begin_transaction()
     state = HubState()
-    storage.state.attach_state_machine(state)
+    machine = MigratingState(state, HUB_MIGRATION)
+    machine.open(storage.state.database)
     blobs: dict[int, _ReferencedBlob] = {}
 
     def collect_blobs(is_required: bool) -> None:
-        for blob_id, byte_count, _ in state.blobs.list_blobs(""):
+        table = machine.old_state.blobs if machine.old_state else state.blobs
+        for blob_id, byte_count, _ in table.list_blobs(""):
             blobs[blob_id] = _ReferencedBlob(blob_id, byte_count, [], is_required)
-        for extent in state.blobs.list_erasures():
-            blobs[extent.blob_id].erasures.append(extent)
+        for extent in table.list_erasures():
+            blobs[extent.blob_id].erasures.append(Extent(*msgspec.structs.astuple(extent)))
 
     log = stored.log
     for index in range(stored.snapshot.position.index + 1, log.last_index + 1):
         if index > stored.hard_state.commit_position.index:
             collect_blobs(is_required=False)
-        entry = log.get_entry(index)
-        if get_epoch(entry.term) != get_epoch(log.get_position(index - 1).term):
-            state.begin_epoch(is_history_lost(entry.term))
-        if entry.command is not None:
-            state.apply(index, entry.command)
+        apply_entry(machine, log.get_entry(index), log.get_position(index - 1).term)
     collect_blobs(is_required=True)
     return list(blobs.values())
 

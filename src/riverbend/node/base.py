@@ -10,11 +10,11 @@ from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, Protocol
 
 from riverbend.consensus.replica import Replica
-from riverbend.consensus.state_machine import StateMachine
+from riverbend.consensus.state_machine import StateMachine, VersionedState
 from riverbend.node.children import ChildTemplate
 from riverbend.node.memory import release_memory_when_idle
 from riverbend.node.service import Service
-from riverbend.node.store import Command, Store, StoreRevocations
+from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol import calls
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.version import SOFTWARE_VERSION
@@ -22,7 +22,7 @@ from riverbend.system.configuration import HUB_GROUP, NodeConfig, get_node_role
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
 from riverbend.system.monitoring import Metric, Sample, create_gauge, start_monitoring
 from riverbend.system.retries import retry_while_unavailable
-from riverbend.transport.identity import ROLES, Credentials, Identity
+from riverbend.transport.identity import ROLES, Credentials, Identity, RevocationList
 
 _logger = logging.getLogger(__name__)
 # A burst allocates many short-lived objects, and few cycles.
@@ -31,10 +31,13 @@ _MAX_LAG_SECONDS, _PROGRESS_TIMEOUT_SECONDS = 5.0, 3.0
 _Fields = ParamSpec("_Fields")
 
 
-class NodeState(StateMachine, Protocol):
-    """A state machine that keeps its state in a Store."""
+class NodeState(StateMachine, VersionedState, Protocol):
+    """A state machine together with its migrations; see migrations/machine.py."""
 
-    store: Store
+    on_migrated: Callable[[], None]
+
+    def get_revocations(self) -> RevocationList:
+        """Return the committed revocation list."""
 
 
 def get_unix_milliseconds() -> int:
@@ -81,6 +84,7 @@ class Node(abc.ABC):
         self._tasks: set[asyncio.Task[Any]] = set()
         self._exit_code: asyncio.Future[int] = asyncio.get_running_loop().create_future()
         self.replica.on_applied = self.handle_applied
+        state.on_migrated = self._handle_migrated
         self.service.register(calls.GetNodeStatus, ROLES, self._get_status)
         self.service.register(calls.CheckProgress, ["operator", "admin"], self._check_progress)
         self.service.register(calls.AddMember, ["operator", "admin"], self._add_member)
@@ -104,7 +108,12 @@ class Node(abc.ABC):
 
     def handle_applied(self) -> None:
         """React to a batch of applied commands."""
-        self.credentials.adopt_revocations(self._state.store.revocations)
+        self.credentials.adopt_revocations(self._state.get_revocations())
+
+    def _handle_migrated(self) -> None:
+        """The conversion has replaced the applied state, as a snapshot does."""
+        if self.replica.on_restored:
+            self.replica.on_restored()
 
     def handle_reloaded(self) -> None:
         """React to a reloaded certificate."""
@@ -123,7 +132,7 @@ class Node(abc.ABC):
             return [f"the replica is {status.role} and knows no leader"]
         if (lag_seconds := self.replica.measure_lag_seconds()) > _MAX_LAG_SECONDS:
             return [f"a log entry has waited {lag_seconds:.0f} s to be synced and applied"]
-        if problem := self.replica.get_membership_problem():
+        if problem := self.replica.get_membership_problem() or self._state.get_migration_problem():
             return [problem]
         return [] if self._has_caught_up else ["the replica is catching up with its group's log"]
 
@@ -197,7 +206,7 @@ class Node(abc.ABC):
         loop.add_signal_handler(signal.SIGINT, self._request_exit, 0)
         loop.add_signal_handler(signal.SIGHUP, self._reload_certificate)
         await self.replica.start()
-        self.credentials.adopt_revocations(self._state.store.revocations)
+        self.credentials.adopt_revocations(self._state.get_revocations())
         await self.start_serving()
         await start_monitoring(
             self.config.metrics_address, self.collect_metrics, self.get_problems, self.get_warnings

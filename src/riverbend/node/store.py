@@ -1,5 +1,6 @@
 """What both state machines keep in SQLite: settings, cached tables and the revocation list."""
 
+from collections.abc import Callable
 from typing import Any, TypeVar
 
 import apsw
@@ -24,11 +25,11 @@ class StoreRevocations(Command, frozen=True):
 class _CachedTable(dict[Any, Any]):
     """See Store.open_table."""
 
-    def __init__(self, database: apsw.Connection, name: str, value_type: type, is_lazy: bool):
-        self._database = database
+    def __init__(self, execute: Callable[..., Any], name: str, value_type: type, is_lazy: bool):
+        self._execute = execute
         self._value_type = value_type
         self._is_lazy = is_lazy
-        columns = database.execute(f"PRAGMA table_info({name})").fetchall()
+        columns = execute(f"PRAGMA table_info({name})").fetchall()
         conditions = [f"{column} = ?" for _, column, *_, is_key in columns if is_key]
         self._key_count = len(conditions)
         self._row_clauses = f"FROM {name} WHERE {' AND '.join(conditions)}"
@@ -40,13 +41,13 @@ class _CachedTable(dict[Any, Any]):
         )
         # The values as the database has them.
         self._stored: dict[Any, Any] = {}
-        for row in () if is_lazy else database.execute(f"SELECT * FROM {name}"):
+        for row in () if is_lazy else execute(f"SELECT * FROM {name}"):
             self._load_row(row)
 
     def __missing__(self, key: tuple[object, ...]) -> Any:
         if not self._is_lazy:
             raise KeyError(key)
-        row = self._database.execute(f"SELECT * {self._row_clauses}", key).fetchone()
+        row = self._execute(f"SELECT * {self._row_clauses}", key).fetchone()
         return self._load_row(row) if row else self._value_type()
 
     def _load_row(self, row: tuple[Any, ...]) -> Any:
@@ -60,10 +61,10 @@ class _CachedTable(dict[Any, Any]):
 
     def flush(self) -> None:
         for key in self._stored.keys() - self.keys():
-            self._database.execute(f"DELETE {self._row_clauses}", _list_columns(key))
+            self._execute(f"DELETE {self._row_clauses}", _list_columns(key))
         for key, value in self.items():
             if self._stored.get(key) is not value:
-                self._database.execute(self._upsert, _list_columns(key) + _list_columns(value))
+                self._execute(self._upsert, _list_columns(key) + _list_columns(value))
         if self._is_lazy:
             self.clear()
         self._stored = dict(self)
@@ -79,10 +80,9 @@ class Store:
     """A state machine's database, whose tables riverbend.migrations has created."""
 
     def __init__(self, database: apsw.Connection) -> None:
-        self._database = database
         self._tables: list[_CachedTable] = []
-        self.execute = database.execute
-        self.execute_many = database.executemany
+        self.execute: Callable[..., Any] = database.execute
+        self.execute_many: Callable[..., Any] = database.executemany
         encoded = self.fetch_value("SELECT value FROM settings WHERE name = 'revocations'")
         self.revocations = decode(encoded, RevocationList) if encoded else RevocationList()
 
@@ -95,7 +95,7 @@ class Store:
         A lazy table has a key of several columns and can only be indexed. Its default is
         value_type().
         """
-        self._tables.append(_CachedTable(self._database, name, value_type, is_lazy))
+        self._tables.append(_CachedTable(self.execute, name, value_type, is_lazy))
         return self._tables[-1]
 
     def flush_tables(self) -> None:

@@ -7,6 +7,8 @@ import time
 from pathlib import Path
 
 from riverbend.consensus.witness import Witness
+from riverbend.migrations.machine import MigratingState
+from riverbend.migrations.owner_conversion import OWNER_MIGRATION
 from riverbend.node.base import Node
 from riverbend.node.children import ChildTemplate
 from riverbend.node.service import limit_connection
@@ -60,7 +62,8 @@ class OwnerNode(Node):
 
     def __init__(self, fork_server: ForkServer, config: NodeConfig) -> None:
         self.state = OwnerState()
-        super().__init__(config, self.state, ChildTemplate(fork_server))
+        self._migrating_state = MigratingState(self.state, OWNER_MIGRATION)
+        super().__init__(config, self._migrating_state, ChildTemplate(fork_server))
         self.snapshots = SnapshotStore(config)
         self.peers = Peers(config, self.credentials, self.replica)
         code = ApprovedCode(lambda *key: self.state.governance.read_integrated_request(*key))
