@@ -13,7 +13,9 @@ CREATE TABLE owners (name TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
 CREATE TABLE removed_owners (name TEXT PRIMARY KEY);
 -- document is the Signed MembershipDocument in force. A migrated one has only its payload.
 CREATE TABLE memberships (owner TEXT PRIMARY KEY, document BLOB) WITHOUT ROWID;
-CREATE TABLE datasets (name TEXT PRIMARY KEY, owner TEXT, schema BLOB);
+CREATE TABLE datasets (
+    name TEXT PRIMARY KEY, owner TEXT, schema BLOB, publication_id TEXT DEFAULT ''
+);
 CREATE TABLE budgets (dataset TEXT PRIMARY KEY, budget BLOB);
 CREATE TABLE receipts (sequence INTEGER PRIMARY KEY AUTOINCREMENT, owner TEXT, item BLOB);
 CREATE INDEX recent_receipts_by_owner ON receipts (owner, sequence);

@@ -36,6 +36,7 @@ FINAL_RUN_STATES = ("complete", "incomplete", "failed")
 # What has happened to the hub's copy of a ledger since its hospital last synced.
 CopyState = Literal["new", "confirmed", "rebooted", "lost"]
 CancellationCause = Literal["rejected", "withdrawn"]
+PublicationId = Annotated[str, msgspec.Meta(max_length=64)]
 Digest = Annotated[bytes, msgspec.Meta(max_length=32)]
 # The decline of an owner that has recovered a run's debit from a receipt, without its value.
 RESTORED_REASON = "restored"
@@ -146,6 +147,8 @@ class DatasetStatus(msgspec.Struct, frozen=True, array_like=True):
 
     schema: Schema
     budget: BudgetStatus
+    # What Answer.publication_id would be now.
+    publication_id: str = ""
 
 
 class SubmitRequest(Call[None], frozen=True):
@@ -422,7 +425,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     # The encoded, signed PartialDocument, its commitment, and the publication that it read.
     partial: bytes = b""
     commitment: Digest = b""
-    publication_id: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    publication_id: PublicationId = ""
     # The hub drops it. An owner measures its link with it.
     padding: bytes = b""
 
@@ -457,6 +460,7 @@ class Report(Call[list[Outcome]], frozen=True):
     vetoes: list[tuple[Count, Cancellation]] = []
     answers: list[Answer] = []
     schemas: dict[Name, Schema] = {}
+    publication_ids: dict[Name, PublicationId] = {}
     budgets: list[BudgetStatus] = []
     # True ends a sync: the hub now has every record.
     is_complete: bool = False

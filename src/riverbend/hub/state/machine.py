@@ -312,6 +312,8 @@ class HubState:
                 self.votes.delete_records(owner, report.first_position)
         for dataset, schema in report.schemas.items():
             self.owners.set_schema(dataset, schema)
+        for dataset, publication_id in report.publication_ids.items():
+            self.owners.set_publication_id(owner, dataset, publication_id)
         for budget in report.budgets:
             self.owners.set_budget(owner, budget.dataset, budget)
         for record in records:

@@ -162,7 +162,13 @@ class OwnerTable:
     def set_schema(self, dataset: str, schema: object) -> None:
         """Store the Schema of a dataset."""
         row = (dataset, get_owner(dataset), encode(schema))
-        self._store.execute("INSERT OR REPLACE INTO datasets VALUES (?, ?, ?)", row)
+        query = "INSERT INTO datasets VALUES (?1, ?2, ?3, '') ON CONFLICT DO UPDATE SET schema = ?3"
+        self._store.execute(query, row)
+
+    def set_publication_id(self, owner: str, dataset: str, publication_id: str) -> None:
+        """Store the current publication of dataset, if that is owner's own and has a schema."""
+        query = "UPDATE datasets SET publication_id = ? WHERE name = ? AND owner = ?"
+        self._store.execute(query, (publication_id, dataset, owner))
 
     def set_budget(self, owner: str, dataset: str, budget: object) -> None:
         """Store the BudgetStatus that owner reports, if dataset is its own."""
