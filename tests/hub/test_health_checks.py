@@ -6,7 +6,6 @@ import contextlib
 import functools
 import os
 import signal
-import time
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -100,20 +99,23 @@ async def test_a_gateway_without_a_quorum_of_blob_stores_withholds_health_checks
     assert roles == ["admin", "owner"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="health ignores the other stores")
 def test_a_machine_that_reaches_no_other_blob_store_reports_a_problem(create_cluster):
     cluster = create_cluster(hospital_count=1)
     address = cluster.load_node_config("hub-1").get_own_member().address
     # The replicas keep running, and only their children serve the blob stores.
     replica_pids = [cluster.get_pid(name) for name in ("hub-2", "hub-3")]
     with cluster.connect("admin") as admin:
+
+        def has_link_problem():
+            problems = admin.get_node_status(address, HUB_GROUP).problems
+            return any("blob store" in problem and "reach" in problem for problem in problems)
+
         try:
             for pid in replica_pids:
                 os.killpg(pid, signal.SIGSTOP)
                 os.kill(pid, signal.SIGCONT)
-            time.sleep(5)
-            problems = admin.get_node_status(address, HUB_GROUP).problems
+            wait_until(has_link_problem)
         finally:
             for pid in replica_pids:
                 os.killpg(pid, signal.SIGCONT)
-    assert any("blob store" in problem and "reach" in problem for problem in problems)
+        wait_until(lambda: not has_link_problem())

@@ -35,8 +35,6 @@ _BACKLOG_SECONDS = 1.0
 # Up to this many runs wait for one owner at one machine, for this long, before any is refused.
 MAX_DELAYED_RUN_COUNT = 300
 _MAX_DELAY_SECONDS = 5.0
-# After an epoch begins, runs wait this long for the hospitals to report lost runs and removals.
-_SYNC_WAIT_SECONDS = 3.0
 _MIN_RETRY_SECONDS, _DEFAULT_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.1, 1.0, 60.0
 
 
@@ -87,7 +85,7 @@ class AdmissionControl:
         self._count_machines = count_machines
         self._measurements: dict[str, _Measurement] = {}
         self._sample_time = 0.0
-        self._backlog_time = self._epoch_time = -math.inf
+        self._backlog_time = -math.inf
         # Proposed but not yet applied admissions.
         self._reserved_runs: dict[str, Admission] = {}
         self._researcher_counts: collections.Counter[str] = collections.Counter()
@@ -128,10 +126,6 @@ class AdmissionControl:
         if duration_seconds >= _BACKLOG_SECONDS:
             self._backlog_time = self._get_time()
 
-    def record_epoch(self) -> None:
-        """Note that an epoch has just begun."""
-        self._epoch_time = self._get_time()
-
     def build_refusal(self, overload: Overload) -> OverloadedError:
         """Return the error for one refused run, whose retry follows those of earlier ones."""
         self.refusal_count += 1
@@ -150,9 +144,6 @@ class AdmissionControl:
 
     def _find_obstacle(self, run: Admission) -> Overload | Undecided | None:
         config, runs = self._config, self._state.runs
-        is_epoch_new = self._get_time() < self._epoch_time + _SYNC_WAIT_SECONDS
-        if is_epoch_new and not self._state.owners.are_all_synced():
-            return Undecided()
         own_count = runs.running_counts[run.researcher] + self._researcher_counts[run.researcher]
         if own_count >= config.max_open_runs_per_researcher:
             return Overload(f"{run.researcher} has {own_count} open runs, the limit")

@@ -1,7 +1,8 @@
 """Reads of the hub's requests, runs and datasets, limited to what the caller may see."""
 
 import contextlib
-import sqlite3
+from collections.abc import Iterable
+from typing import Any
 
 import msgspec
 
@@ -9,6 +10,7 @@ from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.messages import RUN_PAGE_BYTES, count_row_bytes
 from riverbend.hub.state.machine import HubState
 from riverbend.protocol import hub_calls
+from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.errors import InvalidRequestError, NotFoundError, PermissionDeniedError
 from riverbend.system.text import quote_value
@@ -40,24 +42,18 @@ class Catalog:
     def __init__(self, state: HubState) -> None:
         self._state = state
 
-    def _check_revocations_returned(self, caller: Identity) -> None:
-        """Refuse users until the first hospital has returned the lost certificate revocations."""
-        owners = self._state.owners
-        error = owners.find_recovery_error()
-        if error and caller.role != "owner" and not any(map(owners.has_reported, owners.records)):
-            raise error
-
     def find_request(self, caller: Identity, request_id: str) -> int:
         """Return the sequence of a request that the caller may see."""
-        self._check_revocations_returned(caller)
         row = self._state.store.execute(
             f"SELECT sequence, {_build_visibility_filter(caller)} FROM requests WHERE id = :id",
             {"id": request_id, "name": caller.name, "group": caller.group},
         ).fetchone()
         if row is None:
-            raise self._state.owners.find_recovery_error() or NotFoundError(
-                f"no request has the id {quote_value(request_id)}"
+            # An owner asks for a request while it syncs, so it must not wait for itself.
+            error = (
+                None if caller.role == "owner" else self._state.generations.find_omission_error()
             )
+            raise error or NotFoundError(f"no request has the id {quote_value(request_id)}")
         if not row[1]:
             raise PermissionDeniedError(
                 f"{caller.name} is neither an author, a collaborator nor of a hospital that "
@@ -73,8 +69,8 @@ class Catalog:
         ).fetchone()
         return decode(document, Signed)
 
-    def _query_known_decisions(self, query: str, parameters: dict[str, object]) -> sqlite3.Cursor:
-        owners = msgspec.json.encode(self._state.owners.list_uncertain_owners()).decode()
+    def _query_known_decisions(self, query: str, parameters: dict[str, object]) -> Any:
+        owners = msgspec.json.encode(sorted(self._state.owners.unsynced_names)).decode()
         parameters = parameters | {"uncertain_owners": owners}
         return self._state.store.execute(_KNOWN_DECISIONS + query, parameters)
 
@@ -93,25 +89,28 @@ class Catalog:
     def list_endorsements(self, sequence: int) -> list[Signed]:
         """Return the endorsed approvals of a request."""
         rows = self._state.store.execute(
-            "SELECT owner, endorsement FROM requests JOIN returned_endorsements ON request_id = id"
-            " WHERE sequence = ?",
+            "SELECT endorsement FROM requests JOIN decisions ON request = sequence"
+            " CROSS JOIN decision_records USING (dataset)"
+            " WHERE sequence = ? AND request_id = id AND kind = 'approval'"
+            " ORDER BY decisions.owner",
             (sequence,),
-        ).fetchall()
-        query = "SELECT owner, endorsement FROM endorsements WHERE request = ?"
-        endorsements = dict([*rows, *self._state.store.execute(query, (sequence,))])
-        return [decode(encoded, Signed) for _, encoded in sorted(endorsements.items())]
+        )
+        return [decode(encoded, Signed) for (encoded,) in rows]
+
+    def _check_list(self, holders: Iterable[str] | None) -> None:
+        """Refuse a list that could omit a record of holders, or of any hospital if that is None."""
+        if error := self._state.generations.find_omission_error(holders):
+            raise error
 
     def list_requests(
         self, caller: Identity, call: hub_calls.ListRequests
     ) -> list[hub_calls.RequestRow]:
-        """Answer ListRequests. During a recovery, a list could omit a lost request.
-
-        A synced hospital has returned all that it has decided, which its data owners may revoke.
-        """
-        owners = self._state.owners
-        may_revoke = caller.role == "data_owner" and owners.has_reported(caller.group)
-        if (error := owners.find_recovery_error()) and not may_revoke:
-            raise error
+        """Answer ListRequests."""
+        holders = list(map(get_owner, call.datasets)) if call.datasets else None
+        if caller.role == "data_owner" and call.decision in ("approved", "rejected", "revoked"):
+            # Her hospital has returned all that it has decided, and she must be able to revoke it.
+            holders = [caller.group]
+        self._check_list(holders)
         before = self.find_request(caller, call.before) if call.before else 2**62
         rows = self._query_known_decisions(
             "SELECT id, title, author, requests.state, epsilon, max_runs, run_count, dataset_count,"
@@ -126,20 +125,25 @@ class Catalog:
             " AND (:decision IS NULL OR own.state = :decision)"
             " AND (:search IS NULL OR instr(lower(author || char(10) || title), lower(:search))"
             " OR instr(id, lower(:search)) = 1)"
+            " AND NOT EXISTS (SELECT 1 FROM json_each(:datasets) WHERE value NOT IN"
+            " (SELECT dataset FROM main.decisions WHERE request = sequence))"
             " ORDER BY sequence DESC LIMIT :limit",
             msgspec.structs.asdict(call)
+            | {"datasets": msgspec.json.encode(call.datasets or []).decode()}
             | {"last": before, "name": caller.name, "group": caller.group},
         )
         return [hub_calls.RequestRow(*row) for row in rows]
 
     def list_runs(self, researcher: str, call: hub_calls.ListRuns) -> list[tuple[str, Item]]:
         """Answer FindOwnRuns."""
+        self._check_list(self._state.votes.get_votes(call.request_id or "") or None)
         before = self._find_own_run(researcher, call.before) if call.before else 2**62
         rows = self._state.store.execute(
             "SELECT title, record, blob_id, offset, length FROM runs"
-            " LEFT JOIN run_records USING (sequence) LEFT JOIN final_runs USING (sequence)"
+            " LEFT JOIN run_records ON run_records.attempt = shown_attempt"
+            " LEFT JOIN closures ON closures.attempt = shown_attempt"
             " JOIN requests ON requests.sequence = request WHERE researcher = :name"
-            " AND runs.sequence < :last AND runs.id NOT IN lost_runs"
+            " AND runs.sequence < :last AND (record NOT NULL OR blob_id NOT NULL)"
             " AND (:request_id IS NULL OR requests.id = :request_id)"
             " AND (:fingerprint IS NULL OR fingerprint = :fingerprint)"
             " ORDER BY runs.sequence DESC LIMIT :limit",
@@ -155,14 +159,14 @@ class Catalog:
         return page
 
     def _find_own_run(self, researcher: str, run_id: str) -> int:
-        entry = self._state.runs.find_entry(run_id)
-        if entry is None or entry.researcher != researcher:
+        query = "SELECT sequence FROM runs WHERE id = ? AND researcher = ?"
+        sequence: int | None = self._state.store.fetch_value(query, run_id, researcher)
+        if sequence is None:
             raise NotFoundError(f"{researcher} has no run with the id {quote_value(run_id)}")
-        return entry.sequence
+        return sequence
 
     def resolve_id(self, caller: Identity, call: hub_calls.ResolveId) -> str:
         """Answer ResolveId."""
-        self._check_revocations_returned(caller)
         condition = "researcher = :name" if call.kind == "run" else _build_visibility_filter(caller)
         rows = self._state.store.execute(
             f"SELECT id FROM {call.kind}s WHERE id >= :prefix AND id < :prefix || 'g'"
@@ -171,7 +175,7 @@ class Catalog:
         ).fetchall()
         prefix = quote_value(call.prefix)
         if not rows:
-            raise self._state.owners.find_recovery_error() or NotFoundError(
+            raise self._state.generations.find_omission_error() or NotFoundError(
                 f"{caller.name} may see no {call.kind} whose id starts {prefix}"
             )
         if len(rows) > 1:
@@ -181,10 +185,19 @@ class Catalog:
     def list_datasets(self, names: list[str] | None) -> list[msgspec.Raw]:
         """Return the encoded DatasetStatus of the named datasets, or of all."""
         self._state.flush()
+        # The list may lag behind a hospital's changes, but must not omit what the hub has lost.
+        query = "SELECT 1 FROM datasets WHERE ? IN (name, owner)"
+        if lost_members := self._state.generations.list_lost_members():
+            subjects = lost_members if names is None else names
+            fetch_value = self._state.store.fetch_value
+            self._check_list([get_owner(name) for name in subjects if not fetch_value(query, name)])
         condition = "1" if names is None else "name IN (SELECT value FROM json_each(:names))"
         rows = self._state.store.execute(
-            "SELECT schema, budget FROM datasets JOIN budgets ON dataset = name "
+            "SELECT schema, budget, publication_id FROM datasets JOIN budgets ON dataset = name "
             f"WHERE owner NOT IN removed_owners AND {condition} ORDER BY name",
             {"names": msgspec.json.encode(names).decode()},
         )
-        return [msgspec.Raw(encode(list(map(msgspec.Raw, row)))) for row in rows]
+        return [
+            msgspec.Raw(encode((msgspec.Raw(schema), msgspec.Raw(budget), publication_id)))
+            for schema, budget, publication_id in rows
+        ]

@@ -11,6 +11,7 @@ from riverbend.hub.blobs.maintenance import (
     StoreMaintenance,
     check_removal,
     check_store,
+    probe_peers,
 )
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.gateway.server import Gateway
@@ -57,7 +58,8 @@ class HubChild:
             gateway = Gateway(self._credentials, self._link, store)
             self._server = await listen(listeners[0], self._credentials, gateway.accept_connection)
         else:
-            await StoreMaintenance(self._link, store).run_passes()
+            passes = StoreMaintenance(self._link, store).run_passes()
+            await asyncio.gather(passes, probe_peers(self._link, store))
 
     def _handle_node_message(self, node: Connection, call_id: int, body: bytes) -> None:
         if call_id:

@@ -1,4 +1,4 @@
-"""Tells when runs must expire and close.
+"""Tells when runs must close.
 
 Each replica times a run on its own monotonic clock from the moment that it applies the admission,
 which is never before the admission itself, and any replica may propose the expiry. So neither
@@ -7,41 +7,36 @@ admission late corrects its timer through deadline_exchange.py.
 """
 
 import asyncio
+import hashlib
 import heapq
 import math
 from collections.abc import Callable
 
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.run import Run, Stage
+from riverbend.hub.state.run import ClockReading, Run
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 
 # A follower gives the leader this long to act first.
 _FOLLOWER_DELAY_SECONDS = 0.2
-# An expired run closes after this long, even if no witness has reported its exclusions.
-_WITNESS_TIMEOUT_SECONDS = 0.25
 _CHECK_INTERVAL_SECONDS = 0.05
-# An admitted_at this far from the wall clock suggests that the admission was applied late.
+# An admitted_at this far from the wall clock suggests that the admission was applied late. That
+# only starts an exchange, so a wrong wall clock changes no timer.
 _LAG_MILLISECONDS = 500
 _MIN_CORRECTION_SECONDS = 0.02
 
 
-def _get_duration_seconds(run: Run) -> float:
-    return (run.deadline_milliseconds - run.waited_milliseconds) / 1000
-
-
-def _get_admission_stamp(run: Run) -> int:
-    """Return the expiry in Unix milliseconds, by the clock that admitted run."""
-    return run.admitted_at + run.deadline_milliseconds - run.waited_milliseconds
-
-
 class Deadlines:
-    """The expiry times of the running runs. on_due is called while list_due_runs returns any."""
+    """The expiry times of the running runs. on_due is called while list_due_runs returns any.
+
+    clock_name is equal only for processes whose event loops read the same monotonic clock.
+    """
 
     def __init__(
         self,
         state: HubState,
         is_leader: Callable[[], bool],
         get_unix_milliseconds: Callable[[], int],
+        clock_name: bytes,
     ) -> None:
         self.on_due: Callable[[], None] = lambda: None
         # Called when a timer may have started late, and with each run whose timer is corrected.
@@ -50,29 +45,32 @@ class Deadlines:
         self.expiry_times: dict[str, float] = {}
         # The runs whose timer started with this process, and has not been corrected yet.
         self.untimed_run_ids: set[str] = set()
-        # The formerly untimed runs, and those that a follower applied late. They keep their timer
-        # until another replica's, or every machine's clock, is known.
-        self._restarted_run_ids: set[str] = set()
         self._state = state
         self._is_leader = is_leader
         self._get_unix_milliseconds = get_unix_milliseconds
+        self._clock_id = int.from_bytes(hashlib.sha256(clock_name).digest()[:7])
+        # That of every tracked run.
+        self._generation = 0
         self._loop = asyncio.get_running_loop()
-        # A heap of (time, run id), which also has runs that have ended.
+        # A heap of (time, run id), which also has the times of attempts that have ended.
         self._check_times: list[tuple[float, str]] = []
-        # For each run whose check time has passed: when this replica first saw it announced.
-        self._overdue_runs: dict[str, float] = {}
+        self._overdue_run_ids: dict[str, None] = {}
         self._timer = Timer(self._check_runs)
+
+    def read_clock(self) -> ClockReading:
+        """Return the time from which this machine counts a deadline after its process restarts."""
+        return ClockReading(self._clock_id, math.ceil(self._loop.time() * 1000))
 
     def track_run(self, run: Run, is_replayed: bool) -> None:
         """Start timing a running run. is_replayed is True if it may have opened long ago."""
-        self._set_expiry_time(run.id, self._loop.time() + _get_duration_seconds(run))
-        if is_replayed:
+        start_time, self._generation = self._loop.time(), run.generation
+        if is_replayed and run.opened_at.clock_id == self._clock_id:
+            start_time = min(start_time, run.opened_at.milliseconds / 1000)
+        elif is_replayed:
             self.untimed_run_ids.add(run.id)
-        is_late = abs(self._get_unix_milliseconds() - run.admitted_at) > _LAG_MILLISECONDS
-        if is_late and not (is_replayed or self._is_leader()):
-            # A follower may have lagged, so its timer is not shared until it is confirmed.
-            self._restarted_run_ids.add(run.id)
-        if is_replayed or is_late:
+        duration_seconds = (run.deadline_milliseconds - run.waited_milliseconds) / 1000
+        self._set_expiry_time(run.id, start_time + duration_seconds)
+        if is_replayed or abs(self._get_unix_milliseconds() - run.admitted_at) > _LAG_MILLISECONDS:
             self.on_late_timer()
 
     def _set_expiry_time(self, run_id: str, expiry_time: float) -> None:
@@ -81,23 +79,21 @@ class Deadlines:
         self._timer.schedule_at(expiry_time)
 
     def forget_run(self, run_id: str) -> None:
-        """Stop timing a run that has closed."""
+        """Stop timing a run that is no longer running."""
         del self.expiry_times[run_id]
         self.untimed_run_ids.discard(run_id)
-        self._restarted_run_ids.discard(run_id)
+        self._overdue_run_ids.pop(run_id, None)
 
     def track_runs(self) -> None:
         """Track exactly the running runs, after the state has been opened."""
-        running = self._state.runs.running
-        for run_id in self.expiry_times.keys() - running.keys():
-            self.forget_run(run_id)
+        running, generation = self._state.runs.running, self._state.generations.current
+        for run_id in list(self.expiry_times):
+            # A snapshot can skip the interruption of the attempt that the timer belongs to.
+            if run_id not in running or generation != self._generation:
+                self.forget_run(run_id)
         for run in running.values():
             if run.id not in self.expiry_times:
                 self.track_run(run, is_replayed=True)
-        # A lost history may have shown that these runs ended, so the fastest clock closes them.
-        for run_id in sorted(self.untimed_run_ids | self._restarted_run_ids):
-            if self._state.verdicts.precedes_loss(run := running[run_id]):
-                self._time_run(run, _get_admission_stamp(run) - self._get_unix_milliseconds())
 
     def get_age_seconds(self, run: Run) -> float:
         """Return the time since the submission of a tracked run."""
@@ -109,74 +105,36 @@ class Deadlines:
         return [
             (running[run_id].sequence, max(math.ceil((expiry_time - now) * 1000), 0))
             for run_id, expiry_time in self.expiry_times.items()
-            if run_id not in self.untimed_run_ids and run_id not in self._restarted_run_ids
+            if run_id not in self.untimed_run_ids
         ]
 
-    def shorten_times(self, remaining_times: list[tuple[int, int]]) -> bool:
-        """Adopt the earlier of another's list_remaining_times. Return whether any was earlier."""
-        milliseconds, is_corrected = dict(remaining_times), False
+    def shorten_times(self, remaining_times: list[tuple[int, int]]) -> None:
+        """Adopt those of another replica's list_remaining_times that are earlier."""
+        milliseconds, now = dict(remaining_times), self._loop.time()
         for run in self._state.runs.running.values():
             if run.sequence in milliseconds and run.id in self.expiry_times:
-                is_corrected |= self._shorten_time(run, milliseconds[run.sequence] / 1000)
-        return is_corrected
+                self.untimed_run_ids.discard(run.id)
+                expiry_time = now + milliseconds[run.sequence] / 1000 + TIMER_RESOLUTION_SECONDS
+                if expiry_time < self.expiry_times[run.id] - _MIN_CORRECTION_SECONDS:
+                    self._set_expiry_time(run.id, expiry_time)
+                    self.on_correction(run)
 
-    def keep_restarted_timers(self) -> None:
-        """Serve the untimed runs with the timers that started with this process."""
-        self._restarted_run_ids |= self.untimed_run_ids
-        self.untimed_run_ids.clear()
-
-    def time_by_wall_clocks(self, clocks: dict[str, int]) -> None:
-        """Give each untimed run the longest time that remains by any machine's clock and stamp."""
-        if not (run_ids := sorted(self.untimed_run_ids | self._restarted_run_ids)):
-            return
-        stamps = {name: self._state.expiry_stamps.load_stamps(name) for name in clocks}
-        for run in map(self._state.runs.running.__getitem__, run_ids):
-            milliseconds = max(
-                stamps[name].get(run.sequence, _get_admission_stamp(run)) - clock
-                for name, clock in clocks.items()
-            )
-            self._time_run(run, milliseconds)
-
-    def _time_run(self, run: Run, remaining_milliseconds: int) -> None:
-        self._shorten_time(run, max(remaining_milliseconds / 1000, 0))
-
-    def _shorten_time(self, run: Run, remaining_seconds: float) -> bool:
-        self.untimed_run_ids.discard(run.id)
-        self._restarted_run_ids.discard(run.id)
-        expiry_time = self._loop.time() + remaining_seconds + TIMER_RESOLUTION_SECONDS
-        if is_earlier := expiry_time < self.expiry_times[run.id] - _MIN_CORRECTION_SECONDS:
-            self._set_expiry_time(run.id, expiry_time)
-            self.on_correction(run)
-        return is_earlier
-
-    def list_due_runs(self, delay_seconds: float = 0.0) -> tuple[list[str], list[str]]:
-        """Return the ids of the runs that have been due for delay_seconds: to expire, to close."""
+    def list_due_runs(self, delay_seconds: float = 0.0) -> list[str]:
+        """Return the ids of the running runs whose deadline passed delay_seconds ago."""
         now, check_times = self._loop.time(), self._check_times
         while check_times and (
             check_times[0][0] <= now or check_times[0][1] not in self.expiry_times
         ):
-            self._overdue_runs[heapq.heappop(check_times)[1]] = math.inf
-        expired_ids, closed_ids = [], []
-        for run_id, announced_at in list(self._overdue_runs.items()):
-            run = self._state.runs.running.get(run_id)
-            if run is None:
-                del self._overdue_runs[run_id]
-            elif run.stage == Stage.ANNOUNCED:
-                self._overdue_runs[run_id] = min(announced_at, now)
-                if now - announced_at >= _WITNESS_TIMEOUT_SECONDS + delay_seconds:
-                    closed_ids.append(run_id)
-            elif run.stage == Stage.EXPIRED:
-                self._overdue_runs[run_id] = math.inf
-                if self._state.verdicts.can_announce_expiry(run):
-                    expired_ids.append(run_id)
-            elif now - self.expiry_times[run_id] >= delay_seconds:
-                expired_ids.append(run_id)
-        return expired_ids, closed_ids
+            check_time, run_id = heapq.heappop(check_times)
+            if self.expiry_times.get(run_id) == check_time:
+                self._overdue_run_ids[run_id] = None
+        due_time = now - delay_seconds
+        return [run_id for run_id in self._overdue_run_ids if self.expiry_times[run_id] <= due_time]
 
     def _check_runs(self) -> None:
-        if any(self.list_due_runs(0.0 if self._is_leader() else _FOLLOWER_DELAY_SECONDS)):
+        if self.list_due_runs(0.0 if self._is_leader() else _FOLLOWER_DELAY_SECONDS):
             self.on_due()
-        if self._overdue_runs:
+        if self._overdue_run_ids:
             self._timer.schedule_after(_CHECK_INTERVAL_SECONDS)
         if self._check_times:
             self._timer.schedule_at(self._check_times[0][0] + TIMER_RESOLUTION_SECONDS)

@@ -4,17 +4,16 @@ import asyncio
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Final
 
 from riverbend.hub import messages
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.run import PENDING, Run
+from riverbend.hub.state.run import Phase, Run
+from riverbend.protocol.closures import PENDING
 from riverbend.protocol.encoding import encode
 from riverbend.system.timers import Timer
 from riverbend.transport.rpc import Connection
 
-_EXCLUSIONS_AT_ADMISSION: Final = ("revoked", "removed")
 _PROGRESS_INTERVAL_SECONDS = 0.2
 # While commands are applied, a gateway without changes gets an empty Feed after this long. That
 # spares it the calls with which it would check that its feed is recent.
@@ -94,15 +93,15 @@ class FeedPublisher:
             watchers.append(subscription)
 
     def record_run_change(self, run: Run) -> None:
-        """Note that run has opened, or that its state has changed."""
-        if run.state == "running":
+        """Note that run has entered a phase."""
+        if run.phase == Phase.RUNNING:
             self._opened_runs.append(run)
-        elif run.is_final:
+        elif run.phase == Phase.FINAL:
             for subscription in self._watchers.pop(run.id, ()):
                 subscription.final_runs.append(run)
 
     def record_owner_change(self, owner: str) -> None:
-        """Note that the session or the notices of owner have changed."""
+        """Note that the session of owner has changed, or a part of its inbox other than runs."""
         self._changed_owners.add(owner)
 
     def record_new_expiry(self, run: Run) -> None:
@@ -141,7 +140,7 @@ class FeedPublisher:
         opened_runs = [
             (self.describe_run(run), _list_pending_owners(run))
             for run in self._take_opened_runs(period_seconds)
-            if run.state == "running"
+            if run.phase == Phase.RUNNING
         ]
         feed = messages.Feed(
             sent_at=now,
@@ -171,14 +170,8 @@ class FeedPublisher:
 
     def describe_run(self, run: Run) -> messages.OpenedRun:
         """Return what owners pull of a running run."""
-        exclusions = tuple(
-            (owner, reason)
-            for reason in _EXCLUSIONS_AT_ADMISSION
-            if reason in run.answers
-            for owner in run.list_owners(reason)
-        )
         expiry_time = self._deadlines.expiry_times[run.id]
-        return messages.OpenedRun(run.sequence, expiry_time, run.signed, exclusions)
+        return messages.OpenedRun(run.sequence, expiry_time, run.signed)
 
 
 def _list_pending_owners(run: Run) -> list[str]:

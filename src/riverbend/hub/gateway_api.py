@@ -1,27 +1,34 @@
 """The calls that a replica's gateways make to it."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Any
+
+import msgspec
 
 from riverbend.consensus.replica import Replica
 from riverbend.hub import messages
 from riverbend.hub.admission import AdmissionControl, Undecided
 from riverbend.hub.catalog import Catalog
 from riverbend.hub.deadline_exchange import DeadlineExchange
+from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.feed import FeedPublisher, Subscription
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.run import Stage, build_loss_error
+from riverbend.hub.state.run import Phase
 from riverbend.hub.state.runs import RunEntry
+from riverbend.hub.sync_window import wait_for_access
 from riverbend.node.service import Service
 from riverbend.node.store import Command
+from riverbend.protocol.encoding import encode
 from riverbend.system.errors import NotFoundError, RiverbendError
 from riverbend.system.text import quote_value
 from riverbend.transport.identity import Identity
 from riverbend.transport.rpc import encode_error
 
-_MAX_NOTICES_PER_PULL = 256
+# The limit on each list of an inbox other than its runs.
+_MAX_INBOX_ITEM_COUNT = 256
 
 
 class GatewayApi:
@@ -35,6 +42,7 @@ class GatewayApi:
         feed: FeedPublisher,
         proposer: BatchProposer,
         admission: AdmissionControl,
+        deadlines: Deadlines,
         exchange: DeadlineExchange,
         commit_command: Callable[[Command], Awaitable[Any]],
     ) -> None:
@@ -44,6 +52,7 @@ class GatewayApi:
         self._feed = feed
         self._proposer = proposer
         self._admission = admission
+        self._deadlines = deadlines
         self._exchange = exchange
         self._commit_command = commit_command
 
@@ -54,6 +63,14 @@ class GatewayApi:
         service.register(messages.FindOwnRuns, ["hub"], self._find_own_runs)
         service.register(messages.AdmitRuns, ["hub"], self._admit_runs)
         service.register(messages.FindRuns, ["hub"], self._find_runs)
+        service.register(messages.FindRunEntries, ["hub"], self._find_run_entries)
+        service.register(messages.CommitResumption, ["hub"], self._commit_resumption)
+        service.register(messages.CommitRequests, ["hub"], self._commit_requests)
+        service.register(
+            messages.CommitNetworkRecords,
+            ["hub"],
+            lambda _, call: self._commit_command(call.command),
+        )
         service.register(messages.CommitReports, ["hub"], self._commit_reports)
         service.register(messages.CommitSession, ["hub"], self._commit_session)
         service.register(messages.FindReceipts, ["hub"], self._find_receipts)
@@ -68,17 +85,24 @@ class GatewayApi:
         if not self._replica.is_active:
             await self._pass_barrier()
 
-    def _describe_entry(self, entry: RunEntry | RiverbendError) -> messages.FoundRun | bytes:
+    def _describe_entry(
+        self, run_id: str, entry: RunEntry | RiverbendError
+    ) -> messages.FoundRun | bytes:
         if isinstance(entry, RiverbendError):
             return encode_error(entry)
-        # The caller's certificate may be revoked, and the run's state may be outdated.
-        if error := self._state.owners.find_recovery_error():
-            return encode_error(error)
-        if entry.run and entry.run.id in self._state.runs.unfinished:
-            self._feed.watch_run(entry.run, self._subscription)
-        return messages.FoundRun(entry.researcher, entry.run, entry.archived_record)
+        if run := None if entry.final else entry.unfinished:
+            if run.phase in (Phase.FINAL, Phase.SUPERSEDED):
+                # Later commands have applied since the admission.
+                return self._describe_entry(run_id, self._find_entry(run_id))
+            if run.phase != Phase.INTERRUPTED:
+                self._feed.watch_run(run, self._subscription)
+            return messages.FoundRun(entry, [])
+        return messages.FoundRun(entry, self._state.results.list_awaited_owners(run_id))
 
     async def _admit_runs(self, _caller: Identity, call: messages.AdmitRuns) -> list[object]:
+        if self._state.generations.find_access_error():
+            await self._pass_barrier()
+            await wait_for_access(self._state)
         results: dict[int, RunEntry | RiverbendError] = {}
         proposed: dict[int, commands.Admission] = {}
         try:
@@ -103,28 +127,42 @@ class GatewayApi:
         finally:
             self._admission.release_capacity(proposed.values())
         return [
-            self._describe_entry(results[index]) if index in results else None
-            for index in range(len(call.admissions))
+            self._describe_entry(admission.run_id, results[index]) if index in results else None
+            for index, admission in enumerate(call.admissions)
         ]
 
     def _find_entry(self, run_id: str) -> RunEntry | RiverbendError:
-        if error := self._state.owners.find_recovery_error():
-            return error
-        if run := self._state.runs.unfinished.get(run_id):
-            return RunEntry(run.sequence, run.researcher, b"", run, None, [])
-        if self._state.verdicts.is_lost(run_id):
-            return build_loss_error(run_id)
-        entry = self._state.runs.find_entry(run_id)
-        return entry or NotFoundError(f"no run has the id {quote_value(run_id)}")
+        return (
+            self._state.runs.find_entry(run_id)
+            or self._state.generations.find_omission_error()
+            or NotFoundError(f"no run has the id {quote_value(run_id)}")
+        )
 
     async def _find_runs(self, _caller: Identity, call: messages.FindRuns) -> list[object]:
         await self._pass_barrier()
-        return [self._describe_entry(self._find_entry(run_id)) for run_id in call.run_ids]
+        await wait_for_access(self._state)
+        return [self._describe_entry(run_id, self._find_entry(run_id)) for run_id in call.run_ids]
+
+    async def _find_run_entries(self, _caller: Identity, call: messages.FindRunEntries) -> object:
+        await self._pass_barrier()
+        entries, byte_count = [], 0
+        for run_id in call.run_ids:
+            entries.append(msgspec.Raw(encode(self._state.runs.find_entry(run_id))))
+            if (byte_count := byte_count + len(entries[-1])) >= messages.RUN_PAGE_BYTES:
+                break
+        return entries
+
+    async def _commit_resumption(self, _caller: Identity, call: messages.CommitResumption) -> None:
+        await self._proposer.open_store()
+        store, clock = self._proposer.session, self._deadlines.read_clock()
+        await self._commit_command(commands.ReopenRun(store, call.run_id, call.is_automatic, clock))
+
+    async def _commit_requests(self, _caller: Identity, call: messages.CommitRequests) -> None:
+        await asyncio.gather(*map(self._commit_command, call.commands))
 
     async def _find_own_runs(self, _caller: Identity, call: messages.FindOwnRuns) -> object:
         await self._pass_barrier()
-        if error := self._state.owners.find_recovery_error():
-            raise error
+        await wait_for_access(self._state)
         return Catalog(self._state).list_runs(call.researcher, call.listing)
 
     async def _commit_reports(self, _caller: Identity, call: messages.CommitReports) -> object:
@@ -134,10 +172,11 @@ class GatewayApi:
         ]
 
     async def _commit_session(self, _caller: Identity, call: messages.CommitSession) -> object:
-        # Otherwise a claim on a run from an earlier epoch could overtake its expiry.
+        # The first store that opens after an epoch starts the session's generation.
+        await self._proposer.open_store()
+        # Otherwise a claim could overtake the expiry of a run from before this process started.
         await self._exchange.wait_until_timed()
-        command = commands.StartSession(call.owner, call.nonce, call.has_changes)
-        return await self._commit_command(command)
+        return await self._commit_command(call.command)
 
     async def _find_receipts(
         self, _caller: Identity, call: messages.FindReceipts
@@ -156,17 +195,19 @@ class GatewayApi:
         await self._exchange.wait_until_timed()
         # No later Feed may hold a run that is older than one in the reply.
         self._feed.publish_opened_runs()
-        state, runs, has_more_runs = self._state, None, False
-        is_synced = state.owners.get_session(call.owner, call.session).is_synced
-        if is_synced and not state.owners.is_recovering:
-            runs, has_more_runs = messages.take_page(
-                self._feed.describe_run(run)
-                for run in state.runs.inboxes[call.owner].values()
-                if run.sequence > call.run_sequence and run.stage == Stage.OPEN
-            )
-        # A restored hub does not await a removed owner, so that one must hold no tentative outcome.
-        omits_tentative = call.owner in state.owners.removed_names
-        notices = state.notices.list_notices(
-            call.owner, call.notice_sequence, _MAX_NOTICES_PER_PULL, omits_tentative
+        state, owner, limit = self._state, call.owner, _MAX_INBOX_ITEM_COUNT
+        state.owners.get_session(owner, call.session)
+        if not state.owners.is_synced(owner):
+            return messages.Inbox(None, False)
+        runs, has_more_runs = messages.take_page(
+            self._feed.describe_run(run)
+            for run in state.runs.inboxes[owner].values()
+            if run.sequence > call.run_sequence
         )
-        return messages.Inbox(runs, has_more_runs, notices, len(notices) == _MAX_NOTICES_PER_PULL)
+        return messages.Inbox(
+            runs,
+            has_more_runs,
+            state.votes.list_cancellations(owner, limit),
+            state.votes.list_integrations(owner, call.integration_sequence, limit),
+            state.results.list_missing_run_ids(owner, limit),
+        )

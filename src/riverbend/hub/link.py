@@ -10,6 +10,7 @@ from riverbend.hub import messages
 from riverbend.hub.batching import Batcher
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.encoding import decode_union, encode
+from riverbend.protocol.network_records import NetworkRecords
 from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import Credentials, Identity
 from riverbend.transport.rpc import Connection, decode_error
@@ -31,11 +32,13 @@ class ReplicaLink:
     def __init__(self, connection: Connection, credentials: Credentials) -> None:
         self.handlers: dict[type, list[Callable[[Any], None]]] = {
             messages.SetRevocations: [self._set_revocations],
+            messages.SetNetworkRecords: [self._set_network_records],
             messages.StoreMap: [],
             messages.SetOutage: [],
             messages.Feed: [self._record_feed_time],
             messages.AnnounceProgress: [],
         }
+        self.network_records = NetworkRecords()
         self._connection = connection
         connection.max_message_bytes = messages.MAX_MESSAGE_BYTES
         self._credentials = credentials
@@ -56,6 +59,9 @@ class ReplicaLink:
 
     def _set_revocations(self, message: messages.SetRevocations) -> None:
         self._credentials.adopt_revocations(message.revocations)
+
+    def _set_network_records(self, message: messages.SetNetworkRecords) -> None:
+        self.network_records = message.records
 
     def _record_feed_time(self, feed: messages.Feed) -> None:
         self._feed_time = feed.sent_at

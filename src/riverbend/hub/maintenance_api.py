@@ -35,6 +35,8 @@ class MaintenanceApi:
         archive_run_count: int,
     ) -> None:
         self.missing_count: int | None = None
+        # The consecutive rounds of probes that no majority of the blob stores has answered.
+        self.failed_probe_count = 0
         self._replica = replica
         self._state = state
         self._proposer = proposer
@@ -47,6 +49,7 @@ class MaintenanceApi:
         register(messages.ListBlobs, ["hub"], self._list_blobs)
         register(messages.FenceStore, ["hub"], lambda _, call: self._proposer.fence_store())
         register(messages.ReportStoreHealth, ["hub"], self._record_health)
+        register(messages.ReportProbes, ["hub"], self._record_probes)
         register(messages.ReportLostBlob, ["hub"], self._drop_blob)
         register(messages.PlanArchive, ["hub"], self._plan_archive)
         register(
@@ -70,6 +73,11 @@ class MaintenanceApi:
     async def _record_health(self, _caller: Identity, call: messages.ReportStoreHealth) -> None:
         self.missing_count = call.missing_count
 
+    async def _record_probes(self, _caller: Identity, call: messages.ReportProbes) -> None:
+        # A round does not count while the other machines are down, which is another problem.
+        await self._replica.read_barrier()
+        self.failed_probe_count = 0 if call.has_quorum else self.failed_probe_count + 1
+
     async def _drop_blob(self, _caller: Identity, call: messages.ReportLostBlob) -> None:
         if await self._commit_command(
             commands.DropBlob(call.blob_id, call.offset, call.end_offset)
@@ -77,8 +85,6 @@ class MaintenanceApi:
             _logger.error("no machine has a blob", extra={"blob": f"{call.blob_id:016x}"})
 
     def _is_archive_due(self) -> bool:
-        if self._state.owners.is_recovering:
-            return False
         is_busy = len(self._state.runs.running) >= _BUSY_RUN_COUNT
         run_count = self._run_count * (_MAX_DEFERRED_ARCHIVE_COUNT if is_busy else 1)
         return self._replica.is_leader and (

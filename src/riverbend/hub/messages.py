@@ -9,11 +9,19 @@ from collections.abc import Iterable
 import msgspec
 
 from riverbend.hub.blobs.format import Extent, Item, get_item_length
-from riverbend.hub.state.commands import Admission, CommitArchive, StoreSession
+from riverbend.hub.state.commands import (
+    AddRequest,
+    Admission,
+    CommitArchive,
+    MergeNetworkRecords,
+    StartSession,
+    StoreSession,
+)
 from riverbend.hub.state.run import Run
+from riverbend.hub.state.runs import RunEntry
 from riverbend.protocol.calls import Call
-from riverbend.protocol.hub_calls import Exclusions, ListRuns, Outcome, Session
-from riverbend.protocol.ledger import OutcomeEntry
+from riverbend.protocol.hub_calls import Cancellation, ListRuns, Outcome, Session
+from riverbend.protocol.network_records import NetworkRecords
 from riverbend.transport.identity import Identity, RevocationList
 
 # A RiverbendError, as transport.rpc encodes it.
@@ -43,6 +51,12 @@ class SetRevocations(_NodeMessage):
     revocations: RevocationList
 
 
+class SetNetworkRecords(_NodeMessage):
+    """Give these records to each owner that pulls with an older version."""
+
+    records: NetworkRecords
+
+
 class StoreMap(_NodeMessage):
     """The hub's machines."""
 
@@ -68,7 +82,6 @@ class OpenedRun(msgspec.Struct, array_like=True, gc=False):
     sequence: int
     expiry_time: float
     signed: bytes
-    exclusions: Exclusions = ()
 
 
 def take_page(runs: Iterable[OpenedRun]) -> tuple[list[OpenedRun], bool]:
@@ -94,7 +107,7 @@ class Feed(_NodeMessage):
     batch_period_seconds: float
     # Each new run that awaits some of the subscribed owners, with those owners.
     opened_runs: list[tuple[OpenedRun, list[str]]]
-    # The subscribed owners whose session has changed, or that have a new notice.
+    # The subscribed owners whose session has changed, or whose inbox has other than by runs.
     changed_owners: list[str]
     # The runs that this gateway has read while they were unfinished, and that are now final.
     final_runs: list[Run]
@@ -106,16 +119,15 @@ class AnnounceProgress(_NodeMessage):
     """The replica has just completed a proposal or a read barrier, so it is not cut off."""
 
 
-Setting = SetRevocations | StoreMap | SetOutage
+Setting = SetRevocations | SetNetworkRecords | StoreMap | SetOutage
 NodeMessage = Setting | Feed | AnnounceProgress
 
 
 class FoundRun(msgspec.Struct, array_like=True, gc=False):
-    """A run, or the location of its archived record."""
+    """A run's attempts, and the owners that have yet to return a partial which the hub lost."""
 
-    researcher: str
-    run: Run | None
-    archived_record: Extent | None
+    entry: RunEntry
+    awaited_owners: list[str]
 
 
 class CheckFeed(Call[None], frozen=True):
@@ -139,9 +151,22 @@ class AdmitRuns(Call[list[FoundRun | EncodedError | None]], frozen=True):
 
 
 class FindRuns(Call[list[FoundRun | EncodedError]], frozen=True):
-    """Read runs linearizably."""
+    """Read runs linearizably for researchers."""
 
     run_ids: list[str]
+
+
+class FindRunEntries(Call[list[RunEntry | None]], frozen=True):
+    """Read a prefix of the runs linearizably for an owner, up to about RUN_PAGE_BYTES."""
+
+    run_ids: list[str]
+
+
+class CommitResumption(Call[None], frozen=True):
+    """Resume a run if it is interrupted."""
+
+    run_id: str
+    is_automatic: bool
 
 
 def count_row_bytes(row: tuple[str, Item]) -> int:
@@ -166,9 +191,19 @@ class CommitReports(Call[list[list[Outcome] | EncodedError]], frozen=True):
 class CommitSession(Call[Session], frozen=True):
     """Open a session. The reply lacks the receipt."""
 
-    owner: str
-    nonce: bytes
-    has_changes: bool
+    command: StartSession
+
+
+class CommitNetworkRecords(Call[NetworkRecords], frozen=True):
+    """Merge an owner's network records, and return the union."""
+
+    command: MergeNetworkRecords
+
+
+class CommitRequests(Call[None], frozen=True):
+    """Store returned requests."""
+
+    commands: list[AddRequest]
 
 
 class ReceiptListing(msgspec.Struct, array_like=True):
@@ -191,8 +226,9 @@ class Inbox(msgspec.Struct, array_like=True):
 
     runs: list[OpenedRun] | None
     has_more_runs: bool
-    notices: list[tuple[int, OutcomeEntry]]
-    has_more_notices: bool
+    cancellations: list[Cancellation] = []
+    integrations: list[tuple[int, str]] = []
+    missing_run_ids: list[str] = []
 
 
 class ReadInbox(Call[Inbox], frozen=True):
@@ -204,7 +240,7 @@ class ReadInbox(Call[Inbox], frozen=True):
     owner: str
     session: int
     run_sequence: int
-    notice_sequence: int
+    integration_sequence: int
 
 
 class Unsubscribe(Call[None], frozen=True):
@@ -236,6 +272,12 @@ class ReportStoreHealth(Call[None], frozen=True):
     """Tell the replica how many blobs its store still lacks."""
 
     missing_count: int
+
+
+class ReportProbes(Call[None], frozen=True):
+    """Tell the replica whether this machine reaches a majority of the blob stores."""
+
+    has_quorum: bool
 
 
 class ReportLostBlob(Call[None], frozen=True):

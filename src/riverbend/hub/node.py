@@ -1,7 +1,6 @@
 """One hub machine's main process: the replica, and the supervisor of its children."""
 
 import asyncio
-import contextlib
 import functools
 import logging
 import socket
@@ -11,17 +10,21 @@ from riverbend.consensus.replica import FATAL_EXIT_CODE
 from riverbend.hub import messages
 from riverbend.hub.admission import AdmissionControl
 from riverbend.hub.blobs.files import BlobFiles
+from riverbend.hub.confirmations import OutcomeConfirmer
 from riverbend.hub.deadline_exchange import DeadlineExchange
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.feed import FeedPublisher, Subscription
 from riverbend.hub.gateway_api import GatewayApi
 from riverbend.hub.maintenance_api import MaintenanceApi
+from riverbend.hub.network_api import NetworkApi
 from riverbend.hub.pacing import BatchPacer
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.request_api import RequestApi
-from riverbend.hub.state.commands import EndGracePeriod, OpenStore
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.run import Run
+from riverbend.hub.state.run import Phase, Run
+from riverbend.hub.sync_window import time_sync_window
+from riverbend.migrations.hub_conversion import HUB_MIGRATION
+from riverbend.migrations.machine import MigratingState
 from riverbend.node.base import Node, get_unix_milliseconds
 from riverbend.node.children import RESTART_DELAY_SECONDS, ChildTemplate
 from riverbend.node.service import Service
@@ -31,6 +34,7 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import UnavailableError
+from riverbend.system.files import read_boot_id
 from riverbend.system.monitoring import DurationHistogram, Metric, Sample, create_gauge
 from riverbend.system.processes import ForkServer
 from riverbend.system.timers import Timer
@@ -44,8 +48,7 @@ _MAX_DEFAULT_GATEWAY_COUNT = 8
 _OPENING_RETRY_SECONDS = 0.05
 # Gateways refuse calls once the replica has known no leader for longer than an election takes.
 _OUTAGE_SECONDS = 0.5
-# The hospitals get this long to reconnect after an epoch begins, and after a known loss of history.
-_GRACE_PERIOD_SECONDS, _RECOVERY_GRACE_PERIOD_SECONDS = 3.0, 20.0
+_MAX_FAILED_PROBE_COUNT = 3
 
 
 class HubNode(Node):
@@ -53,10 +56,13 @@ class HubNode(Node):
 
     def __init__(self, fork_server: ForkServer, config: NodeConfig) -> None:
         self.state = state = HubState()
-        super().__init__(config, state, ChildTemplate(fork_server))
+        super().__init__(config, MigratingState(state, HUB_MIGRATION), ChildTemplate(fork_server))
         replica, commit = self.replica, self.commit_command
         self._loop = asyncio.get_running_loop()
-        self._deadlines = Deadlines(state, lambda: replica.is_leader, get_unix_milliseconds)
+        clock_name = config.name.encode() + read_boot_id()
+        self._deadlines = Deadlines(
+            state, lambda: replica.is_leader, get_unix_milliseconds, clock_name
+        )
         meter = UtilizationMeter()
         pacer = BatchPacer(state, self._deadlines, meter.measure_utilization, self._loop.time)
         self._pacer = pacer
@@ -64,9 +70,10 @@ class HubNode(Node):
         self._proposer = BatchProposer(
             config.name, state, self._deadlines, commit, pacer.compute_period
         )
-        self._exchange = DeadlineExchange(
-            self._deadlines, self._proposer, commit, self._count_machines, get_unix_milliseconds
+        self._confirmer = OutcomeConfirmer(
+            state, self.credentials, self._proposer, commit, lambda: replica.is_leader
         )
+        self._exchange = DeadlineExchange(self._deadlines, self._proposer, commit)
         self._deadlines.on_late_timer = self._exchange.request_times
         self._deadlines.on_correction = self._feed.record_new_expiry
         state.on_deadlines = self._exchange.handle_command
@@ -75,17 +82,17 @@ class HubNode(Node):
         self._maintenance_api = MaintenanceApi(
             replica, state, self._proposer, commit, config.archive_run_count
         )
-        request_api = RequestApi(replica, state, commit, self.commit_revocations)
+        request_api = RequestApi(replica, state, commit)
         request_api.register_calls(self.service)
+        NetworkApi(replica, state, commit, self.commit_revocations).register_calls(self.service)
         self._maintenance_child: Connection | None = None
         self._opening: asyncio.Task[None] | None = None
-        self._is_timing_grace_period = False
+        self._sync_window: asyncio.Task[None] | None = None
         self._run_durations = DurationHistogram("run_wait_seconds", "From submission to closure")
         state.on_run_change = self._handle_run_change
         state.on_request_change = request_api.waiters.notify_key
         state.on_owner_change = self._feed.record_owner_change
         state.on_epoch = self._handle_epoch
-        state.on_loss = self._deadlines.track_runs
         replica.on_restored = self._handle_restored
         replica.on_members_change = self._publish_settings
         replica.on_role_change = self._handle_role_change
@@ -107,16 +114,16 @@ class HubNode(Node):
         """Feed the children, once for all the commands that were applied together."""
         super().handle_applied()
         self._admission.record_answers()
-        if self.state.verdicts.is_in_grace_period and not self._is_timing_grace_period:
-            self._is_timing_grace_period = True
-            self.start_task(self._time_grace_period())
+        self._confirmer.propose_confirmations()
+        is_timed = self._sync_window and not self._sync_window.done()
+        if self.state.generations.is_sync_window_open and not is_timed:
+            timer = time_sync_window(self.state, self._proposer, self.commit_command)
+            self._sync_window = self.start_task(timer)
         self._publish_settings()
         self._feed.publish_changes()
 
     async def commit_command(self, command: Command) -> Any:
         """Commit a command. That also shows the gateways that this replica can serve."""
-        if self.state.rules.is_legacy and not isinstance(command, OpenStore):
-            await self._proposer.open_store()
         started_at = self._loop.time()
         result = await super().commit_command(command)
         duration_seconds = self._loop.time() - started_at
@@ -129,16 +136,18 @@ class HubNode(Node):
         """Add the blobs that this machine has yet to fetch."""
         if problems := super().get_problems():
             return problems
+        if self._maintenance_api.failed_probe_count >= _MAX_FAILED_PROBE_COUNT:
+            return ["this machine cannot reach a majority of the hub's blob stores (first port)"]
         missing_count = self._maintenance_api.missing_count
         if missing_count is None:
             return ["the blob store has not been compared with the state yet"]
         return [f"the blob store lacks {missing_count} blobs"] if missing_count else []
 
     def get_warnings(self) -> list[str]:
-        """Name a hospital that a recovery awaits."""
-        error = self.state.owners.find_recovery_error()
-        warnings = [f"no run starts and no request is decided: {error}"] if error else []
-        return super().get_warnings() + warnings
+        """Name a hospital that has not synced since a known loss."""
+        generations = self.state.generations
+        error = generations.find_absence_error(generations.list_lost_members())
+        return super().get_warnings() + ([str(error)] if error else [])
 
     def collect_metrics(self) -> list[Metric]:
         """Add the run queue and the waits."""
@@ -162,7 +171,7 @@ class HubNode(Node):
             ),
             Metric("owner_open_runs", "Runs that await one owner's answer", "gauge", inbox_sizes),
             Metric(
-                "owner_is_synced", "1 once an owner reports in this epoch", "gauge", sync_states
+                "owner_is_synced", "1 once an owner syncs in this generation", "gauge", sync_states
             ),
             Metric("overload_refusals", "Runs refused for overload", "counter", overloads),
             self._run_durations.collect_metric(),
@@ -180,6 +189,8 @@ class HubNode(Node):
         addresses = {member.name: str(member.address) for member in members}
         voter_count = sum(not member.is_learner for member in members)
         self._feed.publish_setting(messages.SetRevocations(self.state.store.revocations))
+        records = self.state.owners.get_network_records()
+        self._feed.publish_setting(messages.SetNetworkRecords(records))
         learner_names = frozenset(member.name for member in members if member.is_learner)
         store_map = messages.StoreMap(
             addresses, voter_count, incarnation, self.state.blobs.generation, learner_names
@@ -188,17 +199,6 @@ class HubNode(Node):
         is_opening = self._opening and not self._opening.done()
         if not incarnation and not is_opening and self.replica.is_active:
             self._opening = self.start_task(self._open_store())
-
-    async def _time_grace_period(self) -> None:
-        while self.state.verdicts.is_in_grace_period:
-            # A later epoch replaces the session, and so gets a whole period.
-            command = EndGracePeriod(self._proposer.session)
-            await asyncio.sleep(_GRACE_PERIOD_SECONDS)
-            if self.state.owners.is_recovering:
-                await asyncio.sleep(_RECOVERY_GRACE_PERIOD_SECONDS - _GRACE_PERIOD_SECONDS)
-            with contextlib.suppress(UnavailableError):
-                await self.commit_command(command)
-        self._is_timing_grace_period = False
 
     async def _open_store(self) -> None:
         while self.replica.is_active and not self._proposer.get_incarnation():
@@ -213,6 +213,7 @@ class HubNode(Node):
         self._feed.leader_address = addresses.get(status.leader or "", "")
         if status.leader:
             self._exchange.request_times()
+            self._confirmer.propose_confirmations()
             self._outage_timer.cancel()
             self._feed.publish_setting(messages.SetOutage(""))
         else:
@@ -231,16 +232,14 @@ class HubNode(Node):
         self.handle_applied()
 
     def _handle_epoch(self) -> None:
-        self._deadlines.track_runs()
-        self._admission.record_epoch()
         self._proposer.end_session()
         self._feed.record_reset()
 
     def _handle_run_change(self, run: Run) -> None:
-        if run.state == "running":
+        if run.phase == Phase.RUNNING:
             self._admission.release_run(run.id)
             self._deadlines.track_run(run, is_replayed=not self._proposer.get_incarnation())
-        elif run.id in self._deadlines.expiry_times:
+        elif run.id in self._deadlines.expiry_times and run.id not in self.state.runs.running:
             self._run_durations.record_duration(self._deadlines.get_age_seconds(run))
             self._deadlines.forget_run(run.id)
         self._feed.record_run_change(run)
@@ -305,7 +304,9 @@ class HubNode(Node):
         subscription = Subscription() if is_gateway else None
         if subscription:
             parts = (self.replica, self.state, self._feed, self._proposer, self._admission)
-            api = GatewayApi(subscription, *parts, self._exchange, self.commit_command)
+            api = GatewayApi(
+                subscription, *parts, self._deadlines, self._exchange, self.commit_command
+            )
             api.register_calls(service)
         else:
             self._maintenance_api.register_calls(service)

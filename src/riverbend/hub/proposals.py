@@ -9,14 +9,13 @@ from riverbend.hub.batching import Batcher
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import BatchResult, HubState
-from riverbend.hub.state.rules import RULES_VERSION
 from riverbend.hub.state.runs import RunEntry
 from riverbend.node.store import Command
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.system.errors import RiverbendError, UnavailableError
 
 # Batches grow while this many await their commit.
-_MAX_CONCURRENT_BATCH_COUNT = 4
+MAX_CONCURRENT_BATCH_COUNT = 4
 # Admissions, or an encoded ReportGroup.
 _BatchPart = list[commands.Admission] | bytes
 
@@ -44,7 +43,7 @@ class BatchProposer:
         self._batch_number = 0
         self._opening_lock = asyncio.Lock()
         self._batches: Batcher[_BatchPart, Any] = Batcher(
-            self._commit_parts, 0, _MAX_CONCURRENT_BATCH_COUNT
+            self._commit_parts, 0, MAX_CONCURRENT_BATCH_COUNT
         )
         deadlines.on_due = self._propose_expiries
 
@@ -67,9 +66,7 @@ class BatchProposer:
         """Commit a new incarnation, which voids every earlier acknowledgment of the store."""
         for _ in range(2):
             previous_incarnation = self._state.blobs.get_store(self.session.name).incarnation
-            command = commands.OpenStore(
-                self.session, previous_incarnation, _draw_nonce(), RULES_VERSION
-            )
+            command = commands.OpenStore(self.session, previous_incarnation, _draw_nonce())
             await self._commit_command(command)
             if self.get_incarnation() == command.incarnation:
                 return
@@ -103,9 +100,10 @@ class BatchProposer:
         batch = commands.ApplyBatch(
             self.session,
             self._batch_number,
-            *self._deadlines.list_due_runs(),
+            self._deadlines.list_due_runs(),
             [admission for part in parts if isinstance(part, list) for admission in part],
             [part for part in parts if isinstance(part, bytes)],
+            self._deadlines.read_clock(),
         )
         result: BatchResult = await self._commit_command(batch)
         admissions, groups = iter(result.admissions), iter(result.report_groups)

@@ -68,4 +68,5 @@ CREATE TABLE run_records (attempt INTEGER PRIMARY KEY, record BLOB);
 CREATE TABLE answer_batches (id INTEGER PRIMARY KEY, answers BLOB);
 -- The delivered partials that the hub has lost, and asks their owners for.
 CREATE TABLE missing_partials (owner TEXT, run_id TEXT, PRIMARY KEY (owner, run_id)) WITHOUT ROWID;
+CREATE INDEX missing_partials_by_run ON missing_partials (run_id);
 """

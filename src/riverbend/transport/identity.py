@@ -36,7 +36,17 @@ from riverbend.transport.tls import create_context, decline_unneeded_handshakes
 Role = Literal["hub", "owner", "data_owner", "operator", "researcher", "admin"]
 ROLES: tuple[Role, ...] = get_args(Role)
 NODE_ROLES: tuple[Role, ...] = ("hub", "owner")
-DocumentKind = Literal["request", "decision", "endorsement", "run", "partial", "receipt", "audit"]
+DocumentKind = Literal[
+    "request",
+    "decision",
+    "endorsement",
+    "run",
+    "partial",
+    "receipt",
+    "audit",
+    "closure",
+    "membership",
+]
 
 # The role that may sign each kind of document.
 _SIGNER_ROLES: dict[DocumentKind, Role] = {
@@ -47,6 +57,8 @@ _SIGNER_ROLES: dict[DocumentKind, Role] = {
     "partial": "owner",
     "receipt": "owner",
     "audit": "owner",
+    "closure": "hub",
+    "membership": "admin",
 }
 _CONTEXTS = {kind: f"riverbend/1/{kind}\0".encode() for kind in _SIGNER_ROLES}
 _CERTIFICATE_ERRORS = (

@@ -13,7 +13,6 @@ from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.link import ReplicaLink
 from riverbend.hub.state import commands
-from riverbend.hub.state.run import LOST_STATE, Run
 from riverbend.protocol.encoding import encode
 
 
@@ -31,7 +30,7 @@ async def write_archive(link: ReplicaLink, store: BlobStore) -> bool:
             builder.add_item(content) if (content := next(contents)) else None for _ in run.partials
         ]
         record = builder.add_item(encode(msgspec.structs.replace(run, partials=extents)))
-        runs.append(commands.ArchivedRun(run.sequence, record, _list_refused_owners(run)))
+        runs.append(commands.ArchivedRun(run.sequence, record))
     receipts = [item for _, _, item in plan.receipts]
     pages: dict[str, list[tuple[int, msgspec.Raw]]] = collections.defaultdict(list)
     for (sequence, owner, _), content in zip(
@@ -55,8 +54,3 @@ async def write_archive(link: ReplicaLink, store: BlobStore) -> bool:
     )
     await link.call(messages.FinishArchive(command))
     return True
-
-
-def _list_refused_owners(run: Run) -> list[str]:
-    assert run.state != LOST_STATE
-    return [owner for owner in run.owners if not run.is_charged(owner)]

@@ -7,6 +7,7 @@ the blobs that release 0.2 wrote to it.
 
 import asyncio
 import collections
+import contextlib
 import logging
 from collections.abc import Callable
 from typing import TypeVar
@@ -240,6 +241,16 @@ class StoreMaintenance:
         self._erased_extents.difference_update(self._erasures.get(blob_id, ()))
         await asyncio.to_thread(self._files.repair_blob, blob_id, content)
         await self._erase_items({blob_id: len(content)})
+
+
+async def probe_peers(link: ReplicaLink, store: BlobStore) -> None:
+    """Report in every interval whether a write could reach its quorum, until the process ends."""
+    while True:
+        await asyncio.sleep(PASS_INTERVAL_SECONDS)
+        for peer in store.peers.values():
+            peer.start_probe()
+        with contextlib.suppress(RiverbendError):
+            await link.call(messages.ReportProbes(store.can_reach_quorum()))
 
 
 async def check_store(link: ReplicaLink, store: BlobStore) -> None:

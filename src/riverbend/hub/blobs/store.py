@@ -121,9 +121,13 @@ class PeerStore:
             return False
         if self._loop.time() - self._unanswered_time < _SUSPICION_SECONDS:
             return False
+        self.start_probe()
+        return True
+
+    def start_probe(self) -> None:
+        """Send an empty read, unless one is in flight."""
         if self._probe is None or self._probe.done():
             self._probe = asyncio.create_task(self._send_probe())
-        return True
 
     async def _send_probe(self) -> None:
         with contextlib.suppress(UnavailableError):

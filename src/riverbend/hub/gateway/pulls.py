@@ -7,14 +7,15 @@ from dataclasses import dataclass, field
 from typing import cast
 
 import msgspec
+from msgspec.structs import replace
 
 from riverbend.hub import messages
 from riverbend.hub.link import ReplicaLink
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import Signed
-from riverbend.protocol.ledger import OutcomeEntry
-from riverbend.transport.identity import Credentials, Identity
+from riverbend.protocol.network_records import NetworkRecords
+from riverbend.transport.identity import Identity
 
 # A stream that has had no pull for this long is dropped: its owner uses another gateway.
 _IDLE_STREAM_SECONDS = 3.0
@@ -27,7 +28,9 @@ class _Stream:
     session: int = 0
     # By sequence, in order. It may include runs that have ended, whose expiry has then passed.
     runs: dict[int, messages.OpenedRun] = field(default_factory=dict)
-    notices: list[tuple[int, OutcomeEntry]] = field(default_factory=list)
+    # Its lists other than runs are repeated in every reply, but only a change of them ends a wait.
+    inbox: messages.Inbox = field(default_factory=lambda: messages.Inbox(None, False))
+    has_unsent_items: bool = False
     acknowledged_sequence: int = 0
     sent_sequence: int = 0
     # True if the inbox must be read from the replica again.
@@ -44,14 +47,18 @@ class _Stream:
 class PullStreams:
     """One stream for each owner that pulls from this gateway."""
 
-    def __init__(self, link: ReplicaLink, credentials: Credentials) -> None:
+    def __init__(self, link: ReplicaLink) -> None:
         self._link = link
-        self._credentials = credentials
         self._loop = asyncio.get_running_loop()
         self._streams: dict[str, _Stream] = {}
         self._waiters = Waiters()
         self._preferred_address = ""
         link.handlers[messages.Feed].append(self._handle_feed)
+        link.handlers[messages.SetNetworkRecords].append(self._wake_pulls)
+
+    def _wake_pulls(self, _message: messages.SetNetworkRecords) -> None:
+        for owner in self._streams:
+            self._waiters.notify_key(owner)
 
     def _handle_feed(self, feed: messages.Feed) -> None:
         self._preferred_address = feed.owner_address
@@ -87,7 +94,7 @@ class PullStreams:
         try:
             async with stream.lock:
                 await self._update_stream(owner, stream, call)
-                while not _has_work(stream):
+                while not (_has_work(stream) or self._find_newer_records(call)):
                     timeout_seconds = expiry_time - self._loop.time()
                     is_notified = stream.is_stale and timeout_seconds > 0
                     is_notified = is_notified or await self._waiters.wait_for_key(
@@ -115,8 +122,6 @@ class PullStreams:
             del stream.runs[sequence]
         sent_sequence = stream.sent_sequence if call.is_pipelined else 0
         stream.sent_sequence = max(sent_sequence, stream.acknowledged_sequence)
-        if stream.notices:
-            stream.notices = [item for item in stream.notices if item[0] > call.outcome_sequence]
 
     async def _read_inbox(self, owner: str, stream: _Stream, call: hub_calls.PullWork) -> None:
         is_continued = stream.session == call.session
@@ -124,7 +129,7 @@ class PullStreams:
         stream.is_stale, stream.has_more_runs, stream.runs = False, False, {}
         try:
             inbox = await self._link.call(
-                messages.ReadInbox(owner, call.session, run_sequence, call.outcome_sequence)
+                messages.ReadInbox(owner, call.session, run_sequence, call.integration_sequence)
             )
         except BaseException:
             stream.is_stale = True
@@ -137,8 +142,14 @@ class PullStreams:
         runs |= {} if inbox.has_more_runs else stream.runs
         stream.has_more_runs = inbox.has_more_runs
         stream.runs = {sequence: runs[sequence] for sequence in sorted(runs)}
-        stream.notices, stream.is_synced = inbox.notices, inbox.runs is not None
-        stream.is_stale |= inbox.has_more_notices
+        stream.is_synced, stream.inbox = inbox.runs is not None, replace(inbox, runs=None)
+        stream.has_unsent_items = any(
+            (inbox.cancellations, inbox.integrations, inbox.missing_run_ids)
+        )
+
+    def _find_newer_records(self, call: hub_calls.PullWork) -> NetworkRecords | None:
+        records = self._link.network_records
+        return records if records.version > call.records_version else None
 
     def _build_work(
         self, stream: _Stream, call: hub_calls.PullWork, started_at: float
@@ -150,23 +161,22 @@ class PullStreams:
                 run.sequence,
                 run.expiry_time - now,
                 cast(Signed, msgspec.Raw(run.signed)),
-                run.exclusions,
             )
             for run in messages.take_page(unsent_runs if stream.is_synced else ())[0]
         ]
         if runs:
             stream.sent_sequence = runs[-1].sequence
-        revocations = self._credentials.revocations
-        is_newer = revocations.number > call.revocation_number
+        stream.has_unsent_items, inbox = False, stream.inbox
         return hub_calls.Work(
             runs=runs,
-            outcomes=[entry for _, entry in stream.notices],
-            last_outcome_sequence=stream.notices[-1][0]
-            if stream.notices
-            else call.outcome_sequence,
             waited_seconds=now - started_at,
             clock=time.time(),
-            revocation_list=revocations.encoded if is_newer else None,
+            cancellations=inbox.cancellations,
+            integrations=[
+                item for item in inbox.integrations if item[0] > call.integration_sequence
+            ],
+            missing_run_ids=inbox.missing_run_ids,
+            network_records=self._find_newer_records(call),
             preferred_address=self._preferred_address,
             previous_sequence=previous_sequence,
         )
@@ -174,4 +184,4 @@ class PullStreams:
 
 def _has_work(stream: _Stream) -> bool:
     has_runs = stream.is_synced and next(reversed(stream.runs), 0) > stream.sent_sequence
-    return has_runs or bool(stream.notices)
+    return has_runs or stream.has_unsent_items

@@ -10,7 +10,7 @@ from riverbend.hub.batching import Batcher
 from riverbend.hub.blobs.format import BlobBuilder, Item, get_item_length
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.link import ReplicaLink, decode_errors
-from riverbend.hub.state.commands import LoggedReport, ReportGroup
+from riverbend.hub.state.commands import LoggedReport, LoggedReturn, ReportGroup, StartSession
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.hub_calls import Outcome, Report
@@ -19,35 +19,46 @@ from riverbend.transport.identity import Identity
 
 _MAX_RECEIPTS_PER_PAGE = 1000
 _RECEIPT_PAGE_BYTES = 4 * 2**20
+_MAX_INLINE_BYTES = 2**16
+_Logged = LoggedReport | LoggedReturn
 # The commit of a batch, and the index of one report in it.
 _PendingCommit = tuple["asyncio.Task[list[list[Outcome] | RiverbendError]]", int]
 
 
-def _split_report(builder: BlobBuilder, owner: str, report: Report) -> LoggedReport:
-    partials: list[Item | None] = [
-        builder.add_item(answer.partial) if answer.partial else None for answer in report.answers
-    ]
-    receipt: Item | None = None
-    if report.receipt:
-        # The receipt of a decision or a policy is too small to be worth a blob.
-        content = encode(report.receipt)
-        receipt = builder.add_item(content) if any(partials) else content
+def split_report(owner: str, report: Report) -> LoggedReport:
+    """Return report with its receipt and partials as separate items."""
+    partials: list[Item | None] = [answer.partial or None for answer in report.answers]
     answers = [replace(answer, partial=b"", padding=b"") for answer in report.answers]
-    records = report.lost_records
-    items: list[Item] = [builder.add_item(item.partial) for item in records.partials]
-    records = replace(
-        records, partials=tuple(replace(item, partial=b"") for item in records.partials)
-    )
-    report = replace(report, receipt=None, answers=answers, lost_records=records)
-    return LoggedReport(owner, report, receipt, partials, items)
+    receipt = encode(report.receipt) if report.receipt else None
+    return LoggedReport(owner, replace(report, receipt=None, answers=answers), receipt, partials)
 
 
-def _is_urgent(report: Report) -> bool:
+def move_items(builder: BlobBuilder, logged: _Logged) -> _Logged:
+    """Add the contents in logged to builder, and return a copy with their locations."""
+
+    def move_item(item: Item | None) -> Item | None:
+        return builder.add_item(item) if isinstance(item, bytes) else item
+
+    if isinstance(logged, LoggedReturn):
+        runs = [
+            replace(item, run=replace(item.run, partials=list(map(move_item, item.run.partials))))
+            for item in logged.runs
+        ]
+        return replace(logged, runs=runs)
+    # The receipt of a decision or a policy is too small to be worth a blob.
+    if not any(logged.partials) and get_item_length(logged.receipt) <= _MAX_INLINE_BYTES:
+        return logged
+    partials = list(map(move_item, logged.partials))
+    return replace(logged, partials=partials, receipt=move_item(logged.receipt))
+
+
+def _is_urgent(logged: _Logged) -> bool:
     """Return whether unanswered claims hold half of their owner's escrow window.
 
     The owner's throughput is then bound by the time until this report's reply.
     """
-    return any(2 * item.escrow_held > item.policy.get_escrow_window() for item in report.budgets)
+    budgets = logged.report.budgets if isinstance(logged, LoggedReport) else []
+    return any(2 * item.held > item.policy.get_escrow_window() for item in budgets)
 
 
 class ReportApi:
@@ -57,7 +68,7 @@ class ReportApi:
         self._link = link
         self._store = store
         # One chunk is written at a time, and the commits of earlier ones overlap with it.
-        self._reports: Batcher[tuple[str, Report], _PendingCommit] = Batcher(
+        self._reports: Batcher[_Logged, _PendingCommit] = Batcher(
             self._write_reports, 0, max_concurrent_count=1
         )
         link.handlers[messages.Feed].append(self._handle_feed)
@@ -68,26 +79,30 @@ class ReportApi:
 
     async def apply_report(self, caller: Identity, call: Report) -> list[Outcome]:
         """Answer Report."""
+        return await self.commit_input(split_report(caller.group, call))
+
+    async def commit_input(self, logged: _Logged) -> list[Outcome]:
+        """Store the contents in logged, and commit the rest."""
         try:
-            result = await self._attempt_report(caller.group, call)
+            result = await self._attempt_commit(logged)
         except UnavailableError:
             # Usually a blob could not be extended, and the second attempt starts another.
-            result = await self._attempt_report(caller.group, call)
+            result = await self._attempt_commit(logged)
         if isinstance(result, RiverbendError):
             raise result
         return result
 
-    async def _attempt_report(self, owner: str, report: Report) -> list[Outcome] | RiverbendError:
+    async def _attempt_commit(self, logged: _Logged) -> list[Outcome] | RiverbendError:
         commit, index = await self._reports.submit_input(
-            (owner, report), _is_urgent(report), len(encode(report))
+            logged, _is_urgent(logged), len(encode(logged))
         )
         return (await commit)[index]
 
-    async def _write_reports(self, batch: list[tuple[str, Report]]) -> list[_PendingCommit]:
+    async def _write_reports(self, batch: list[_Logged]) -> list[_PendingCommit]:
         builder = self._store.create_builder(may_extend=True)
-        reports = [_split_report(builder, owner, report) for owner, report in batch]
+        reports = [move_items(builder, logged) for logged in batch]
         blob = await self._store.write_chunk(builder) if builder.item_count else None
-        is_urgent = any(_is_urgent(report) for _, report in batch)
+        is_urgent = any(map(_is_urgent, batch))
         commit = asyncio.create_task(self._commit_group(ReportGroup(blob, reports), is_urgent))
         return [(commit, index) for index in range(len(batch))]
 
@@ -106,8 +121,7 @@ class ReportApi:
         self, caller: Identity, call: hub_calls.OpenSession
     ) -> hub_calls.Session:
         """Answer OpenSession."""
-        commit = messages.CommitSession(caller.group, call.nonce, call.has_changes)
-        session = await self._link.call(commit)
+        session = await self._link.call(messages.CommitSession(StartSession(caller, call.nonce)))
         for sequence, receipt in await self._read_receipts(caller.group, 2**62, 1):
             return replace(session, receipt=receipt, receipt_sequence=sequence)
         return session

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from riverbend.hub import messages
 from riverbend.hub.link import ReplicaLink
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RequestDocument, RunLimits
@@ -32,6 +33,12 @@ class RequestCache:
         self._link = link
         self._requests = LruCache[str, CachedRequest](MAX_CACHED_BYTES)
         self._fetches: dict[str, asyncio.Future[bytes]] = {}
+        link.handlers[messages.Feed].append(self._handle_feed)
+
+    def _handle_feed(self, feed: messages.Feed) -> None:
+        # After an epoch, the state may lack a request or a reader's revocation.
+        if feed.is_reset:
+            self._requests = LruCache[str, CachedRequest](MAX_CACHED_BYTES)
 
     def _find_request(self, caller: Identity, request_id: str) -> CachedRequest | None:
         request = self._requests.find_value(request_id)

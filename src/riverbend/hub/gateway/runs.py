@@ -3,21 +3,19 @@
 import asyncio
 import collections
 from collections.abc import Callable
-from typing import Literal, cast
 
-import msgspec
 from msgspec.structs import replace
 
 from riverbend.hub import messages
 from riverbend.hub.batching import Batcher
-from riverbend.hub.blobs.format import get_item_length
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.gateway.requests import RequestCache
+from riverbend.hub.gateway.results import ResultReader
 from riverbend.hub.gateway.throttle import SubmissionThrottle
 from riverbend.hub.link import ReplicaLink, decode_errors
 from riverbend.hub.messages import FoundRun
 from riverbend.hub.state.commands import Admission
-from riverbend.hub.state.run import LOST_STATE, Run, Stage, build_loss_error
+from riverbend.hub.state.run import Phase, Run
 from riverbend.node.service import LargeReply
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
@@ -27,7 +25,6 @@ from riverbend.system.errors import (
     InvalidRequestError,
     PermissionDeniedError,
     RiverbendError,
-    UnavailableError,
 )
 from riverbend.transport.identity import Identity
 
@@ -39,7 +36,8 @@ _MAX_WAITED_SHARE = 0.1
 _MAX_FINAL_RUN_COUNT = 1024
 # Waits expire at multiples of this, so that the reads that follow them share a barrier.
 _WAIT_GRANULARITY_SECONDS = 0.25
-_EXCLUSION_REASONS: tuple[Literal["revoked", "removed"], ...] = ("revoked", "removed")
+# A read of a closed run waits this long for the commit of its signature.
+_SIGNATURE_WAIT_SECONDS = 0.5
 
 
 def _check_result_size(run: RunDocument, value_count: int) -> None:
@@ -51,6 +49,11 @@ def _check_result_size(run: RunDocument, value_count: int) -> None:
         )
 
 
+def _get_phase(found: FoundRun) -> Phase:
+    entry = found.entry
+    return Phase.FINAL if entry.final or not entry.unfinished else entry.unfinished.phase
+
+
 class RunApi:
     """The replica feeds this gateway the end of each run that it has submitted or read."""
 
@@ -59,12 +62,14 @@ class RunApi:
         link: ReplicaLink,
         store: BlobStore,
         requests: RequestCache,
+        results: ResultReader,
         throttle: SubmissionThrottle,
         get_unix_milliseconds: Callable[[], int],
     ) -> None:
         self._link = link
         self._store = store
         self._requests = requests
+        self._results = results
         self._throttle = throttle
         self._get_unix_milliseconds = get_unix_milliseconds
         self._loop = asyncio.get_running_loop()
@@ -72,7 +77,7 @@ class RunApi:
         self._reads: Batcher[str, FoundRun] = Batcher(self._find_runs, 0)
         # The researcher of each run whose end the feed will bring.
         self._watched_runs: dict[str, str] = {}
-        self._final_runs: collections.OrderedDict[str, Run] = collections.OrderedDict()
+        self._final_runs: collections.OrderedDict[str, Run | None] = collections.OrderedDict()
         self._waiters = Waiters()
         self._preferred_address = ""
         link.handlers[messages.Feed].append(self._handle_feed)
@@ -88,7 +93,9 @@ class RunApi:
         while len(self._final_runs) > _MAX_FINAL_RUN_COUNT:
             self._final_runs.popitem(last=False)
         for run in feed.final_runs:
-            self._final_runs[run.id] = run
+            # Otherwise the replica may have more of it by the time of a read.
+            is_settled = not run.is_resumed and not run.list_missing_owners()
+            self._final_runs[run.id] = run if is_settled else None
             self._watched_runs.pop(run.id, None)
             self._waiters.notify_key(run.id)
 
@@ -128,47 +135,57 @@ class RunApi:
             if found := await self._admissions.submit_input(
                 admission, False, admission.count_bytes()
             ):
-                run = await self._load_run(caller, admission.run_id, found)
-                return self._prepare_status(run, call.omits_partials, self._preferred_address)
+                break
             await asyncio.sleep(_REASSESSMENT_SECONDS)
+        await self._accept_run(caller, admission.run_id, found)
+        resumption = hub_calls.ResumeRun(admission.run_id, True, call.omits_partials)
+        return await self._resume_run(caller, resumption, found)
+
+    async def resume_run(self, caller: Identity, call: hub_calls.ResumeRun) -> LargeReply:
+        """Answer ResumeRun."""
+        return await self._resume_run(caller, call, await self._read_run(caller, call.run_id))
+
+    async def _resume_run(
+        self, caller: Identity, call: hub_calls.ResumeRun, found: FoundRun
+    ) -> LargeReply:
+        """Return the status of found, after its resumption if it is interrupted."""
+        if _get_phase(found) == Phase.INTERRUPTED:
+            await self._link.call(messages.CommitResumption(call.run_id, call.is_automatic))
+            found = await self._read_run(caller, call.run_id)
+        read = hub_calls.GetRunStatus(call.run_id, omits_partials=call.omits_partials)
+        return await self._finish_read(caller, read, found, self._preferred_address)
 
     async def get_status(self, caller: Identity, call: hub_calls.GetRunStatus) -> LargeReply:
         """Answer GetRunStatus. Only a final run is served without the replica."""
         run_id = call.run_id
-        if not call.wait or self._watched_runs.get(run_id) != caller.name:
-            run = await self._read_run(caller, run_id)
-            if run.is_final or not call.wait:
-                return self._prepare_status(run, call.omits_partials)
-        if run_id in self._watched_runs:
+        if call.wait and run_id not in self._final_runs:
+            if self._watched_runs.get(run_id) != caller.name:
+                found = await self._read_run(caller, run_id)
+                if _get_phase(found) in (Phase.FINAL, Phase.INTERRUPTED):
+                    return await self._finish_read(caller, call, found)
             wait_seconds = call.wait_seconds
             if wait_seconds > _WAIT_GRANULARITY_SECONDS:
                 wait_seconds -= (self._loop.time() + wait_seconds) % _WAIT_GRANULARITY_SECONDS
-            await self._waiters.wait_for_key(run_id, wait_seconds)
-        run = await self._read_run(caller, run_id)
-        if run.stage == Stage.SUSPENDED and not run.is_final:
-            raise UnavailableError(
-                f"run {run_id} has only a provisional result until a removed hospital delivers its "
-                "partial, or the admin repeats the removal with --abandon-records"
-            )
-        return self._prepare_status(run, call.omits_partials)
+            await self._wait_until_final(run_id, wait_seconds)
+        run = self._final_runs.pop(run_id, None)
+        if run and run.researcher == caller.name and call.generation is None:
+            await self._link.check_caller(caller)
+            return self._results.prepare_status(run, call.omits_partials, [])
+        return await self._finish_read(caller, call, await self._read_run(caller, run_id))
 
-    async def get_delivered_partial(
-        self, caller: Identity, call: hub_calls.GetDeliveredPartial
-    ) -> hub_calls.ReturnedPartial | None:
-        """Answer GetDeliveredPartial."""
-        found = await self._reads.submit_input(call.run_id)
-        await self._link.check_caller(caller)
-        run = await self._decode_run(found)
-        item = dict(zip(run.owners, run.partials, strict=True)).get(caller.group)
-        if item is None:
-            return None
-        [partial] = await self._store.read_contents([item])
-        exclusions = tuple(
-            (name, reason) for reason in _EXCLUSION_REASONS for name in run.list_owners(reason)
+    async def _wait_until_final(self, run_id: str, timeout_seconds: float) -> None:
+        if run_id in self._watched_runs:
+            await self._waiters.wait_for_key(run_id, timeout_seconds)
+
+    async def _finish_read(
+        self, caller: Identity, call: hub_calls.GetRunStatus, found: FoundRun, address: str = ""
+    ) -> LargeReply:
+        if _get_phase(found) == Phase.CLOSED:
+            await self._wait_until_final(call.run_id, _SIGNATURE_WAIT_SECONDS)
+            found = await self._read_run(caller, call.run_id)
+        return await self._results.load_status(
+            call.run_id, found, call.omits_partials, call.generation, address
         )
-        signed = decode(run.signed, Signed)
-        partial = partial[call.offset : call.offset + call.max_byte_count]
-        return hub_calls.ReturnedPartial(signed, run.admitted_at, partial, exclusions)
 
     async def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> LargeReply:
         """Answer ListRuns."""
@@ -183,7 +200,6 @@ class RunApi:
                     run.id, title, run.state, run.admitted_at, decode(run.signed, Signed).payload
                 )
                 for (title, _), run in zip(found, runs, strict=True)
-                if run.state != LOST_STATE
             ]
             is_full = sum(map(messages.count_row_bytes, found)) >= messages.RUN_PAGE_BYTES
             has_more = is_full or len(runs) == call.limit
@@ -191,44 +207,18 @@ class RunApi:
 
         return LargeReply(messages.RUN_PAGE_BYTES, build_page)
 
-    async def _read_run(self, caller: Identity, run_id: str) -> Run:
-        run = self._final_runs.pop(run_id, None)
-        # The hospitals may yet return the partials of a lost run.
-        if run and run.researcher == caller.name and run.state != LOST_STATE:
-            await self._link.check_caller(caller)
-            return run
+    async def _read_run(self, caller: Identity, run_id: str) -> FoundRun:
         found = await self._reads.submit_input(run_id)
-        await self._link.check_caller(caller)
-        return await self._load_run(caller, run_id, found)
+        await self._accept_run(caller, run_id, found)
+        return found
 
-    async def _decode_run(self, found: FoundRun) -> Run:
-        if found.run is not None:
-            return found.run
-        assert found.archived_record
-        return decode((await self._store.read_contents([found.archived_record]))[0], Run)
-
-    async def _load_run(self, caller: Identity, run_id: str, found: FoundRun) -> Run:
-        if found.researcher != caller.name:
+    async def _accept_run(self, caller: Identity, run_id: str, found: FoundRun) -> None:
+        """Check that caller may read found, and note whether the feed will bring its end."""
+        if found.entry.researcher != caller.name:
             raise PermissionDeniedError(f"run {run_id} belongs to another researcher")
-        run = await self._decode_run(found)
-        if run.is_final or run_id in self._final_runs:
-            self._watched_runs.pop(run_id, None)
+        is_open = _get_phase(found) in (Phase.RUNNING, Phase.CLOSED)
+        if is_open and run_id not in self._final_runs:
+            self._watched_runs[run_id] = caller.name
         else:
-            self._watched_runs[run_id] = run.researcher
-        return run
-
-    def _prepare_status(
-        self, run: Run, omits_partials: bool, preferred_address: str = ""
-    ) -> LargeReply:
-        if (state := run.state) == LOST_STATE:
-            raise build_loss_error(run.id)
-        items = [] if state == "running" or omits_partials else run.partials
-
-        async def build_status() -> hub_calls.RunStatus:
-            signed = cast(Signed, msgspec.Raw(run.signed))
-            partials = await self._store.read_items(items)
-            return hub_calls.RunStatus(
-                state, signed, run.admitted_at, run.answers, partials, preferred_address
-            )
-
-        return LargeReply(len(run.signed) + sum(map(get_item_length, items)), build_status)
+            self._watched_runs.pop(run_id, None)
+        await self._link.check_caller(caller)

@@ -17,6 +17,8 @@ from riverbend.hub.gateway.health import HealthChecks
 from riverbend.hub.gateway.pulls import PullStreams
 from riverbend.hub.gateway.reports import ReportApi
 from riverbend.hub.gateway.requests import RequestCache
+from riverbend.hub.gateway.results import ResultReader
+from riverbend.hub.gateway.returns import ReturnApi, verify_request
 from riverbend.hub.gateway.runs import RunApi
 from riverbend.hub.gateway.throttle import SubmissionThrottle
 from riverbend.hub.link import ReplicaLink
@@ -70,8 +72,10 @@ class Gateway:
         self._health_checks = HealthChecks(link, store)
         requests = RequestCache(link)
         self._throttle = SubmissionThrottle()
-        runs = RunApi(link, store, requests, self._throttle, get_unix_milliseconds)
+        results = ResultReader(link, store, credentials)
+        runs = RunApi(link, store, requests, results, self._throttle, get_unix_milliseconds)
         reports = ReportApi(link, store)
+        returns = ReturnApi(link, credentials, requests, reports)
         self._service = Service(credentials)
         register = self._service.register
         for call_type in _PUBLIC_CALL_TYPES:
@@ -83,8 +87,13 @@ class Gateway:
         register(hub_calls.SubmitRun, ["researcher"], runs.submit_run)
         register(hub_calls.GetRunStatus, ["researcher"], runs.get_status)
         register(hub_calls.ListRuns, ["researcher"], runs.list_runs)
-        register(hub_calls.GetDeliveredPartial, ["owner"], runs.get_delivered_partial)
-        register(hub_calls.PullWork, ["owner"], PullStreams(link, credentials).pull_work)
+        register(hub_calls.ResumeRun, ["researcher"], runs.resume_run)
+        register(hub_calls.ReturnResult, ["researcher"], returns.return_result)
+        register(hub_calls.SetMembership, ["admin"], self._set_membership)
+        register(hub_calls.FetchRunRecords, ["owner"], results.fetch_records)
+        register(hub_calls.ReturnRecords, ["owner"], returns.return_records)
+        register(hub_calls.ExchangeNetworkRecords, ["owner"], returns.exchange_network_records)
+        register(hub_calls.PullWork, ["owner"], PullStreams(link).pull_work)
         register(hub_calls.Report, ["owner"], reports.apply_report)
         register(hub_calls.OpenSession, ["owner"], reports.open_session)
         register(hub_calls.ListReceipts, ["owner"], reports.list_receipts)
@@ -125,11 +134,13 @@ class Gateway:
             return await self._forward_call(caller, call)
 
     async def _return_request(self, caller: Identity, call: hub_calls.ReturnRequest) -> msgspec.Raw:
-        document = decode(call.request.payload, RequestDocument)
-        signer = self._credentials.verifier.verify("request", call.request)
-        if (signer.name, signer.role) != (document.author, "researcher"):
-            raise PermissionDeniedError("the request is not signed by its author")
-        _validate_request(document, call.request.payload)
+        verify_request(self._credentials.verifier, hub_calls.ReturnedRequest(call.request, 0))
+        _validate_request(decode(call.request.payload, RequestDocument), call.request.payload)
+        return await self._forward_call(caller, call)
+
+    async def _set_membership(self, caller: Identity, call: hub_calls.SetMembership) -> msgspec.Raw:
+        if self._credentials.verifier.verify("membership", call.membership) != caller:
+            raise PermissionDeniedError(f"{caller.name} cannot submit another member's membership")
         return await self._forward_call(caller, call)
 
     def _set_outage(self, message: messages.SetOutage) -> None:

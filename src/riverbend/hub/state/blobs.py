@@ -143,7 +143,7 @@ class BlobTable:
     def list_blobs(self, store_name: str) -> list[tuple[int, int, bool]]:
         """Return each blob's id and byte count, and whether it was written to store_name."""
         query = "SELECT id, byte_count, instr(store_names, ?) > 0 FROM blobs"
-        return self._store.execute(query, (f"/{store_name}/",)).fetchall()
+        return list(self._store.execute(query, (f"/{store_name}/",)))
 
     def list_erasures(self) -> list[Extent]:
         """Return the items that no store may keep."""

@@ -1,6 +1,6 @@
 """One attempt at a run, and the table of its transitions.
 
-The normal path is RUNNING, CLOSED, FINAL. Only recovery.py causes the other events.
+The normal path is RUNNING, CLOSED, FINAL. Only the package recovery causes the other events.
 """
 
 import bisect

@@ -37,11 +37,16 @@ class DecisionRecord(NamedTuple):
         """Return the record of an endorsed decision."""
         endorsement = decode(signed.payload, EndorsementDocument)
         decision = decode(endorsement.decision.payload, DecisionDocument)
-        subject = (decision.request_id, decision.dataset)
-        details = (endorsement.position, endorsement.data_owner, decision.reason)
-        if decision.kind == "approve":
-            return cls(*subject, "approval", *details, encode(signed))
-        return cls(*subject, "block", *details)
+        is_approval = decision.kind == "approve"
+        return cls(
+            decision.request_id,
+            decision.dataset,
+            "approval" if is_approval else "block",
+            endorsement.position,
+            endorsement.data_owner,
+            decision.reason,
+            encode(signed) if is_approval else None,
+        )
 
     @classmethod
     def from_veto(cls, position: int, veto: Cancellation) -> "DecisionRecord":
@@ -181,12 +186,13 @@ class VoteTable:
         self, owner: str, after_sequence: int, limit: int
     ) -> list[tuple[int, str]]:
         """Return the (sequence, request id) of those of the last limit that name owner."""
-        return self._execute(
+        rows = self._execute(
             "SELECT number, id FROM integrations CROSS JOIN decisions USING (request)"
             " CROSS JOIN requests ON request = sequence WHERE owner = ?"
             " AND number > max(?, (SELECT MAX(number) FROM integrations) - ?) ORDER BY number",
             (owner, after_sequence, limit),
-        ).fetchall()
+        )
+        return list(rows)
 
     def is_vote_counted(self, owner: str) -> bool:
         """Return False while owner's own ledger may replace the hub's copy of its votes."""

@@ -209,13 +209,13 @@ class ResultRecovery:
         if self._store.execute(query, (owner, run_id)).fetchall():
             self._on_owner_change(owner)
 
-    def is_partial_awaited(self, owner: str, run_id: str) -> bool:
-        """Return whether owner may yet return a partial that the hub has lost."""
-        query = "SELECT 1 FROM missing_partials WHERE owner = ? AND run_id = ?"
-        return bool(self._store.fetch_value(query, owner, run_id))
+    def list_awaited_owners(self, run_id: str) -> list[str]:
+        """Return the owners that may yet return a partial of the run which the hub has lost."""
+        query = "SELECT owner FROM missing_partials WHERE run_id = ?"
+        return [owner for (owner,) in self._store.execute(query, (run_id,))]
 
     def list_missing_run_ids(self, owner: str, limit: int) -> list[str]:
-        """Return up to limit runs for which is_partial_awaited holds."""
+        """Return up to limit runs that await a partial from owner."""
         query = "SELECT run_id FROM missing_partials WHERE owner = ? LIMIT ?"
         return [run_id for (run_id,) in self._store.execute(query, (owner, limit))]
 

@@ -1,0 +1,129 @@
+"""The admin's changes of memberships and of the revocation list.
+
+Each applies at once, and is acknowledged only when hospitals have stored it, so no restore of the
+hub undoes an acknowledged one.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from riverbend.consensus.replica import Replica
+from riverbend.hub.link import MAX_FEED_AGE_SECONDS
+from riverbend.hub.state import commands
+from riverbend.hub.state.machine import HubState
+from riverbend.hub.sync_window import wait_for_access, wait_for_sync
+from riverbend.node.base import get_unix_milliseconds
+from riverbend.node.service import Service
+from riverbend.node.store import Command
+from riverbend.protocol import hub_calls
+from riverbend.protocol.encoding import decode
+from riverbend.protocol.network_records import MembershipDocument
+from riverbend.system.errors import ConflictError, NotFoundError, UnavailableError
+from riverbend.system.text import quote_value
+from riverbend.transport.identity import Identity
+
+_STORAGE_TIMEOUT_SECONDS = 5.0
+_POLL_SECONDS = 0.05
+
+
+def _list_stored_versions(state: HubState, excluded_owner: str = "") -> list[int]:
+    """Return the version of the network records at each member that can still connect."""
+    names = [name for name in state.owners.list_members() if name != excluded_owner]
+    return [
+        record.records_version
+        for record in map(state.owners.records.__getitem__, names)
+        if not (record.leader and state.store.revocations.is_revoked(record.leader))
+    ]
+
+
+def is_membership_durable(state: HubState, version: int, owner: str) -> bool:
+    """Return whether a member other than owner has stored version, or there is none."""
+    return max(_list_stored_versions(state, owner), default=version) >= version
+
+
+def is_revocation_durable(state: HubState, version: int) -> bool:
+    """Return whether more than half of the members have stored version, or there are none."""
+    versions = _list_stored_versions(state)
+    return not versions or 2 * sum(item >= version for item in versions) > len(versions)
+
+
+class NetworkApi:
+    """A gateway has verified the signature of each MembershipDocument."""
+
+    def __init__(
+        self,
+        replica: Replica,
+        state: HubState,
+        commit_command: Callable[[Command], Awaitable[Any]],
+        commit_revocations: Callable[[bytes], Awaitable[None]],
+    ) -> None:
+        self._read_barrier = replica.read_barrier
+        self._state = state
+        self._commit_command = commit_command
+        self._commit_revocations = commit_revocations
+
+    def register_calls(self, service: Service) -> None:
+        """Let service answer the calls that gateways forward."""
+        service.register(hub_calls.PublishRevocations, ["admin"], self._publish_revocations)
+        service.register(hub_calls.StartMembershipChange, ["admin"], self._start_membership_change)
+        service.register(hub_calls.SetMembership, ["admin"], self._set_membership)
+
+    async def _wait_until_stored(self, is_durable: Callable[[int], bool]) -> bool:
+        """Return whether is_durable held for the present version before the timeout."""
+        version, loop = self._state.owners.get_network_records().version, asyncio.get_running_loop()
+        expiry_time = loop.time() + _STORAGE_TIMEOUT_SECONDS
+        generation = self._state.generations.current
+        while not is_durable(version) and loop.time() < expiry_time:
+            await asyncio.sleep(_POLL_SECONDS)
+            await self._read_barrier()
+        return is_durable(version) and self._state.generations.current == generation
+
+    async def _publish_revocations(
+        self, _caller: Identity, call: hub_calls.PublishRevocations
+    ) -> None:
+        await self._commit_revocations(call.revocation_list)
+        state = self._state
+        is_durable = await self._wait_until_stored(
+            lambda version: is_revocation_durable(state, version)
+        )
+        # By then every gateway of a connected replica has the list, or checks its feed first.
+        await asyncio.sleep(2.5 * MAX_FEED_AGE_SECONDS)
+        if not is_durable:
+            raise UnavailableError(
+                "the revocation list is in force, but most hospitals have not stored it yet"
+            )
+
+    async def _check_change(self, caller: Identity, owner: str) -> None:
+        await self._read_barrier()
+        await wait_for_sync(state := self._state)
+        state.store.revocations.check_identity(caller)
+        if owner not in state.owners.records and owner not in state.owners.removed_names:
+            raise state.generations.find_omission_error() or NotFoundError(
+                f"no hospital {quote_value(owner)} has joined the network"
+            )
+
+    async def _start_membership_change(
+        self, caller: Identity, call: hub_calls.StartMembershipChange
+    ) -> object:
+        await self._check_change(caller, call.owner)
+        return await self._commit_command(commands.DrawChangeNumber(get_unix_milliseconds()))
+
+    async def _set_membership(self, caller: Identity, call: hub_calls.SetMembership) -> None:
+        membership, state = decode(call.membership.payload, MembershipDocument), self._state
+        owner = membership.owner
+        await self._check_change(caller, owner)
+        if not membership.is_removed:
+            # The hub may have lost the revocation of this admin. A removal grants nothing.
+            await wait_for_access(state)
+        await self._commit_command(commands.StoreMembership(call.membership))
+        is_durable = await self._wait_until_stored(
+            lambda version: is_membership_durable(state, version, owner)
+        )
+        if membership.is_removed != (owner in state.owners.removed_names):
+            raise ConflictError(f"a later removal or admission of {owner} has replaced this one")
+        if not is_durable:
+            effect = "removed" if membership.is_removed else "admitted"
+            raise UnavailableError(
+                f"{owner} is {effect}, but no other hospital has stored that yet"
+            )
