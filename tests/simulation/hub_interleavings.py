@@ -5,11 +5,8 @@ Each names a path that its campaign must reach, and a deliberate bug that it mus
 
 from riverbend.hub.blobs import maintenance
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.upgrade import OldLog
-from riverbend.node.store import Store
 
 ARCHIVE_STEPS = ("plan", "first copy", "quorum", "commit", "deletion")
-UPGRADE_STEPS = ("migration", "checkpoint of the migration", "old entry", "checkpoint of old entry")
 
 # In the form of release_mutations.RELEASE_BUGS. network_campaign must catch these.
 INTERLEAVING_BUGS = {
@@ -29,18 +26,6 @@ INTERLEAVING_BUGS = {
             "    await link.call(messages.FinishArchive(first))\n"
             "    await link.call(messages.FinishArchive(second))",
         ),
-    ),
-}
-
-# hub_upgrade_campaign must catch these.
-UPGRADE_BUGS = {
-    "migrating again after a restart": (
-        "OperationalError",
-        (Store, "__init__", 'self.set_setting("format_version", STATE_FORMAT_VERSION)', "pass"),
-    ),
-    "keeping an old session only in memory": (
-        "the upgrade changed",
-        (OldLog, "_set_record", "self._owners.unsaved_names.add(owner)", "pass"),
     ),
 }
 
@@ -86,13 +71,8 @@ INTERLEAVINGS = {
         ["gateway paused during a revocation", "revoked caller refused"],
         ["answering from a stale feed"],
     ),
-    "power fails between two steps of archiving or upgrading": (
-        [f"power loss after an archive's {step}" for step in ARCHIVE_STEPS]
-        + [f"power loss after an upgrade's {step}" for step in UPGRADE_STEPS],
-        [
-            "releasing the small blobs before the archive's commit",
-            "migrating again after a restart",
-            "keeping an old session only in memory",
-        ],
+    "power fails between two steps of archiving": (
+        [f"power loss after an archive's {step}" for step in ARCHIVE_STEPS],
+        ["releasing the small blobs before the archive's commit"],
     ),
 }

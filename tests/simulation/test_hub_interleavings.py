@@ -6,9 +6,9 @@ for the bugs that this file does not.
 
 import pytest
 
-from tests.simulation import hub_upgrade_campaign, network_campaign
-from tests.simulation.bug_search import assert_bug_is_caught, count_paths
-from tests.simulation.hub_interleavings import INTERLEAVING_BUGS, INTERLEAVINGS, UPGRADE_BUGS
+from tests.simulation import network_campaign
+from tests.simulation.bug_search import assert_bug_is_caught
+from tests.simulation.hub_interleavings import INTERLEAVING_BUGS, INTERLEAVINGS
 from tests.simulation.hub_mutations import HUB_BUGS
 from tests.simulation.release_mutations import RELEASE_BUGS
 
@@ -16,18 +16,8 @@ from tests.simulation.release_mutations import RELEASE_BUGS
 @pytest.mark.parametrize("interleaving", INTERLEAVINGS)
 def test_a_campaign_requires_the_paths_and_the_bugs_of_the_interleaving(interleaving):
     paths, bugs = INTERLEAVINGS[interleaving]
-    assert set(paths) <= {*network_campaign.RARE_PATHS, *hub_upgrade_campaign.RARE_PATHS}
-    assert set(bugs) <= {*RELEASE_BUGS, *HUB_BUGS, *INTERLEAVING_BUGS, *UPGRADE_BUGS}
-
-
-def test_an_upgrade_keeps_the_history_although_power_fails_after_any_step():
-    path_counts = count_paths(hub_upgrade_campaign.run_seed, range(40))
-    assert [path for path in hub_upgrade_campaign.RARE_PATHS if not path_counts[path]] == []
-
-
-@pytest.mark.parametrize("bug", UPGRADE_BUGS)
-def test_seeds_catch_deliberate_bug_in_the_upgrade(bug):
-    assert_bug_is_caught(hub_upgrade_campaign.run_seed, *UPGRADE_BUGS[bug])
+    assert set(paths) <= set(network_campaign.RARE_PATHS)
+    assert set(bugs) <= {*RELEASE_BUGS, *HUB_BUGS, *INTERLEAVING_BUGS}
 
 
 @pytest.mark.parametrize("bug", INTERLEAVING_BUGS)

@@ -160,6 +160,8 @@ class MigratingState(Generic[OldState]):
             self._database.execute(self._migration.tables)
         else:
             self._migration.convert_tables(self.old_state, self._database, epoch)
+            # Each release encoded an equal list differently.
+            self._settings.set_setting("revocations", encode(Store(self._database).revocations))
         self._settings.execute("DELETE FROM settings WHERE name = 'migration_epoch'")
         for name in ("format_version", "table_version"):
             self._settings.set_setting(name, STATE_FORMAT_VERSION)

@@ -24,7 +24,7 @@ def replace_tables(
     kept_tables: Collection[str],
     kept_settings: Collection[str],
 ) -> Iterator[None]:
-    """Create tables, empty except for kept_tables. The block can read each other one as old_NAME."""
+    """Create tables, empty except for kept_tables. The block reads each other one as old_NAME."""
     kept_tables = {*kept_tables, "settings", "consensus_snapshot"}
     old_names = []
     for kind, name, table, _ in _list_schema(database):
