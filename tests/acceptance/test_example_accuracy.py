@@ -15,12 +15,12 @@ from riverbend.engine.synthetic import create_synthetic_snapshot, generate_batch
 from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
 from riverbend.privacy.sensitivity import compute_noise_scales
-from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
 from tests.aggregator.simulation import assert_coverage, simulate_partials
 from tests.aggregator.test_examples import choose_first_parameters
+from tests.data.samples import UNLIMITED_SCHEMA
 from tests.examples import EXAMPLE_PATHS, OMOP_EXAMPLE_PATHS
 from tests.query.harness import (
     NOISELESS_EPSILON,
@@ -31,7 +31,7 @@ from tests.query.harness import (
     run_plain,
 )
 
-SCHEMA = load_default_schema()
+SCHEMA = UNLIMITED_SCHEMA
 OWNER_COUNT = 12
 with_each_example = pytest.mark.parametrize(
     "path", EXAMPLE_PATHS + OMOP_EXAMPLE_PATHS, ids=lambda path: path.stem

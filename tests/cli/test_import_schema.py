@@ -1,4 +1,5 @@
 from riverbend.deploy.backup import create_backup, restore_backup
+from tests.data.samples import UNLIMITED_SCHEMA, format_csv, generate_records
 
 
 def test_import_keeps_the_schema_of_a_dataset_that_the_hub_does_not_list(
@@ -33,3 +34,16 @@ def test_import_requires_a_schema_until_a_restored_hospital_has_recovered(
     command = ("dataset", "import", tmp_path / "rows.csv", "--dataset", "hospital-01/visits")
     operator = cluster.get_profile_path("hospital-01-operator")
     assert "pass --schema" in cli.read_error(7, *command, "--profile", operator)
+
+
+def test_only_a_new_dataset_gets_the_row_limit_of_the_shipped_schema(cli, create_cluster, tmp_path):
+    cluster = create_cluster(hospital_count=1, total_rows=100, schema=UNLIMITED_SCHEMA)
+    records = [record | {"patient_id": "1"} for record in generate_records(16_385)]
+    (tmp_path / "rows.csv").write_text(format_csv(records))
+    operator = cluster.get_profile_path("hospital-01-operator")
+    command = ("dataset", "import", tmp_path / "rows.csv", "--profile", operator)
+    report = cli.read_json(*command)
+    assert report["row_count"] == 16_385
+    assert cli.read_json(*command, "--schema", "visits") == report
+    error = cli.read_error(3, *command, "--schema", "visits", "--dataset", "hospital-01/new")
+    assert "patient_row_limit" in error

@@ -4,6 +4,7 @@ import csv
 import io
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from riverbend.engine.synthetic import generate_batches
 from riverbend.model.schema import load_schema
@@ -11,6 +12,8 @@ from riverbend.protocol.schema import load_default_schema
 from riverbend.storage.snapshot import open_snapshot
 
 SCHEMA = load_default_schema()
+# As a dataset without patient_row_limit has it: a patient may have 100,000 rows.
+UNLIMITED_SCHEMA = replace(SCHEMA, patient_row_limit=None)
 HEADER = [column.name for column in SCHEMA.columns]
 
 

@@ -6,6 +6,7 @@ import pytest
 
 from riverbend.model.schema import SCHEMA_DIRECTORY, Schema, load_schema
 from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import is_printable
 from riverbend.system.toml_files import MAX_FILE_BYTES
 from tests.data.samples import SCHEMA, write_schema
 
@@ -75,3 +76,20 @@ def test_invalid_schema_is_refused_with_its_cause(tmp_path, columns, expected_me
 def test_unknown_name_lists_the_shipped_schemas():
     with pytest.raises(InvalidRequestError, match="omop_visit_occurrence"):
         load_schema("ohdsi")
+
+
+# U+31350 is assigned since Unicode 15, and U+40000 in no version.
+@pytest.mark.parametrize("character", ["\U00031350", "\U00040000"])
+def test_validity_is_independent_of_the_unicode_version(tmp_path, character):
+    escape = f"\\U{ord(character):08X}"
+    declaration = f'a = {{ type = "text", values = ["{escape}"], description = "{escape}" }}'
+    column = write_schema(tmp_path, declaration).get_column("a")
+    assert (column.values, column.description) == ((character,), character)
+
+
+def test_is_printable_accepts_all_that_earlier_releases_did():
+    assert is_printable("".join(filter(str.isprintable, map(chr, range(0x110000)))))
+
+
+def test_is_printable_refuses_controls_separators_and_private_use():
+    assert not any(map(is_printable, "\0\t\n\x85\xa0\xad\u200b\u202e\u2028\u3000\ue000\U000e0041"))

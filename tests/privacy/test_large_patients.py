@@ -13,18 +13,17 @@ from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.recovery import execute_with_recovery
 from riverbend.engine.synthetic import generate_batches
 from riverbend.model.request_file import load_request_draft
-from riverbend.model.schema import load_schema
 from riverbend.owner.compute.slots import Slot
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
+from tests.data.samples import UNLIMITED_SCHEMA as SCHEMA
 from tests.engine.cases import ROOT
 from tests.query.harness import make_statistic
 from tests.simulation.hospital_model import HospitalModel, create_slot
 from tests.simulation.timing_campaign import COVERED_CASES, compute_accuracy, list_log_ratios
 
-SCHEMA = load_schema("visits")
 # The most CPU time that five patients with 100,000 rows were measured to add.
 MEASURED_SECONDS = {
     "weekday_profile": 0.00023,

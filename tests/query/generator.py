@@ -23,6 +23,7 @@ from riverbend.query.plan import Plan
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
 from riverbend.system.errors import InvalidRequestError
+from tests.data.samples import UNLIMITED_SCHEMA
 from tests.query.generated_expressions import CODES, PARAMETER_DOMAINS, ExpressionGenerator
 from tests.query.harness import allow_overflow, make_statistic
 
@@ -392,7 +393,7 @@ def generate_rows(seed, patient_count=30):
 
 def write_rows(rows, directory, **options):
     """Write `rows` as a snapshot of the default schema in `directory`, and open it."""
-    schema = load_default_schema()
+    schema = UNLIMITED_SCHEMA
     batches = [build_batch(rows, schema)]
     return open_snapshot(directory / write_snapshot(batches, schema, directory, **options))
 

@@ -21,13 +21,14 @@ from riverbend.cli.output import OutputFormat, print_note, print_record, print_t
 from riverbend.client.synchronous import Client
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import check_dataset_name
-from riverbend.model.schema import Schema, load_schema
+from riverbend.model.schema import SCHEMA_DIRECTORY, Schema, load_schema
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.owner_calls import DatasetSchema, GetDatasetSchema
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import HUB_GROUP
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
 from riverbend.system.text import parse_assignments
+from riverbend.system.toml_files import find_file
 
 if TYPE_CHECKING:
     from riverbend.importing.importer import ImportReport
@@ -131,6 +132,8 @@ def import_dataset(
             dataset, schema = _find_current_dataset(client, dataset)
         if client and not dry_run:
             dataset = _check_target(client, dataset or f"{client.group}/{schema.table}")
+        if client and schema_name and _is_shipped_schema(schema_name):
+            schema = _keep_row_limit(client, dataset or f"{client.group}/{schema.table}", schema)
         report = import_files(
             paths,
             schema,
@@ -177,7 +180,7 @@ def _find_current_dataset(client: Client | None, name: str | None) -> tuple[str 
 
 def _list_current_schemas(client: Client, name: str | None) -> dict[str, Schema]:
     """The hub's list may be stale or lack the hospital, so only other roles' dry runs use it."""
-    if client.role != "operator" or client.group == HUB_GROUP:
+    if not _is_hospital_operator(client):
         return {
             dataset.name: dataset.schema
             for dataset in client.list_datasets()
@@ -197,6 +200,22 @@ def _list_current_schemas(client: Client, name: str | None) -> dict[str, Schema]
                 )
             schemas[dataset_name] = current.schema
     return schemas
+
+
+def _is_shipped_schema(schema_name: str) -> bool:
+    return find_file(schema_name, SCHEMA_DIRECTORY).parent == SCHEMA_DIRECTORY
+
+
+def _keep_row_limit(client: Client, dataset: str, schema: Schema) -> Schema:
+    """Return a shipped schema with the dataset's patient_row_limit. Its own is for new datasets."""
+    current = _get_schema(client, dataset) if _is_hospital_operator(client) else None
+    if not current or not schema.patient_row_limit or current.schema.table != schema.table:
+        return schema
+    return msgspec.structs.replace(schema, patient_row_limit=current.schema.patient_row_limit)
+
+
+def _is_hospital_operator(client: Client) -> bool:
+    return client.role == "operator" and client.group != HUB_GROUP
 
 
 def _get_schema(client: Client, dataset: str) -> DatasetSchema | None:

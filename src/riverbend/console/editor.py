@@ -9,6 +9,7 @@ from riverbend.client.request_text import format_revised_request
 from riverbend.client.source_lines import convert_sql_line
 from riverbend.console.pages import Notice, Page
 from riverbend.model.request_file import parse_request_text
+from riverbend.model.schema import Column, Schema
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.system.text import parse_assignments
 
@@ -29,12 +30,18 @@ FROM {schema.table}
 '''
 
 
+def _list_table_columns(schema: Schema) -> list[tuple[str, tuple[Column, ...]]]:
+    return [(table.table, table.columns) for table in schema.list_tables()]
+
+
 def _build_template(datasets: list[Dataset]) -> str:
     """Return a valid request for this network, as a starting point."""
     if not datasets:
         return ""
     schema = datasets[0].schema
-    names = {item.owner: item.name for item in datasets if item.schema == schema}.values()
+    columns = _list_table_columns(schema)
+    matching_datasets = [item for item in datasets if _list_table_columns(item.schema) == columns]
+    names = {item.owner: item.name for item in matching_datasets}.values()
     lines = [f'    "{name}",\n' for name in names][:_TEMPLATE_DATASET_COUNT]
     return _REQUEST_TEMPLATE.format(datasets="".join(lines), schema=schema.list_tables()[0])
 

@@ -18,7 +18,7 @@ import msgspec
 
 from riverbend.model.expressions import EPOCH, MAX_DATE, MIN_DATE
 from riverbend.system.errors import InvalidRequestError
-from riverbend.system.text import quote_value
+from riverbend.system.text import is_printable, quote_value
 from riverbend.system.toml_files import find_file, read_toml_file
 
 ColumnType = Literal["identifier", "integer", "decimal", "date", "text", "boolean"]
@@ -29,6 +29,8 @@ MAX_COLUMN_COUNT = 100
 MAX_INDEX_COUNT = 8
 MAX_VALUE_COUNT = 10_000
 MAX_TEXT_BYTES = 256
+# The default of patient_row_limit, and its maximum.
+MAX_PATIENT_ROW_COUNT = 100_000
 MAX_PRECISION = 18
 # In SQL, a literal or a product with more decimal places is a double.
 MAX_SCALE = 9
@@ -127,6 +129,9 @@ class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     # At most one, which the writer enforces.
     one_row_per_patient: bool = False
     tables: "tuple[Schema, ...]" = ()
+    # As declared. It affects only import and padding, never a request's hash or release. None is
+    # not encoded, so schemas without the key keep their snapshot ids and ledger hashes.
+    patient_row_limit: int | None = None
 
     @property
     def name(self) -> str:
@@ -136,6 +141,10 @@ class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     def list_tables(self) -> "tuple[Schema, ...]":
         """Return the dataset's tables, each as a schema of one table."""
         return self.tables or (self,)
+
+    def get_patient_row_limit(self) -> int:
+        """Return the most rows that one patient can have in this table, in any valid snapshot."""
+        return 1 if self.one_row_per_patient else self.patient_row_limit or MAX_PATIENT_ROW_COUNT
 
     def get_table(self, name: str) -> "Schema":
         """Return the table called name."""
@@ -179,6 +188,7 @@ class _TableDeclaration(msgspec.Struct, forbid_unknown_fields=True, kw_only=True
     order_column: str = ""
     indexes: tuple[Index, ...] = ()
     one_row_per_patient: bool = False
+    patient_row_limit: int | None = None
 
 
 class _SchemaFile(_TableDeclaration, kw_only=True):
@@ -225,6 +235,7 @@ def _parse_table(name: str, privacy_unit: str, declaration: _TableDeclaration) -
         order_column=declaration.order_column,
         indexes=declaration.indexes,
         one_row_per_patient=declaration.one_row_per_patient,
+        patient_row_limit=declaration.patient_row_limit,
     )
 
 
@@ -251,6 +262,12 @@ def _validate_table(schema: Schema) -> None:
     if len(schema.columns) > MAX_COLUMN_COUNT or len(schema.indexes) > MAX_INDEX_COUNT:
         raise InvalidRequestError(
             f"a table has at most {MAX_COLUMN_COUNT} columns and {MAX_INDEX_COUNT} indexes"
+        )
+    max_row_count = 1 if schema.one_row_per_patient else MAX_PATIENT_ROW_COUNT
+    if schema.patient_row_limit is not None and not 1 <= schema.patient_row_limit <= max_row_count:
+        raise InvalidRequestError(
+            f"patient_row_limit is {quote_value(schema.patient_row_limit)}; expected 1 to "
+            f"{MAX_PATIENT_ROW_COUNT:,}, or 1 with one_row_per_patient"
         )
     for column in schema.columns:
         for name in (column.name, *column.import_rules.aliases):
@@ -315,7 +332,7 @@ def _find_type_problem(column: Column) -> str | None:
 
 
 def _find_text_problem(column: Column) -> str | None:
-    if not column.description.isprintable() or len(column.description) > MAX_TEXT_BYTES:
+    if not is_printable(column.description) or len(column.description) > MAX_TEXT_BYTES:
         return f"description must be at most {MAX_TEXT_BYTES} printable characters"
     if column.values and column.type != "text":
         return "only a text column has values"
@@ -353,7 +370,7 @@ def _find_pattern_problem(column: Column) -> str | None:
 
 
 def _is_plain_text(text: str) -> bool:
-    return text.isprintable() and text == text.strip() and 0 < len(text.encode()) <= MAX_TEXT_BYTES
+    return is_printable(text) and text == text.strip() and 0 < len(text.encode()) <= MAX_TEXT_BYTES
 
 
 def _parse_column(name: str, table: object) -> Column:

@@ -7,8 +7,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from riverbend.model.schema import Schema
-from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
+from riverbend.model.schema import MAX_PATIENT_ROW_COUNT, Schema
 from riverbend.storage.arrow_columns import Array
 from riverbend.storage.format import MONTH_SUFFIX
 from riverbend.storage.identifiers import (
@@ -203,14 +202,20 @@ class _TableEncoder:
 
 
 def _check_row_counts(schema: Schema, patient_ids: pa.Array, row_counts: Array) -> None:
-    limit, remedy = MAX_PATIENT_ROW_COUNT, "is it a placeholder for unknown patients?"
+    limit, row_count = schema.get_patient_row_limit(), row_counts.max()
+    if row_count <= limit:
+        return
     if schema.one_row_per_patient:
-        limit, remedy = 1, "remove the duplicates, or one_row_per_patient from the schema"
-    if row_counts.max() > limit:
-        raise InvalidRequestError(
-            f"{schema.privacy_unit} {quote_value(str(patient_ids[row_counts.argmax()]))} has "
-            f"{row_counts.max()} rows in {schema.table}, and the limit is {limit}; {remedy}"
+        remedy = "remove the duplicates, or one_row_per_patient from the schema"
+    else:
+        remedy = (
+            "is it a placeholder for unknown patients? Otherwise set the table's "
+            f"patient_row_limit in the schema, to at most {MAX_PATIENT_ROW_COUNT}"
         )
+    raise InvalidRequestError(
+        f"{schema.privacy_unit} {quote_value(str(patient_ids[row_counts.argmax()]))} has "
+        f"{row_count} rows in {schema.table}, and the limit is {limit}; {remedy}"
+    )
 
 
 def _split_like(values: Array, arrays: Sequence[pa.Array]) -> list[Array]:

@@ -67,8 +67,13 @@ def _list_shared_facts(manifest: Manifest) -> list[object]:
 
 def _validate_table(manifest: Manifest, is_one_of_several: bool) -> None:
     schema = manifest.schema
-    is_bounded = manifest.max_patient_row_count <= 1 or not schema.one_row_per_patient
-    _require(is_bounded, f"a patient has several rows in {schema.table}")
+    # With several tables, the dataset's own count is that of all tables together.
+    is_bounded = manifest.max_patient_row_count <= schema.get_patient_row_limit()
+    _require(
+        is_bounded or bool(schema.tables),
+        f"a patient has more rows in {schema.table} than patient_row_limit or one_row_per_patient "
+        "allows",
+    )
     columns = {column.name: column for column in manifest.columns}
     declared = {c.name: c for c in schema.columns if c.name != schema.privacy_unit}
     stored_names = columns.keys() - {schema.order_column + MONTH_SUFFIX}

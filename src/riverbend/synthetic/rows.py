@@ -53,6 +53,10 @@ def generate_columns(
         spacing = _MAX_VISITS_PER_ROW if schema.tables else 1
         visit_ids = np.arange(visit_count) + (rows.start + seed % 100_000 * 10**10) * spacing + 1
         tables = _draw_tables(schema, patients, visits, visit_ids, random)
+        tables = [
+            _limit_patient_rows(drawn, patients, table.get_patient_row_limit())
+            for table, drawn in zip(schema.list_tables(), tables, strict=True)
+        ]
         if sum(len(table.visits) for table in tables) >= len(rows):
             break
         visit_count *= 2
@@ -61,7 +65,8 @@ def generate_columns(
     for table, drawn, row_count in zip(
         schema.list_tables(), tables, _count_leading_rows(tables, len(rows)), strict=True
     ):
-        selection = drawn.visits[:row_count] if schema.tables else slice(None)
+        has_all_visits = not schema.tables and visit_count == len(rows)
+        selection = slice(None) if has_all_visits else drawn.visits[:row_count]
         table_visits = {name: column.take_rows(selection) for name, column in visits.items()}
         columns = {}
         for column in table.columns:
@@ -95,6 +100,17 @@ def _draw_tables(
         or GeneratedTable(generic.select_visits(table, patients, random), {})
         for table in schema.tables
     ]
+
+
+def _limit_patient_rows(drawn: GeneratedTable, patients: Patients, limit: int) -> GeneratedTable:
+    """Keep each patient's first limit rows. drawn.visits is in ascending order."""
+    first_rows = np.searchsorted(drawn.visits, patients.first_rows)
+    row_counts = np.diff(first_rows, append=len(drawn.visits))
+    if row_counts.max(initial=0) <= limit:
+        return drawn
+    rows = np.flatnonzero(np.arange(len(drawn.visits)) - np.repeat(first_rows, row_counts) < limit)
+    columns = {name: column.take_rows(rows) for name, column in drawn.columns.items()}
+    return GeneratedTable(drawn.visits[rows], columns)
 
 
 def _count_leading_rows(tables: list[GeneratedTable], total_count: int) -> list[int]:

@@ -26,6 +26,13 @@ _MULTILINE_PATTERN = rf"[{_CONTROLS}{_INVISIBLES}]"
 # Ordinary prose has these: special spaces, the soft hyphen, joiners and emoji selectors.
 _NOT_TYPOGRAPHIC_PATTERN = r"(?![\xa0\u2009\u202f\u3000\xad\u200c\u200d\ufe0e\ufe0f])"
 _PROSE_PATTERN = rf"[{_CONTROLS}]"
+# What str.isprintable refuses in Unicode 15, without the unassigned code points.
+_NON_PRINTABLE_PATTERN = (
+    rf"[\t\n{_CONTROLS}\xa0\xad\u0600-\u0605\u06dd\u070f\u0890\u0891\u08e2\u1680\u180e"
+    r"\u2000-\u200d\u202f\u205f-\u206f\u3000\ue000-\uf8ff\ufdd0-\ufdef\ufeff\ufff9-\ufffb"
+    r"\ufffe\uffff\U000110bd\U000110cd\U00013430-\U0001343f\U0001bca0-\U0001bca3"
+    r"\U0001d173-\U0001d17a\U000e0000-\U000e00ff\U000e01f0-\U0010ffff]"
+)
 _FORMULA_PATTERN = re.compile(r"[\t\r\n]|\s*[=+\-@\uff1d\uff0b\uff0d\uff20]")
 _MAX_QUOTED_LENGTH = 60
 MEMBER_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,63}")
@@ -47,6 +54,11 @@ def check_prose(text: str, name: str) -> None:
 def is_printable_ascii(text: str) -> bool:
     """Tell whether text is within U+0020 to U+007E, in which no pattern above matches."""
     return text.isascii() and text.isprintable()
+
+
+def is_printable(text: str) -> bool:
+    """Like str.isprintable, but independent of the interpreter's Unicode version."""
+    return is_printable_ascii(text) or not re.search(_NON_PRINTABLE_PATTERN, text)
 
 
 def _refuse_match(pattern: str, text: str, name: str) -> None:
