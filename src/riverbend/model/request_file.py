@@ -25,6 +25,7 @@ from riverbend.model.statistic import (
     CALENDAR_STEPS,
     MAX_DOMAIN_VALUES,
     MAX_LIST_ITEMS,
+    STATISTIC_VERSION,
     Bounds,
     KeyDomain,
     ParameterDomain,
@@ -176,7 +177,7 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
         parameters={name: _parse_parameter(value, name) for name, value in parameters},
         bounds={name: _parse_bounds(value, name) for name, value in bounds},
         keys={name: _parse_key(value, name) for name, value in keys},
-        version=3,
+        version=STATISTIC_VERSION,
     )
     draft = RequestDraft(
         title=_parse_prose(table["title"], "title"),

@@ -10,7 +10,7 @@ import itertools
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from decimal import Decimal
-from typing import Literal, TypeVar
+from typing import Final, Literal, TypeVar
 
 import msgspec
 
@@ -28,6 +28,8 @@ from riverbend.model.scalars import (
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import check_visible_text, quote_value
 
+# The version of the rules by which the compiler turns SQL into a release.
+STATISTIC_VERSION: Final = 4
 MAX_SQL_LENGTH = 65_536
 MAX_ROWS_PER_PATIENT = 100_000
 MAX_CELLS = 10_000
@@ -101,7 +103,7 @@ class Statistic(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     # By output column.
     keys: dict[str, KeyDomain] = {}
     # The rules by which the SQL becomes a release. The encoding of version 1 has no such field.
-    version: Literal[2, 3] | msgspec.UnsetType = msgspec.UNSET
+    version: Literal[2, 3, 4] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_version_1(self) -> bool:
