@@ -133,7 +133,7 @@ EQUIVALENT_FILES = {
     **{
         date_format: format_dates(date_format)
         for date_format in (
-            *("%Y-%m-%d 00:00:00", "%Y-%m-%dT23:59:59.123-08:00", "%Y-%m-%dT08:12:00Z", "%Y%m%d"),
+            *("%Y-%m-%d 00:00:00", "%Y-%m-%dT23:59:59.123", "%Y-%m-%dT08:12:00", "%Y%m%d"),
             *("%d.%m.%Y", "%d/%m/%Y 14:35", "%-m/%-d/%Y 2:30 PM", "%d-%b-%Y", "%B %d, %Y"),
         )
     },
@@ -171,7 +171,7 @@ def test_compressed_file_is_read_and_a_truncated_one_refused(
         {},
         {"hba1c": "float32", "total_cost": "float64", "systolic_bp": "float64", "age": "uint8"},
         {"admit_date": pa.timestamp("ns"), "patient_id": "float64", "procedure_code": "float64"},
-        {"admit_date": pa.timestamp("ms", "UTC"), "total_cost": pa.decimal128(38, 18)},
+        {"admit_date": pa.timestamp("ms"), "total_cost": pa.decimal128(38, 18)},
         {"sex": pa.dictionary(pa.int8(), pa.string()), "diagnosis_code": "large_binary"},
         dict.fromkeys(HEADER, "large_string"),
     ],
@@ -398,7 +398,9 @@ def test_synthea_encounters(import_content, tmp_path):
         "0b7d-6,1961-03-01T23:04:51Z,1961-03-02T01:04:51Z,b9c6-1,ef58-3,421e-4,b1c4-5,emergency,"
         "50849002,Admission,146.18,146.18,100.00,44054006,Diabetes\n"
     )
-    report = import_content(content, schema=load_schema("synthea_encounters"))
+    report = import_content(
+        content, schema=load_schema("synthea_encounters"), mapping=Mapping(time_zone="UTC")
+    )
     rows = read_snapshot(tmp_path / "snapshots", report.snapshot_id)
     assert rows["stop"].to_pylist() == [datetime.date(1961, 3, 2), None]
     assert rows["reasoncode"].to_pylist() == ["44054006", None]

@@ -22,7 +22,7 @@ COLUMNS = {
     "dates": (DAY, "", ["01/02/2024", "13/02/2024", "02/13/2024", "02/30/2024", "03/03/2024"]),
     "local times": (DAY, "", LOCAL_TIMES),
     "local times in a zone": (DAY, 'time_zone = "Europe/Berlin"', LOCAL_TIMES),
-    "UTC times": (DAY, "", [f"{time}Z" for time in LOCAL_TIMES[:3]]),
+    "UTC times": (DAY, 'time_zone = "Europe/Berlin"', [f"{time}Z" for time in LOCAL_TIMES[:3]]),
     "identifiers": ('"identifier"', "", ["7", "7.0", "P1", "Jumlah", "a1b"]),
 }
 TABLE_COUNT = 25

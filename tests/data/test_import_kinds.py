@@ -100,13 +100,8 @@ READABLE_EXPORTS = {
         "12000.000 1234000.000",
     ),
     "three decimals": (DOSE, create_csv("0.5", "12.125", delimiter="|"), "0.500 12.125"),
-    "year 9999": (DAY, {"int96": create_table([datetime.datetime(9999, 12, 31)])}, "9999-12-31"),
+    "year 9999": (DAY, create_table([datetime.datetime(9999, 12, 31)]), "9999-12-31"),
     "before 1970": (DAY, create_table([datetime.datetime(1969, 12, 31, 8, 1)]), "1969-12-31"),
-    "zoned midnights": (
-        DAY,
-        create_table(BERLIN_MIDNIGHTS, pa.timestamp("us", "Europe/Berlin")),
-        "2024-01-01 2024-07-01",
-    ),
     "late local time": (
         DAY,
         create_csv("2024-01-31 23:00:00", "2024-02-02 08:41:00"),
@@ -162,9 +157,9 @@ AMBIGUOUS_EXPORTS = {
     "NA among symbols": (TEXT, create_csv("NA", "K"), VERBATIM, ["K", "NA"]),
     "NA among numeric codes": (TEXT, create_csv("NA", "99213"), VERBATIM, ["99213", "NA"]),
     **{
-        f"UTC midnights of {zone} without a zone": (
+        f"UTC midnights of {zone}": (
             DAY,
-            create_csv(f"2023-12-31 {time}:00", f"2024-01-31 {time}:00"),
+            create_csv(f"2023-12-31 {time}:00Z", f"2024-01-31 {time}:00Z"),
             {"time_zone": zone},
             [datetime.date(2024, 1, 1), datetime.date(2024, 2, 1)],
         )
@@ -194,6 +189,12 @@ AMBIGUOUS_EXPORTS = {
         {"date_format": "%m/%d/%Y"},
         [datetime.date(2024, 1, 31), datetime.date(2024, 3, 10)],
     ),
+    "year 9999 as INT96": (
+        DAY,
+        {"int96": create_table([datetime.datetime(9999, 12, 31)])},
+        BERLIN,
+        [datetime.date(9999, 12, 31)],
+    ),
     "UTC midnights and an open end": (
         DAY,
         create_csv("2023-12-31T23:00:00Z", "2024-06-30T22:00:00Z", "9999-12-31T00:00:00Z"),
@@ -221,8 +222,7 @@ AMBIGUOUS_EXPORTS = {
             "offset": create_csv("2023-12-31 11:00 PM +00:00", "2024-06-30 22:00:00+00"),
             "parquet": create_table(BERLIN_MIDNIGHTS, pa.timestamp("us", "UTC")),
             "int96": create_table(BERLIN_MIDNIGHTS),
-            "no zone": create_csv("2023-12-31 23:00:00.000", "2024-06-30 22:00:00.000"),
-            "no zone in Parquet": create_table(BERLIN_MIDNIGHTS),
+            "named zone": create_table(BERLIN_MIDNIGHTS, pa.timestamp("us", "Europe/Berlin")),
         }.items()
     },
 }
@@ -315,11 +315,18 @@ def test_local_appointments_at_whole_hours_keep_their_date(import_parts, options
     assert days == [datetime.date(2024, 1, 1)]
 
 
-def test_na_in_a_number_column_shows_that_na_is_null(tmp_path):
+@pytest.mark.parametrize(
+    ("mapping", "expected"),
+    [(Mapping(null_values=("NA",)), None), (Mapping(verbatim_columns=("value",)), "NA")],
+)
+def test_na_in_a_number_column_does_not_show_that_the_code_na_is_null(tmp_path, mapping, expected):
     schema = write_schema(tmp_path, f"value = {{ type = {TEXT} }}\nage = {{ type = {AGE} }}")
     (tmp_path / "a.csv").write_text("person,value,age\n1,NA,5\n1,99213,NA\n")
-    report = import_files([tmp_path / "a.csv"], schema, tmp_path)
-    assert set(read_snapshot(tmp_path, report.snapshot_id)["value"].to_pylist()) == {"99213", None}
+    with pytest.raises(InvalidRequestError, match="may be a text or a missing value"):
+        import_files([tmp_path / "a.csv"], schema, tmp_path)
+    report = import_files([tmp_path / "a.csv"], schema, tmp_path, mapping=mapping)
+    values = read_snapshot(tmp_path, report.snapshot_id)["value"].to_pylist()
+    assert set(values) == {"99213", expected}
 
 
 @pytest.mark.parametrize("name", ["provider_id", "care_site_id"])

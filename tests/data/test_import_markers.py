@@ -1,7 +1,6 @@
 """Markers, default times and zero fractions change no other value of an import."""
 
 import datetime
-import random
 
 import pyarrow as pa
 import pytest
@@ -9,11 +8,9 @@ import pytest
 from riverbend.system.errors import InvalidRequestError
 from tests.data.exports import import_values
 from tests.data.test_import_kinds import COST, DAY, TEXT, create_csv, create_table
-from tests.data.test_import_values import BERLIN, CONCEPT
+from tests.data.test_import_values import BERLIN, CONCEPT, UTC_COLUMN
 
 NULLABLE_DAY = f"{DAY}, nullable = true"
-MIDNIGHTS = [f"2024-01-0{day} 23:00:00" for day in (1, 2, 3)]
-LOCAL_DATES = ["2024-01-02", "2024-01-03", "2024-01-04"]
 
 
 def create_timestamps(*texts, zone=None):
@@ -40,43 +37,7 @@ def test_marker_with_leading_zeros_matches_no_number(tmp_path, content):
 
 
 @pytest.mark.parametrize("create_file", ZONELESS_WRITERS + UTC_WRITERS)
-def test_open_end_marker_does_not_hide_midnights(tmp_path, create_file):
-    content = create_file(*(text for m in MIDNIGHTS for text in (m, "9999-12-31 23:59:59")))
-    # In Berlin, the last UTC second of 9999 is outside the column's range, so its rows are skipped.
-    markers = ["9999-12-31"] * 3 if create_file in ZONELESS_WRITERS else []
-    assert import_values(tmp_path, DAY, content, BERLIN) == LOCAL_DATES + markers
-    with pytest.raises(InvalidRequestError, match="set time_zone"):
-        import_values(tmp_path, DAY, content)
-
-
-@pytest.mark.parametrize("create_file", ZONELESS_WRITERS)
-@pytest.mark.parametrize(
-    "texts",
-    [
-        MIDNIGHTS + ["2020-05-05 09:12:00"] * 9,
-        [MIDNIGHTS[0], *(f"{date} 00:00:00" for date in LOCAL_DATES)],
-    ],
-)
-def test_midnights_are_refused_if_rows_and_dates_disagree(tmp_path, create_file, texts):
-    with pytest.raises(InvalidRequestError, match="other rows do not settle"):
-        import_values(tmp_path, DAY, create_file(*texts), BERLIN)
-
-
-def test_noon_that_may_be_a_midnight_is_refused(tmp_path):
-    mapping = 'time_zone = "Pacific/Auckland"'
-    with pytest.raises(InvalidRequestError, match="remove time_zone"):
-        import_values(tmp_path, DAY, create_csv("15/07/2024 12:00 PM"), mapping)
-
-
-@pytest.mark.parametrize("create_file", ZONELESS_WRITERS)
-@pytest.mark.parametrize("hour", [12, 21])
-def test_default_time_does_not_move_late_times(tmp_path, create_file, hour):
-    content = create_file(*[f"2024-01-05 {hour}:00:00"] * 8, "2024-01-31 23:00:00")
-    assert import_values(tmp_path, DAY, content, BERLIN) == ["2024-01-05"] * 8 + ["2024-01-31"]
-
-
-@pytest.mark.parametrize("create_file", ZONELESS_WRITERS + UTC_WRITERS)
-@pytest.mark.parametrize("zone_option", ["", 'time_zone = "America/New_York"\n'])
+@pytest.mark.parametrize("zone_option", ['time_zone = "UTC"\n', 'time_zone = "America/New_York"\n'])
 @pytest.mark.parametrize(
     ("mapping", "expected"),
     [
@@ -104,8 +65,9 @@ def test_date_marker_matches_other_formats(tmp_path, text, date_format):
 @pytest.mark.parametrize(
     ("create_file", "mapping"),
     [
-        *((create_file, BERLIN) for create_file in ZONELESS_WRITERS + UTC_WRITERS),
-        (lambda *texts: create_timestamps(*texts, zone="Europe/Berlin"), ""),
+        *((create_file, BERLIN + UTC_COLUMN) for create_file in ZONELESS_WRITERS),
+        *((create_file, BERLIN) for create_file in UTC_WRITERS),
+        (lambda *texts: create_timestamps(*texts, zone="Europe/Berlin"), BERLIN),
     ],
 )
 def test_date_marker_matches_the_local_date(tmp_path, create_file, mapping):
@@ -126,37 +88,6 @@ def test_exact_decimals_keep_their_digits(tmp_path, declaration):
     codes = ["10811161000119107", "10811161000119108"]
     content = create_csv(*(f"{code}.000000" for code in codes))
     assert import_values(tmp_path, declaration, content) == codes
-
-
-@pytest.mark.parametrize("create_file", ZONELESS_WRITERS + UTC_WRITERS)
-@pytest.mark.parametrize(
-    "other_texts",
-    [
-        ["2020-05-05 09:12:00"] * 9,
-        ["2020-05-05 09:00:00"] * 4,
-        ["2020-05-05 09:12:00", "2030-12-31 23:59:59"] * 5 + ["2024-02-02 08:41:00"],
-    ],
-)
-def test_placeholders_do_not_hide_midnights(tmp_path, create_file, other_texts):
-    texts = MIDNIGHTS + other_texts
-    for seed in range(3):
-        random.Random(seed).shuffle(texts)
-        with pytest.raises(InvalidRequestError, match="set time_zone"):
-            import_values(tmp_path, DAY, create_file(*texts))
-
-
-@pytest.mark.parametrize("create_file", ZONELESS_WRITERS + UTC_WRITERS)
-def test_varied_times_of_two_dates_are_no_placeholders(tmp_path, create_file):
-    texts = [f"2024-01-0{day} {time}:00" for day in (1, 2) for time in ("09:12", "10:07", "23:00")]
-    assert import_values(tmp_path, DAY, create_file(*texts)) == [text[:10] for text in texts]
-
-
-@pytest.mark.parametrize("create_file", ZONELESS_WRITERS)
-@pytest.mark.parametrize("hour", [22, 23])
-def test_constant_time_in_both_seasons_is_refused(tmp_path, create_file, hour):
-    content = create_file(*(f"2024-{month:02}-15 {hour}:00:00" for month in range(1, 13)))
-    with pytest.raises(InvalidRequestError, match="other rows do not settle"):
-        import_values(tmp_path, DAY, content, BERLIN)
 
 
 @pytest.mark.parametrize("source_type", [pa.int32(), pa.float64(), pa.decimal128(10, 2)])
@@ -195,20 +126,3 @@ def test_code_without_its_dot_in_another_file_is_refused(tmp_path, undotted_code
     files = {"a.csv": create_csv("250.0", "38.93"), "b.csv": create_csv(undotted_code)}
     with pytest.raises(InvalidRequestError, match="has the spellings"):
         import_values(tmp_path, TEXT, files)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="the file has the same bytes as a valid export of other dates",
-)
-@pytest.mark.parametrize(
-    ("content", "mapping"),
-    [
-        pytest.param(create_csv("1/30/2024 3:00 PM", "1/31/2024 3:00 PM"), "", id="Tokyo midnight"),
-        pytest.param(create_csv("2024-07-15 22:00"), BERLIN, id="local 22:00 in one season"),
-    ],
-)
-def test_time_with_another_meaning_than_documented_is_refused(tmp_path, content, mapping):
-    with pytest.raises(InvalidRequestError):
-        import_values(tmp_path, DAY, content, mapping)

@@ -9,13 +9,14 @@ import pytest
 
 from riverbend.importing import csv_source
 from riverbend.importing.conversion import ColumnConverter
+from riverbend.importing.importer import import_files
 from riverbend.importing.mapping import Mapping
 from riverbend.model.schema import load_schema
 from riverbend.system.errors import InvalidRequestError
 from tests.data.exports import create_value_schema, import_export, import_values
 from tests.data.samples import format_csv, read_snapshot, write_schema
 from tests.data.test_import import create_zip
-from tests.data.test_import_kinds import AGE, DAY, TEXT
+from tests.data.test_import_kinds import AGE, TEXT
 
 FIRST_STREAM, SECOND_STREAM = lzma.compress(b"person,value\n1,50\n"), lzma.compress(b"2,60\n")
 
@@ -158,26 +159,19 @@ def test_backslash_escape_in_an_imported_value_is_refused(tmp_path):
     assert import_values(tmp_path, '"text"', content) == ['2\\" cut', '5"', "a\\"]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="the file has the same bytes as a valid export of other rows",
-)
-@pytest.mark.parametrize(
-    "rows",
-    [
-        pytest.param("1,2024-01-31,A1,50\n2,2024-01-31,A1,6", id="truncated within 60"),
-        pytest.param("1,2024-01-31,100,50\n", id="00100 without its zeros"),
-        pytest.param("1,2024-01-31,A1,50,\n", id="the unquoted code A1,50 and no age"),
-        pytest.param("1,2024-01-31,NA,NA\n", id="sodium beside a missing number"),
-        pytest.param("1,2024-01-31T23:41:07Z,A1,50\n", id="1 February in Berlin"),
-    ],
-)
-def test_export_that_lost_information_without_a_trace_is_refused(tmp_path, rows):
-    declarations = {"day": DAY, "code": TEXT, "age": AGE}
-    columns = "\n".join(f"{name} = {{ type = {text} }}" for name, text in declarations.items())
-    with pytest.raises(InvalidRequestError):
-        import_export(tmp_path, write_schema(tmp_path, columns), f"person,day,code,age\n{rows}")
+def test_a_missing_final_line_break_and_codes_of_only_digits_are_accepted(tmp_path):
+    assert import_values(tmp_path, TEXT, "person,value\n1,00100\n2,200") == ["00100", "200"]
+
+
+@pytest.mark.parametrize("expected_rows", [0, 2, 4, -1, "3"])
+def test_expected_rows_counts_valid_and_invalid_rows(tmp_path, expected_rows):
+    path, output_directory = tmp_path / "events.csv", tmp_path / "snapshots"
+    path.write_text("person,value\n1,50\n2,invalid\n\n3,60")
+    arguments = [path], create_value_schema(tmp_path, AGE), output_directory
+    with pytest.raises(InvalidRequestError, match="expected_rows"):
+        import_files(*arguments, on_invalid="skip", expected_rows=expected_rows)
+    assert not list(output_directory.glob("*"))
+    assert import_files(*arguments, on_invalid="skip", expected_rows=3).row_count == 2
 
 
 @pytest.mark.parametrize(

@@ -18,6 +18,7 @@ CONCEPT = '"integer", min = 0, max = 999_999_999_999_999_999'
 GLUCOSE = '"decimal(6,1)", min = 0, max = 20_000, nullable = true'
 SEVERITY = '"text", values = ["none", "mild"], nullable = true'
 BERLIN = 'time_zone = "Europe/Berlin"\n'
+UTC_COLUMN = 'utc_columns = ["value"]\n'
 UNITS = '[values.value]\n"g/L" = "gram"\n"G/L" = "billion"'
 MIDNIGHT_IN_2038 = [datetime.datetime(2038, 6, 30, 22)]
 
@@ -30,9 +31,9 @@ MIDNIGHT_IN_2038 = [datetime.datetime(2038, 6, 30, 22)]
         ("20240131233000+0000", "%Y%m%d%H%M%S+0000"),
         ("31-JAN-2024 11.30.00.000000 PM +00:00", "%d-%b-%Y %I.%M.%S.%f %p %z"),
         ("Jan 31 23:30:00 UTC 2024", "%b %d %H:%M:%S %Z %Y"),
-        ("31.01.2024 23:00:00", "%d.%m.%Y"),
-        ("31JAN2024:23:00:00", ""),
-        ("1/31/2024 11:00:00 PM", ""),
+        ("31.01.2024 23:00:00Z", "%d.%m.%Y"),
+        ("31JAN2024:23:00:00 GMT", ""),
+        ("1/31/2024 11:00:00 PM UTC", ""),
     ],
 )
 def test_time_zone_applies_to_every_timestamp_form(tmp_path, text, date_format):
@@ -58,7 +59,11 @@ READABLE_EXPORTS = {
             mapping,
             "2038-07-01",
         )
-        for zone, mapping in [("UTC", BERLIN), (None, BERLIN), ("Europe/Berlin", "")]
+        for zone, mapping in [
+            ("UTC", BERLIN),
+            (None, BERLIN + UTC_COLUMN),
+            ("Europe/Berlin", BERLIN),
+        ]
     },
     "daily files": (
         DAY,
@@ -147,15 +152,6 @@ def test_export_gives_its_values(tmp_path, name):
             "set date_format",
         ),
         (BIRTH, create_csv("01/07/2024", "12/31/9999", "02/30/2024"), "", "set date_format"),
-        (
-            DAY,
-            {
-                "a": create_csv(*["2024-01-31 23:00"] * 20),
-                "b": create_csv(*["2024-01-31 9:12"] * 20),
-            },
-            BERLIN,
-            "the files disagree",
-        ),
         (TEXT, create_csv(*(f"{code}.0" for code in range(420, 440))), "", "verbatim_columns"),
         (TEXT, create_csv("1000.0", "1,000"), "", "verbatim_columns"),
         ('"text", values = ["1", "1000"]', create_csv("1,000"), "", "thousands separator"),

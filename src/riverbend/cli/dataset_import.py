@@ -70,7 +70,20 @@ _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
 @click.option("--encoding", help="Default: utf-8.")
 @click.option("--date-format", help="Such as %d/%m/%Y.")
 @click.option("--decimal-separator", help='"." or ",".')
-@click.option("--time-zone", help="In which timestamps take their dates, such as Europe/Berlin.")
+@click.option("--time-zone", help="The hospital's, such as Europe/Berlin, for times with a zone.")
+@click.option(
+    "--null-value",
+    "null_values",
+    multiple=True,
+    metavar="TEXT",
+    help="A NULL marker, such as NA, in place of the default ones. Repeatable.",
+)
+@click.option(
+    "--expected-rows",
+    type=click.IntRange(0),
+    metavar="N",
+    help="The source's row count, of all tables. Any other count is refused.",
+)
 @click.option(
     "--on-invalid",
     type=click.Choice(["stop", "skip"]),
@@ -99,6 +112,8 @@ def import_dataset(
     date_format: str | None,
     decimal_separator: str | None,
     time_zone: str | None,
+    null_values: tuple[str, ...],
+    expected_rows: int | None,
     on_invalid: Literal["stop", "skip"],
     dry_run: bool,
     allow_empty: bool,
@@ -118,6 +133,7 @@ def import_dataset(
         date_format=date_format,
         decimal_separator=decimal_separator,
         time_zone=time_zone,
+        null_values=null_values or None,
     )
     if profile is None and not dry_run:
         raise InvalidRequestError("--profile is required unless --dry-run is given")
@@ -141,6 +157,7 @@ def import_dataset(
             mapping=mapping,
             dry_run=dry_run,
             on_invalid=on_invalid,
+            expected_rows=expected_rows,
             on_progress=lambda phase, *counts: on_progress(_PHASES[phase], *counts),
         )
         if client and dataset and report.snapshot_id:

@@ -22,7 +22,7 @@ from riverbend.importing.plain_values import convert_plain_values
 from riverbend.importing.replacements import Replacements
 from riverbend.importing.sources import MAX_PROBLEM_COUNT
 from riverbend.importing.texts import TextParser, fold_text, parse_identifiers
-from riverbend.model.codes import FLOAT_INTEGER_PATTERN
+from riverbend.model.codes import FLOAT_INTEGER_PATTERN, list_code_spellings
 from riverbend.model.schema import MAX_TEXT_BYTES, Column
 from riverbend.storage.arrow_columns import Array, get_text_buffers, view_stored_values
 from riverbend.system.text import quote_value
@@ -65,16 +65,14 @@ class ColumnConverter:
         mapping: Mapping,
         delimiter: str = "",
         evidence: Evidence | None = None,
-        has_na_marker: Callable[[], bool] = bool,
         has_table_na_marker: Callable[[str], bool] = lambda _: False,
     ) -> None:
         """delimiter is empty unless the file is CSV. Without evidence, no value proves another.
 
-        has_na_marker returns whether the file writes NA in a column where it cannot be text, and
-        has_table_na_marker whether any file of its table writes the given marker there.
+        has_table_na_marker returns whether any file of the table writes the given marker in a
+        column where it cannot be text.
         """
         self._has_table_na_marker = has_table_na_marker
-        self._has_na_marker = has_na_marker
         self._column = column
         self._mapping = mapping
         self._is_csv = bool(delimiter)
@@ -131,6 +129,11 @@ class ColumnConverter:
         self._has_text_format = (
             bool(mapping.date_format) if column.type == "date" else mapping.decimal_separator == ","
         )
+
+    @property
+    def has_unconverted_times(self) -> bool:
+        """Whether the mapping's time_zone did not apply to a time, because that has no zone."""
+        return self._dates.has_unconverted_times
 
     def convert_column(self, source: pa.Array) -> ConvertedColumn:
         """Convert source, which holds bytes or values of any type that Arrow can print."""
@@ -282,14 +285,11 @@ class ColumnConverter:
         return tuple(filter(self._has_table_na_marker, words))
 
     def _is_na_null(self) -> bool:
-        """Return whether the pattern or the file's other columns show that NA means NULL."""
+        """Return whether the schema excludes the code NA. No other column of a file can."""
         column = self._column
-        if not column.nullable:
+        if not column.nullable or not column.pattern or column.import_rules.allows_other_text:
             return False
-        if column.pattern and not column.import_rules.allows_other_text:
-            return not has_match(pa.array(["NA"]), column.pattern)
-        # Among K and CL, it may be a code even in a file that writes NA for NULL.
-        return self._has_na_marker() and not self._evidence.table.count_facts(_list_symbol_facts)
+        return not has_match(pa.array(list_code_spellings("NA")), column.pattern)
 
     def _reject_imprecise_floats(
         self, texts: pa.Array, floats: pa.Array, problems: Problems
@@ -330,11 +330,6 @@ class ColumnConverter:
         is_outside = pc.or_(pc.less(values, column.minimum), pc.greater(values, column.maximum))
         cause = f"is outside the range {column.describe_domain()}"
         return view_stored_values(column, problems.reject_texts(values, is_outside, cause))
-
-
-def _list_symbol_facts(values: DistinctValues) -> list[str]:
-    others = values.texts.filter(pc.not_equal(values.texts, "NA"))
-    return ["symbol"] * has_match(others, "[A-Z]{1,3}")
 
 
 def _get_source_type(values: pa.Array) -> pa.DataType:

@@ -1,4 +1,8 @@
-"""Parses dates, and reduces timestamps to their dates."""
+"""Parses dates, and reduces timestamps to their dates.
+
+A time without a zone is local. One with a zone takes its date in the mapping's time_zone, and is
+refused without that. No other row affects either reading: see journal/import-ambiguity.md.
+"""
 
 import contextlib
 import datetime
@@ -19,21 +23,10 @@ from riverbend.importing.distinct_values import (
 from riverbend.importing.evidence import Evidence
 from riverbend.importing.mapping import Mapping
 from riverbend.importing.times import (
-    DAYTIME_PATTERN,
-    MARKER_YEARS,
-    MAX_MARKER_COUNT,
-    MIN_MIDNIGHT_SHARE,
-    NO_ZONE_PATTERN,
     SECONDS_PER_DAY,
     TIME_PATTERN,
-    UTC_PATTERN,
-    TimeCounts,
+    ZONED_TIME_PATTERN,
     convert_to_local_seconds,
-    has_mostly_midnights,
-    has_mostly_quarter_hours,
-    has_mostly_zone_midnights,
-    list_midnight_minutes,
-    parse_times,
     parse_utc_minutes,
 )
 from riverbend.model.expressions import EPOCH
@@ -45,10 +38,8 @@ _UNAMBIGUOUS_DATE_FORMATS = (
     *("%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d-%b-%Y", "%d%b%Y"),
     *("%d %b %Y", "%d %B %Y", "%b %d, %Y", "%B %d, %Y", "%b %d %Y", "%B %d %Y"),
 )
-# Midnight in UTC+14 is 10:00 UTC of the previous day.
-_FIRST_EASTERN_MIDNIGHT = 600
-# In a file of fewer rows, one time of day may be a coincidence.
-_MIN_CONCLUSIVE_ROW_COUNT = 10
+# The years of the usual markers for an unknown date or an open end, such as 12/31/9999.
+_MARKER_YEARS = (1, 1753, 1899, 1900, 2099, 2999, 3000, 4000, 4712, 9999)
 
 
 class DateParser:
@@ -63,65 +54,52 @@ class DateParser:
             else None
         )
         self._time_zone = mapping.time_zone
+        self._is_utc = column.name in mapping.utc_columns
+        # Whether time_zone is set, and has left a time without a zone unconverted.
+        self.has_unconverted_times = False
 
     def truncate_timestamps(self, source: pa.Array, key_days: list[int]) -> pa.Array:
-        """Return the dates of source, or timestamps if it may hold local midnights or key_days."""
+        """Return the dates of source, or timestamps if they need a refusal or may be key_days."""
+        if self._is_utc and not source.type.tz:
+            source = source.cast(pa.timestamp(source.type.unit, "UTC"))
         second = pa.scalar(datetime.timedelta(seconds=1), pa.duration(source.type.unit))
         seconds = source.view(pa.int64()).fill_null(0).to_numpy() // second.value
+        days = seconds // SECONDS_PER_DAY
+        has_key = np.isin(days, np.add.outer(key_days, (-1, 0, 1))).any()
         # A day count of more than 32 bits would wrap.
-        if np.abs(seconds // SECONDS_PER_DAY).max(initial=0) >> 30:
+        if has_key or np.abs(days).max(initial=0) >> 30:
             return source
-        zone = self._time_zone or source.type.tz
-        local_seconds = convert_to_local_seconds(seconds, zone) if zone else seconds
-        if np.isin(seconds // SECONDS_PER_DAY, np.add.outer(key_days, (-1, 0, 1))).any():
-            if self._time_zone or not zone:
+        if source.type.tz:
+            if not self._time_zone:
                 return source
-            # Add the daylight saving time that Arrow omits when it prints a time from 2038 on.
-            printed_times = pc.local_timestamp(pa.array(seconds, pa.timestamp("s", zone)))
-            corrections = local_seconds - printed_times.view(pa.int64()).to_numpy()
-            return pc.add(source, pa.array(corrections, pa.duration("s")))
-        if not self._time_zone:
-            times = seconds % SECONDS_PER_DAY
-            years = seconds.view("datetime64[s]").astype("datetime64[Y]").view(np.int64)
-            is_marker = np.isin(years + EPOCH.year, MARKER_YEARS) & (times % 900 > 0)
-            is_counted = (local_seconds == seconds) & ~is_marker & (times > 0)
-            other_days = seconds[is_counted & (times % 900 > 0)] // SECONDS_PER_DAY
-            if has_mostly_quarter_hours(int(is_counted.sum()) - len(other_days), other_days):
-                return source
-        elif not source.type.tz:
-            if ((local_seconds % SECONDS_PER_DAY == 0) & (local_seconds > seconds)).any():
-                return source
-            local_seconds = seconds
-        days = (local_seconds // SECONDS_PER_DAY).astype(np.int32)
-        return pa.array(days, pa.date32(), mask=np.asarray(source.is_null()))
+            days = convert_to_local_seconds(seconds, self._time_zone) // SECONDS_PER_DAY
+        elif self._time_zone:
+            self.has_unconverted_times = True
+        return pa.array(days.astype(np.int32), pa.date32(), mask=np.asarray(source.is_null()))
 
     def parse_values(self, values: DistinctValues, problems: Problems) -> pa.Array:
         """Return the stored value of each text."""
         dates, timestamps = self._split_texts(values, problems)
         days = self._parse_dates(dates, problems)
-        if not pc.match_substring(timestamps, ":").true_count:
+        has_time = pc.and_(pc.match_substring(timestamps, ":"), days.is_valid())
+        if not has_time.true_count:
             return days
-        if self._time_zone:
-            return self._apply_time_zone(days, timestamps, self._time_zone, problems)
-        indexes = values.indexes.to_numpy()
-        date_codes = dates.dictionary_encode(null_encoding="encode").indices.to_numpy()[indexes]
-        for pattern, count_times, first_minute in (
-            (UTC_PATTERN, self._count_utc_times, 1),
-            (NO_ZONE_PATTERN, self._count_zoneless_times, _FIRST_EASTERN_MIDNIGHT),
-        ):
-            times = parse_times(timestamps, pattern)
-            minutes = times.minutes[indexes]
-            if has_mostly_quarter_hours(
-                int((minutes > 0).sum()), date_codes[minutes < 0]
-            ) and has_mostly_midnights(self._evidence.count_facts(count_times), first_minute):
-                days = problems.reject_texts(
-                    days,
-                    pa.array(times.minutes >= first_minute),
-                    "may be a local midnight stored as UTC, since the column has no other times of "
-                    "day; set time_zone to the hospital's, such as Europe/Berlin, or to UTC",
-                    is_ambiguous=True,
-                )
-        return days
+        has_zone = has_time
+        if not self._is_utc:
+            has_zone = pc.and_(has_time, match_texts(timestamps, ZONED_TIME_PATTERN))
+        if not self._time_zone:
+            cause = (
+                "has a time zone, so its date depends on the hospital's; set time_zone "
+                "(--time-zone) to that, such as Europe/Berlin, or to UTC for the dates in UTC"
+            )
+            return problems.reject_texts(days, has_zone, cause, is_ambiguous=True)
+        if has_zone.true_count < has_time.true_count:
+            self.has_unconverted_times = True
+        instants = pc.add(
+            pc.multiply(days, SECONDS_PER_DAY), pc.multiply(parse_utc_minutes(timestamps), 60)
+        )
+        seconds = convert_to_local_seconds(instants.fill_null(0).to_numpy(), self._time_zone)
+        return pc.if_else(pc.and_(has_zone, instants.is_valid()), seconds // SECONDS_PER_DAY, days)
 
     def normalize_dates(self, values: DistinctValues) -> tuple[pa.Array, pa.Array]:
         """Return the written dates, in ISO 8601 if unambiguous, and texts that end with times."""
@@ -144,82 +122,6 @@ class DateParser:
         if date_format and not date_format.has_time:
             dates = problems.parse_texts(dates, date_format.convert_to_iso, pa.string())
         return dates, texts
-
-    def _count_utc_times(self, values: DistinctValues) -> TimeCounts:
-        dates, timestamps = self._split_texts(values, Problems())
-        return parse_times(timestamps, UTC_PATTERN).count_rows(dates, values.indexes)
-
-    def _count_zoneless_times(self, values: DistinctValues) -> TimeCounts:
-        dates, timestamps = self._split_texts(values, Problems())
-        times = parse_times(timestamps, NO_ZONE_PATTERN, has_time_zone=bool(self._time_zone))
-        return times.count_rows(dates, values.indexes)
-
-    def _has_contrary_dates(self, is_utc: bool, time_zone: str) -> bool:
-        """Return whether the distinct dates contradict is_utc, which a repeated value can skew."""
-        midnight_minutes = list_midnight_minutes(time_zone)
-
-        def list_dates(values: DistinctValues) -> list[tuple[int, str]]:
-            """Return the dates, each with its time if that is among midnight_minutes, or with 0."""
-            dates, timestamps = self._split_texts(values, Problems())
-            minutes = parse_times(timestamps, NO_ZONE_PATTERN, has_time_zone=True).minutes
-            minutes[~np.isin(minutes, midnight_minutes)] = 0
-            has_time = match_texts(timestamps, NO_ZONE_PATTERN)
-            return [
-                (minute, date)
-                for minute in np.unique(minutes).tolist()
-                for date in dates.filter(pc.and_(has_time, minutes == minute)).unique().to_pylist()
-            ]
-
-        entries = self._evidence.table.count_facts(list_dates)
-        midnights = [(minute, date) for minute, date in entries if minute]
-        midnight_count = len({date for _, date in midnights})
-        other_count = len(entries) - len(midnights)
-        if not is_utc:
-            return midnight_count >= MIN_MIDNIGHT_SHARE * (midnight_count + other_count)
-        # Midnights follow daylight saving time, and a constant local time does not.
-        contrary_count = sum(_is_in_other_season(*entry, time_zone) for entry in midnights)
-        return contrary_count > other_count or other_count > max(midnight_count, MAX_MARKER_COUNT)
-
-    def _apply_time_zone(
-        self, days: pa.Array, timestamps: pa.Array, time_zone: str, problems: Problems
-    ) -> pa.Array:
-        """A time without a zone is local, unless as UTC it is a midnight, as most times are."""
-        instants = pc.add(
-            pc.multiply(days, SECONDS_PER_DAY), pc.multiply(parse_utc_minutes(timestamps), 60)
-        )
-        seconds = convert_to_local_seconds(instants.fill_null(0).to_numpy(), time_zone)
-        local_days = pc.if_else(instants.is_valid(), seconds // SECONDS_PER_DAY, days)
-        is_local = match_texts(timestamps, NO_ZONE_PATTERN)
-        is_shifted = pc.and_(is_local, pc.not_equal(local_days, days))
-        is_midnight = pc.and_(is_shifted, seconds % SECONDS_PER_DAY == 0).fill_null(False)
-        if is_midnight.true_count:
-            file_counts = self._evidence.count_facts(self._count_zoneless_times)
-            table_counts = self._evidence.table.count_facts(self._count_zoneless_times)
-            is_utc = has_mostly_zone_midnights(table_counts, time_zone)
-            is_conclusive = is_utc or file_counts.total() >= _MIN_CONCLUSIVE_ROW_COUNT
-            if is_conclusive and is_utc != has_mostly_zone_midnights(file_counts, time_zone):
-                cause = (
-                    "may be a local time, or a midnight of time_zone stored as UTC, and the files "
-                    "disagree; export the column as dates, or with its UTC offsets"
-                )
-                problems.reject_texts(days, is_midnight, cause, is_ambiguous=True)
-            elif self._has_contrary_dates(is_utc, time_zone):
-                cause = (
-                    "may be a local time, or a midnight of time_zone stored as UTC, and the other "
-                    "rows do not settle which; list a repeated placeholder in null_values, or "
-                    "export the column as dates, or with its UTC offsets"
-                )
-                problems.reject_texts(days, is_midnight, cause, is_ambiguous=True)
-            if is_utc:
-                problems.reject_texts(
-                    days,
-                    pc.and_(is_midnight, match_texts(timestamps, DAYTIME_PATTERN)),
-                    "may be a local time, or a midnight of time_zone stored as UTC; remove "
-                    "time_zone, or export the column as dates, or with its UTC offsets",
-                    is_ambiguous=True,
-                )
-                is_local = pc.and_not(is_local, is_midnight)
-        return pc.if_else(is_local, days, local_days)
 
     def _parse_dates(self, texts: pa.Array, problems: Problems) -> pa.Array:
         with contextlib.suppress(pa.ArrowInvalid):
@@ -261,7 +163,7 @@ class DateParser:
 
 def _is_open_end_marker(match: re.Match[str]) -> bool:
     """Return whether match is like 12/31/2099, which a program may write in its own style."""
-    return {int(match[1]), int(match[3])} == {12, 31} and int(match[4]) in MARKER_YEARS
+    return {int(match[1]), int(match[3])} == {12, 31} and int(match[4]) in _MARKER_YEARS
 
 
 @functools.lru_cache(maxsize=1 << 16)

@@ -3,12 +3,13 @@
 import contextlib
 import functools
 import os
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
 
 import msgspec
+import pyarrow as pa
 
 from riverbend.importing.files import list_table_files
 from riverbend.importing.mapping import Mapping, list_identifier_names, validate_mapping
@@ -23,6 +24,8 @@ from riverbend.storage.writer import (
 )
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import format_count
+from riverbend.system.threads import ThreadPool
 
 ProgressCallback = Callable[[str, int, int], None]
 
@@ -48,6 +51,7 @@ def import_files(
     mapping: Mapping | None = None,
     dry_run: bool = False,
     on_invalid: Literal["stop", "skip"] = "stop",
+    expected_rows: int | None = None,
     on_progress: ProgressCallback | None = None,
     pools: WriterPools | None = None,
 ) -> ImportReport:
@@ -56,12 +60,15 @@ def import_files(
     For several tables, paths is a directory with a file or subdirectory for each, or lists those.
     An invalid row raises InvalidRequestError, unless on_invalid is "skip". A dry run does all the
     work and discards the snapshot. on_progress receives a phase with its completed and total
-    amount: "reading" in bytes, then "writing" in rows.
+    amount: "reading" in bytes, then "writing" in rows. expected_rows is the source's row count, of
+    all tables and with invalid rows. Files with another count raise InvalidRequestError.
     """
     mapping = mapping or Mapping()
     validate_mapping(mapping, schema)
     if on_invalid not in ("stop", "skip"):
         raise InvalidRequestError(f'on_invalid is {on_invalid!r}, expected "stop" or "skip"')
+    if expected_rows is not None and (type(expected_rows) is not int or expected_rows < 0):
+        raise InvalidRequestError(f"expected_rows is {expected_rows!r}, expected an integer from 0")
     report_progress = on_progress or (lambda phase, completed, total: None)
     files, notes = list_table_files(
         paths, schema, lambda file: has_table_columns(file, schema, mapping.select_table(schema))
@@ -71,12 +78,18 @@ def import_files(
         for name, table in ((table.table, table) for table in schema.list_tables())
     }
     total_byte_count = sum(reader.byte_count for reader in readers.values())
-    directory, read_byte_count = Path(output_directory), 0
+    directory, read_byte_count, unread_names = Path(output_directory), 0, set(readers)
 
     def add_read_bytes(byte_count: int) -> None:
         nonlocal read_byte_count
         read_byte_count += byte_count
         report_progress("reading", read_byte_count, total_byte_count)
+
+    def read_rows(name: str, pool: ThreadPool) -> Generator[pa.RecordBatch]:
+        yield from readers[name].read_rows(pool, add_read_bytes)
+        unread_names.remove(name)
+        if not unread_names and expected_rows is not None:
+            _check_row_count(readers.values(), expected_rows)
 
     try:
         with contextlib.ExitStack() as stack:
@@ -84,8 +97,8 @@ def import_files(
                 directory = stack.enter_context(create_staging_directory(directory)) / "dry-run"
             pools = pools or stack.enter_context(open_writer_pools())
             batches = {}
-            for name, reader in readers.items():
-                batches[name] = reader.read_rows(pools.compute, add_read_bytes)
+            for name in readers:
+                batches[name] = read_rows(name, pools.compute)
                 stack.callback(batches[name].close)
             snapshot_id = write_snapshot(
                 batches,
@@ -112,6 +125,15 @@ def import_files(
         notes,
         row_counts,
     )
+
+
+def _check_row_count(readers: Iterable[TableReader], expected_rows: int) -> None:
+    row_count = sum(reader.row_count + reader.skipped_row_count for reader in readers)
+    if row_count != expected_rows:
+        raise InvalidRequestError(
+            f"the files have {format_count(row_count, 'row')}, but expected_rows "
+            f"(--expected-rows) is {expected_rows:,}; export them again"
+        )
 
 
 def import_datasets(

@@ -14,7 +14,14 @@ from riverbend.system.text import quote_value
 from riverbend.system.toml_files import find_file, read_toml_file
 
 MAPPING_DIRECTORY = Path(__file__).parent / "mappings"
-_COLUMN_SECTIONS = ("columns", "constants", "values", "verbatim_columns", "integer_code_columns")
+_COLUMN_SECTIONS = (
+    "columns",
+    "constants",
+    "values",
+    "verbatim_columns",
+    "integer_code_columns",
+    "utc_columns",
+)
 
 
 class Mapping(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -35,6 +42,8 @@ class Mapping(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     decimal_separator: str | None = None
     # The IANA zone in which a timestamp with a zone or an offset takes its date.
     time_zone: str | None = None
+    # Date columns whose times without a zone are UTC, not local.
+    utc_columns: tuple[str, ...] = ()
     # Replaces the default markers. An empty field is always NULL.
     null_values: tuple[str, ...] | None = None
     round_decimals: bool | None = None

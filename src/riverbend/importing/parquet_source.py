@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from riverbend.importing.sources import SourceBatch, SourceChunk, match_columns
+from riverbend.importing.times import SECONDS_PER_DAY
 from riverbend.storage.arrow_columns import get_text_buffers, join_chunks, trim_texts
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
@@ -35,7 +36,9 @@ class ParquetSource:
         source_names: dict[str, list[str]],
         optional_names: set[str],
         text_names: set[str],
+        has_time_zone: bool,
     ) -> None:
+        self._has_time_zone = has_time_zone
         self.path = path
         self.notes: list[str] = []
         with pq.ParquetFile(path) as file:
@@ -93,10 +96,16 @@ class ParquetSource:
         columns = {}
         for column, name in self._names.items():
             columns[column] = _simplify_array(join_chunks(table[name]))
-            if name in self._int96_names and not columns[column].type.tz:
-                # Spark and Hive convert to UTC when they write this type.
+            is_int96 = name in self._int96_names and not columns[column].type.tz
+            # INT96 states no zone, but Spark and Hive convert to UTC when they write it.
+            if is_int96 and (self._has_time_zone or _has_times_of_day(columns[column])):
                 columns[column] = columns[column].cast(pa.timestamp("ms", "UTC"))
         return SourceBatch(columns, np.arange(table.num_rows), table.num_rows)
+
+
+def _has_times_of_day(timestamps: pa.Array) -> bool:
+    milliseconds = timestamps.view(pa.int64()).fill_null(0).to_numpy()
+    return bool((milliseconds % (1000 * SECONDS_PER_DAY)).any())
 
 
 def _merge_row_groups(metadata: pq.FileMetaData) -> Iterator[tuple[range, int]]:

@@ -123,6 +123,12 @@ class TableReader:
         # Parts without rows are often equal, and so can be two parts of one row.
         check_equal_files([file.data_file for file, count in row_counts.items() if count > 1])
         self._check_spellings()
+        converters = [item for file in self._files for item in file.converters.items()]
+        if names := sorted({name for name, item in converters if item.has_unconverted_times}):
+            self.notes.append(
+                f"time_zone did not convert the times without a zone in {format_names(names)}, "
+                "which count as local; if they are UTC, list those columns in utc_columns"
+            )
 
     def _has_na_marker(self, marker: str) -> bool:
         return any(file.has_na_marker(marker) for file in self._files if file.source.delimiter)
@@ -176,13 +182,20 @@ class _FileReader:
         with _translate_read_errors(file.path), file.path.open("rb") as stream:
             self.byte_count = file.path.stat().st_size
             self.source = (
-                ParquetSource(file.path, source_names, optional_names, self._text_names)
+                ParquetSource(
+                    file.path,
+                    source_names,
+                    optional_names,
+                    self._text_names,
+                    bool(mapping.time_zone),
+                )
                 if stream.read(len(PARQUET_MAGIC)) == PARQUET_MAGIC
                 else CsvSource(
                     file.path, source_names, optional_names, mapping, schema.privacy_unit
                 )
             )
         self.data_file = file
+        self.converters: dict[str, ColumnConverter] = {}
         self.has_na_marker = functools.cache(self._find_na_marker)
         self._schema = schema
         self._mapping = mapping
@@ -203,20 +216,19 @@ class _FileReader:
     ) -> Iterator[Callable[[], _ConvertedChunk]]:
         """Yield a function for each chunk, which converts it."""
         constants = {name: self._convert_constant(name) for name in self._constant_texts}
-        converters = {
+        self.converters = {
             name: ColumnConverter(
                 self._schema.get_column(name),
                 self._mapping,
                 self.source.delimiter,
                 self._evidence[name],
-                functools.partial(self.has_na_marker, "NA"),
                 has_table_na_marker,
             )
             for name in self.source.column_indexes
         }
         with _translate_read_errors(self.source.path):
             for chunk in self.source.read_chunks():
-                yield functools.partial(self._convert_chunk, converters, constants, chunk)
+                yield functools.partial(self._convert_chunk, constants, chunk)
 
     def _convert_constant(self, name: str) -> pa.Array:
         column = self._schema.get_column(name)
@@ -256,12 +268,7 @@ class _FileReader:
             for chunk in self.source.read_chunks():
                 yield chunk.read_batch().columns
 
-    def _convert_chunk(
-        self,
-        converters: dict[str, ColumnConverter],
-        constants: dict[str, pa.Array],
-        chunk: SourceChunk,
-    ) -> _ConvertedChunk:
+    def _convert_chunk(self, constants: dict[str, pa.Array], chunk: SourceChunk) -> _ConvertedChunk:
         source, result = self.source, _ConvertedChunk(self, chunk.byte_count)
         with _translate_read_errors(source.path):
             try:
@@ -270,7 +277,7 @@ class _FileReader:
                 result.fatal_problems.append((error.position, f": {error}"))
                 return result
             columns = {
-                name: converters[name].convert_column(a) for name, a in batch.columns.items()
+                name: self.converters[name].convert_column(a) for name, a in batch.columns.items()
             }
         is_valid = np.ones(len(batch.positions), bool)
         problems = {position: f": {cause}" for position, cause in batch.malformed_records}
