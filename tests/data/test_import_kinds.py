@@ -100,7 +100,7 @@ READABLE_EXPORTS = {
         "12000.000 1234000.000",
     ),
     "three decimals": (DOSE, create_csv("0.5", "12.125", delimiter="|"), "0.500 12.125"),
-    "year 9999": (DAY, create_table([datetime.datetime(9999, 12, 31)]), "9999-12-31"),
+    "year 9999": (DAY, {"int96": create_table([datetime.datetime(9999, 12, 31)])}, "9999-12-31"),
     "before 1970": (DAY, create_table([datetime.datetime(1969, 12, 31, 8, 1)]), "1969-12-31"),
     "late local time": (
         DAY,
@@ -188,12 +188,6 @@ AMBIGUOUS_EXPORTS = {
         create_csv("2024-01-31", "3/10/2024"),
         {"date_format": "%m/%d/%Y"},
         [datetime.date(2024, 1, 31), datetime.date(2024, 3, 10)],
-    ),
-    "year 9999 as INT96": (
-        DAY,
-        {"int96": create_table([datetime.datetime(9999, 12, 31)])},
-        BERLIN,
-        [datetime.date(9999, 12, 31)],
     ),
     "UTC midnights and an open end": (
         DAY,
