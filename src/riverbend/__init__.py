@@ -7,6 +7,7 @@ from riverbend.protocol.version import SOFTWARE_VERSION
 from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
+    NeedsRevisionError,
     NotFoundError,
     OverloadedError,
     PermissionDeniedError,
@@ -22,6 +23,7 @@ __version__ = SOFTWARE_VERSION
 __all__ = [
     "ConflictError",
     "InvalidRequestError",
+    "NeedsRevisionError",
     "NotFoundError",
     "OverloadedError",
     "PermissionDeniedError",

@@ -7,12 +7,9 @@ import pty
 import subprocess
 import sys
 
-import msgspec
 import pytest
-from msgspec.structs import replace
 
 from riverbend.audit.export import format_result
-from riverbend.model.request_file import load_request_draft
 from riverbend.views.results import Caveats, format_result_csv
 from tests.console.studies import approve_study, fetch_pages, run_study, submit_study
 
@@ -145,19 +142,3 @@ def test_a_paid_run_follows_the_warnings_of_its_sql(cli, cluster):
         assert rika.get_request(request.id).run_count == 0
         assert warning in cli.run(*arguments).stderr
         assert rika.get_request(request.id).run_count == 1
-
-
-def test_a_version_1_request_that_is_now_refused_is_found_and_has_a_warning(
-    cli, cluster, monkeypatch
-):
-    def load_version_1_draft(source):
-        draft = load_request_draft(source)
-        return replace(draft, statistic=replace(draft.statistic, version=msgspec.UNSET))
-
-    sql = "SELECT COUNT(*) FROM visits WHERE date_diff('hour', admit_date, admit_date + age) > 4"
-    with monkeypatch.context() as patch:
-        patch.setattr("riverbend.client.researcher.load_request_draft", load_version_1_draft)
-        request = approve_study(cluster, submit_study(cluster, sql=sql, revision=0))
-    assert submit_study(cluster, sql=sql, revision=0).id == request.id
-    output = cli.run("run", "submit", request.id, "--profile", cluster.get_profile_path("rika"))
-    assert "Only Riverbend 0.1 accepted this SQL" in output.stderr

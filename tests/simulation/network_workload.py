@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from riverbend.client.changes import make_change
 from riverbend.client.membership import change_membership
 from riverbend.model.request_file import RequestDraft
-from riverbend.model.statistic import Statistic
+from riverbend.model.statistic import STATISTIC_VERSION, Statistic
 from riverbend.protocol import hub_calls, owner_calls
 from riverbend.protocol.documents import (
     DecisionDocument,
@@ -32,7 +32,11 @@ from tests.simulation.change_checker import DEPUTY_NAME
 from tests.simulation.fakes import SCHEMA, SNAPSHOT_IDS, FakeCredentials
 
 _BUDGET = 10 * 10**9
-_STATISTIC = Statistic(sql="SELECT COUNT(*) AS visit_count FROM visits", max_rows_per_patient=1)
+_STATISTIC = Statistic(
+    sql="SELECT COUNT(*) AS visit_count FROM visits",
+    max_rows_per_patient=1,
+    version=STATISTIC_VERSION,
+)
 _RESEARCHERS = [FakeCredentials(f"researcher-{n}", "researcher", "consortium") for n in (1, 2)]
 _ADMIN = FakeCredentials("admin", "admin", "consortium")
 _MAX_OVERLOAD_SECONDS = 10

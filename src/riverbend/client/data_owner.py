@@ -126,6 +126,9 @@ class DataOwnerClient(BaseClient):
         with contextlib.suppress(UnavailableError):
             signed = self.credentials.sign("decision", encode(decision))
             cached = self._requests.find_value(decision.request_id)
+            if decision.kind == "approve":
+                # The hospital reads the statistic's version from this document.
+                cached = await self._load_request(decision.request_id)
             await self.call_hospital(
                 owner_calls.Decide(signed, request=cached[0] if cached else None)
             )

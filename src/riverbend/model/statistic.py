@@ -30,6 +30,7 @@ from riverbend.system.text import check_visible_text, quote_value
 
 # The version of the rules by which the compiler turns SQL into a release.
 STATISTIC_VERSION: Final = 4
+RESUBMIT_ADVICE = "submit it under the present SQL rules with `riverbend request resubmit ID`"
 MAX_SQL_LENGTH = 65_536
 MAX_ROWS_PER_PATIENT = 100_000
 MAX_CELLS = 10_000
@@ -102,7 +103,7 @@ class Statistic(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     bounds: dict[str, Bounds] = {}
     # By output column.
     keys: dict[str, KeyDomain] = {}
-    # The rules by which the SQL becomes a release. The encoding of version 1 has no such field.
+    # The rules that gave the request its release. The encoding of version 1 has no such field.
     version: Literal[2, 3, 4] | msgspec.UnsetType = msgspec.UNSET
 
     @property
@@ -112,7 +113,7 @@ class Statistic(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     @property
     def is_before_version_3(self) -> bool:
-        """Whether it lacks the corrections of version 3, each of which can change a release."""
+        """Whether it no longer runs. Its stored results stay readable."""
         return self.version in (msgspec.UNSET, 2)
 
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from riverbend.consensus.replica import Replica
 from riverbend.model.request_file import validate_draft
+from riverbend.model.statistic import RESUBMIT_ADVICE, STATISTIC_VERSION
 from riverbend.node.base import get_unix_milliseconds, record_command
 from riverbend.node.service import Service
 from riverbend.owner.state import commands
@@ -25,6 +26,7 @@ from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import BudgetStatus
 from riverbend.protocol.ledger import ChangeStartEntry, DataOwnerEntry
 from riverbend.system.errors import (
+    NeedsRevisionError,
     NotFoundError,
     PermissionDeniedError,
     RiverbendError,
@@ -178,12 +180,28 @@ class OwnerApi:
             return False
         return signer.name == document.author and compute_request_id(request.payload) == request_id
 
+    async def _check_statistic_version(
+        self, caller: Identity, approval: DecisionDocument, request: Signed
+    ) -> None:
+        """Refuse the first approval of a request with earlier SQL rules. A repetition is valid."""
+        if decode(request.payload, RequestDocument).draft.statistic.version == STATISTIC_VERSION:
+            return
+        await self._begin_read(caller, approval.dataset)
+        async with self._confirm_refusal():
+            record = self._state.governance.requests[approval.request_id, approval.dataset]
+            if not record.approval_position:
+                raise NeedsRevisionError(
+                    f"the request is of an earlier release; ask its author to {RESUBMIT_ADVICE}"
+                )
+
     async def _decide_request(self, caller: Identity, call: owner_calls.Decide) -> None:
         if self._credentials.verifier.verify("decision", call.decision) != caller:
             raise PermissionDeniedError(f"{caller.name} cannot submit another member's decision")
         decision = decode(call.decision.payload, DecisionDocument)
         check_own_dataset(caller, decision.dataset)
         check_prose(decision.reason, "reason")
+        if decision.kind == "approve" and call.request:
+            await self._check_statistic_version(caller, decision, call.request)
         request = call.request if self._is_returnable(call.request, decision.request_id) else None
         fields = (caller.name, caller.public_key, call.decision, call.attempt_id)
         async with self._confirm_refusal(is_write=True):

@@ -21,6 +21,10 @@ class ConflictError(RiverbendError):
     """The operation contradicts committed state, such as a decision that lost a race."""
 
 
+class NeedsRevisionError(RiverbendError):
+    """A request has the SQL rules of an earlier release. Nothing was spent."""
+
+
 class UnavailableError(RiverbendError):
     """The outcome is unknown. Repeating the call is safe."""
 

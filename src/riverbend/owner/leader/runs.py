@@ -20,7 +20,12 @@ from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import OpenRun
-from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
+from riverbend.system.errors import (
+    InvalidRequestError,
+    NeedsRevisionError,
+    RiverbendError,
+    UnavailableError,
+)
 from riverbend.system.retries import retry_while_unavailable
 
 _logger = logging.getLogger(__name__)
@@ -34,9 +39,13 @@ RUN_RESULTS = (
     release.HELD,
     release.NOT_INTEGRATED,
     *("already_answered", "budget_exhausted", "deadline", "failed", "invalid_run", "max_runs"),
-    *("request_cap", "researcher_cap", "restored", "revoked", "unknown_dataset"),
+    *("needs_revision", "request_cap", "researcher_cap", "restored", "revoked", "unknown_dataset"),
 )
-_REASONS: dict[type, str] = {tasks.ExecutionError: "failed", DeadlineError: "deadline"}
+_REASONS: dict[type, str] = {
+    tasks.ExecutionError: "failed",
+    DeadlineError: "deadline",
+    NeedsRevisionError: "needs_revision",
+}
 
 
 @dataclass
