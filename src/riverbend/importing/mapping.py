@@ -27,7 +27,7 @@ _COLUMN_SECTIONS = (
 class Mapping(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Import options. None is an absent key, and "" leaves an option to be inferred."""
 
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
     # By schema column: the source column, if its name differs.
     columns: dict[str, str] = {}
     # By schema column: the value of every row, in the files that lack the column.

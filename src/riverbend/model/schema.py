@@ -196,7 +196,7 @@ class _SchemaFile(_TableDeclaration, kw_only=True):
     table: str = ""
     name: str = ""
     tables: dict[str, Any] = {}
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
 
 
 def load_schema(path: str | os.PathLike[str]) -> Schema:

@@ -57,9 +57,11 @@ import msgspec
 
 from riverbend.model.schema import Schema
 
-FORMAT_VERSION = 2
-# Version 2 only adds to version 1.
-_READABLE_VERSIONS = (1, 2)
+FORMAT_VERSION = 3
+# Each version only adds to the previous one.
+_READABLE_VERSIONS = (1, 2, 3)
+# Increment this with each correction after which an accepted file gives other stored values.
+IMPORTER_VERSION = 4
 MANIFEST_NAME = "manifest.json"
 ARRAY_ALIGNMENT = 64
 FILE_PADDING = 512
@@ -142,6 +144,16 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     projections: tuple[Projection, ...]
     segments: tuple[Segment, ...]
     tables: "tuple[Manifest, ...]" = ()
+    # The IMPORTER_VERSION that wrote it, or 0 before format version 3.
+    importer_version: int = 0
+
+
+def count_table_rows(manifest: Manifest) -> dict[str, int]:
+    """Return the row count of each table."""
+    return {
+        table.schema.table: sum(segment.row_count for segment in table.segments)
+        for table in manifest.tables or (manifest,)
+    }
 
 
 def get_bit_width(value_count: int) -> int:

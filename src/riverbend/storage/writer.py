@@ -18,7 +18,7 @@ import pyarrow as pa
 
 from riverbend.model.schema import Schema
 from riverbend.storage.arrow_columns import Array
-from riverbend.storage.format import FORMAT_VERSION, MANIFEST_NAME, Manifest
+from riverbend.storage.format import FORMAT_VERSION, IMPORTER_VERSION, MANIFEST_NAME, Manifest
 from riverbend.storage.layout import Layout, list_ranked_identifiers, plan_layout
 from riverbend.storage.segment import WrittenSegment
 from riverbend.storage.spill import BUCKET_COUNT, RowSpill
@@ -178,6 +178,7 @@ def _build_manifest(layout: Layout, segments: list[WrittenSegment]) -> Manifest:
         )
     return Manifest(
         format_version=FORMAT_VERSION,
+        importer_version=IMPORTER_VERSION,
         schema=layout.schema,
         max_patient_row_count=max((item.max_patient_row_count for item in segments), default=0),
         columns=tuple(columns.values()),
