@@ -7,6 +7,9 @@
  * Before a file changes, the bytes that it loses are appended to INODE.undo, and a sync discards
  * the records that it covers. INODE.data is a hard link to the file, which follows renames and
  * prevents reuse of the inode. Directory operations and writes through mmap count as durable.
+ *
+ * The link is created before the log and deleted after it, under a lock of all threads and
+ * processes. So every log has its link, wherever a process is killed.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -18,6 +21,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -51,14 +55,29 @@ static const char *data_directory, *state_directory;
 static long fixed_delay_microseconds;
 static pthread_mutex_t undo_mutex = PTHREAD_MUTEX_INITIALIZER;
 
-static void lock_undo_logs(void) { pthread_mutex_lock(&undo_mutex); }
-static void unlock_undo_logs(void) { pthread_mutex_unlock(&undo_mutex); }
+static void lock_mutex(void) { pthread_mutex_lock(&undo_mutex); }
+static void unlock_mutex(void) { pthread_mutex_unlock(&undo_mutex); }
 
 static void abort_unless(int condition, const char *operation) {
     if (!condition) {
         perror(operation);
         abort();
     }
+}
+
+/* Return the descriptor that holds the lock. The mutex keeps a fork from inheriting it. */
+static int lock_undo_logs(void) {
+    lock_mutex();
+    int descriptor = open(state_directory, O_RDONLY | O_CLOEXEC);
+    while (flock(descriptor, LOCK_EX)) abort_unless(errno == EINTR, "disk_faults: flock");
+    return descriptor;
+}
+
+static void unlock_undo_logs(int descriptor) {
+    /* A child of vfork runs no fork handler, and shares the descriptor until its exec. */
+    flock(descriptor, LOCK_UN);
+    close(descriptor);
+    unlock_mutex();
 }
 
 __attribute__((constructor)) static void load_settings(void) {
@@ -74,7 +93,7 @@ __attribute__((constructor)) static void load_settings(void) {
     abort_unless(block != MAP_FAILED, "disk_faults: mmap of the control block");
     close(descriptor);
     control = block;
-    pthread_atfork(lock_undo_logs, unlock_undo_logs, unlock_undo_logs);
+    pthread_atfork(lock_mutex, unlock_mutex, unlock_mutex);
 }
 
 static int is_tracked(int descriptor, struct stat *status) {
@@ -146,17 +165,42 @@ static int prepare_change(int descriptor, int64_t offset, int64_t byte_count) {
     int reader = (flags & O_ACCMODE) == O_RDWR ? descriptor : open(source_path, O_RDONLY);
     abort_unless(NEXT(pread)(reader, bytes, byte_count, offset) >= 0, "disk_faults: pread");
     if (reader != descriptor) close(reader);
-    lock_undo_logs();
-    linkat(AT_FDCWD, source_path, AT_FDCWD, link_path, AT_SYMLINK_FOLLOW);
-    append_undo_record(&status, (struct undo_header){offset, status.st_size, byte_count}, bytes);
-    unlock_undo_logs();
+    int lock = lock_undo_logs();
+    if (!linkat(AT_FDCWD, source_path, AT_FDCWD, link_path, AT_SYMLINK_FOLLOW) || errno == EEXIST) {
+        struct undo_header header = {offset, status.st_size, byte_count};
+        append_undo_record(&status, header, bytes);
+    } else {
+        /* The file has been deleted meanwhile, so it has nothing to undo. */
+        abort_unless(errno == ENOENT, "disk_faults: linkat");
+    }
+    unlock_undo_logs(lock);
     free(bytes);
     return 0;
 }
 
-static int64_t get_undo_size(const char *path) {
-    struct stat status;
-    return stat(path, &status) ? 0 : status.st_size;
+static int run_sync(int descriptor, int (*sync_function)(int)) {
+    if (control->sync_delay_microseconds) usleep(control->sync_delay_microseconds);
+    if (__sync_lock_test_and_set(&control->fails_next_sync, 0)) return inject_error(EIO);
+    return is_failing_call() ? inject_error(EIO) : sync_function(descriptor);
+}
+
+/* Discard the first covered_size bytes of the undo log that is open as log_descriptor. */
+static void discard_records(const struct stat *status, int log_descriptor, int64_t covered_size) {
+    char path[PATH_MAX];
+    struct stat log_status;
+    int lock = lock_undo_logs();
+    abort_unless(!fstat(log_descriptor, &log_status), "disk_faults: fstat");
+    if (!log_status.st_nlink) {
+        /* An overlapping sync has deleted this log. A log of the same name has only later writes. */
+    } else if (log_status.st_size == covered_size) {
+        format_state_path(path, status, "undo");
+        unlink(path);
+        format_state_path(path, status, "data");
+        unlink(path);
+    } else {
+        append_undo_record(status, (struct undo_header){SYNC_MARKER, covered_size, 0}, NULL);
+    }
+    unlock_undo_logs(lock);
 }
 
 static int sync_file(int descriptor, int (*sync_function)(int)) {
@@ -165,23 +209,16 @@ static int sync_file(int descriptor, int (*sync_function)(int)) {
     if (!is_tracked(descriptor, &status)) return sync_function(descriptor);
     char path[PATH_MAX];
     format_state_path(path, &status, "undo");
-    lock_undo_logs();
-    int64_t covered_size = get_undo_size(path);
-    unlock_undo_logs();
-    if (control->sync_delay_microseconds) usleep(control->sync_delay_microseconds);
-    if (__sync_lock_test_and_set(&control->fails_next_sync, 0)) return inject_error(EIO);
-    if (is_failing_call()) return inject_error(EIO);
-    if (sync_function(descriptor)) return -1;
-    lock_undo_logs();
-    if (get_undo_size(path) == covered_size) {
-        unlink(path);
-        format_state_path(path, &status, "data");
-        unlink(path);
-    } else {
-        append_undo_record(&status, (struct undo_header){SYNC_MARKER, covered_size, 0}, NULL);
-    }
-    unlock_undo_logs();
-    return 0;
+    int lock = lock_undo_logs();
+    int log_descriptor = open(path, O_RDONLY | O_CLOEXEC);
+    abort_unless(log_descriptor >= 0 || errno == ENOENT, "disk_faults: undo log");
+    int64_t covered_size = log_descriptor < 0 ? 0 : lseek(log_descriptor, 0, SEEK_END);
+    unlock_undo_logs(lock);
+    int result = run_sync(descriptor, sync_function);
+    if (log_descriptor < 0) return result;
+    if (!result) discard_records(&status, log_descriptor, covered_size);
+    close(log_descriptor);
+    return result;
 }
 
 static int64_t sum_lengths(const struct iovec *parts, int part_count) {

@@ -42,6 +42,27 @@ os.rename("file", "renamed")
     assert (tmp_path / "data/renamed").read_bytes() == b"synced bytes"
 
 
+@pytest.mark.parametrize("later_write_count", [0, 1])
+def test_overlapping_syncs_cover_only_earlier_writes(disk, tmp_path, later_write_count):
+    script = f"""
+import threading, time
+descriptor = os.open("file", os.O_WRONLY | os.O_CREAT)
+os.write(descriptor, b"synced")
+first_sync, second_sync = (threading.Thread(target=os.fsync, args=[descriptor]) for _ in "12")
+first_sync.start()
+time.sleep(0.3)
+second_sync.start()
+first_sync.join()
+for _ in range({later_write_count}):
+    os.write(descriptor, b"LOST")
+second_sync.join()
+"""
+    disk.set_faults(sync_delay_seconds=0.6)
+    assert run_script(disk, script).stderr == ""
+    assert disk.drop_unsynced_writes() == later_write_count
+    assert (tmp_path / "data/file").read_bytes() == b"synced"
+
+
 def test_power_loss_drops_an_unsynced_sqlite_commit(disk, tmp_path):
     script = """
 database = sqlite3.connect("state.db", isolation_level=None)
