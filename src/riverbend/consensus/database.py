@@ -5,6 +5,7 @@ whatever a read returns. The standard library's sqlite3 can observe neither, so 
 """
 
 import itertools
+import os
 from array import array
 from collections.abc import Callable
 from typing import Any, NoReturn
@@ -43,6 +44,8 @@ class VerifyingVfs(apsw.VFS):
 
     def open_connection(self, path: str) -> apsw.Connection:
         """Connect to the database at path."""
+        # APSW takes SQLITE_OK_SYMLINK, which the base VFS returns for a link, as an error.
+        path = os.path.realpath(path)
         connection = apsw.Connection(path, apsw.SQLITE_OPEN_READWRITE, self.name, 256)
         connection.cursor_factory = _Cursor
         return connection

@@ -7,6 +7,7 @@ file. So the file either matches the manifest, or does so once the WAL has been 
 """
 
 import contextlib
+import errno
 import os
 import struct
 import time
@@ -52,7 +53,18 @@ def _raise_error(error: Exception) -> NoReturn:
 
 
 def _copy_wal_into_file(path: Path) -> None:
-    """Run SQLite's checkpoint on a connection of the calling thread."""
+    """Run SQLite's checkpoint on a connection of the calling thread.
+
+    That connection has no VerifyingVfs, which would wait for the GIL at every page. SQLite alone
+    reports a read that fails with EIO as CorruptError, so only a repeated one is raised.
+    """
+    try:
+        _run_checkpoint(path)
+    except apsw.CorruptError:
+        _run_checkpoint(path)
+
+
+def _run_checkpoint(path: Path) -> None:
     with contextlib.closing(apsw.Connection(str(path))) as database:
         database.execute("PRAGMA synchronous = FULL")
         while True:
@@ -132,6 +144,7 @@ class StateStorage:
                 if isinstance(error, apsw.IOError | apsw.FullError | apsw.CantOpenError):
                     raise
             if self._compute_file_checksum(path) != self.checksum:
+                self._check_wal_is_readable()
                 raise DamagedStorageError(f"{path} does not match its checksum")
         self._rewrite_checkpointed_pages()
         # A killed process may have left the file or the manifest's name in the page cache only.
@@ -140,6 +153,11 @@ class StateStorage:
         self._get_path("-wal").unlink(missing_ok=True)
         self.snapshot = self._inspect_file(path)
         self.delete_unused_files()
+
+    def _check_wal_is_readable(self) -> None:
+        """Raise the OSError of a read that SQLite has reported as CorruptError."""
+        with contextlib.suppress(FileNotFoundError), self._get_path("-wal").open("rb") as wal:
+            read_page_checksums(wal.fileno())
 
     def _rewrite_checkpointed_pages(self) -> None:
         """After a checkpoint's failed sync, Linux caches its pages but never writes them."""
@@ -157,7 +175,11 @@ class StateStorage:
         uri = f"{path.absolute().as_uri()}?immutable=1"
         flags = apsw.SQLITE_OPEN_READONLY | apsw.SQLITE_OPEN_URI
         with contextlib.closing(apsw.Connection(uri, flags)) as database:
-            return _read_snapshot_info(database)
+            try:
+                return _read_snapshot_info(database)
+            except apsw.CorruptError as error:
+                # The file has just matched its checksum, so a read has failed.
+                raise OSError(errno.EIO, os.strerror(errno.EIO), str(path)) from error
 
     def delete_unused_files(self) -> None:
         """Delete earlier generations and an unfinished download. Blocking."""
@@ -241,7 +263,12 @@ class StateStorage:
             )
             os.fsync(wal.fileno())
         self._write_manifest(self._generation, (self.checksum + change) % CHECKSUM_MODULUS)
-        _copy_wal_into_file(self._get_path())
+        try:
+            _copy_wal_into_file(self._get_path())
+        except (apsw.CorruptError, apsw.NotADBError) as error:
+            read_page_checksums(self._descriptor)
+            self._check_wal_is_readable()
+            raise DamagedStorageError(f"{self._get_path()} or its WAL is damaged") from error
         self._saved_commit = self._last_commit
         self.snapshot = snapshot
 
