@@ -30,4 +30,7 @@ researcher's clock, and she signs it. A timestamp field in the run was rejected:
 first, and noise derives from the run. A list number in the run would be stale at a client's first contact. With a key that
 the researcher chose, the start is the hub's word.
 
-X.509 dates are whole seconds. The authority rounds up and waits for that second, so the comparison is exact on both sides.
+That left a forgery open for every chosen key, and the clocks disagreed too. The run now has a field, `revocation_digest`, with
+the count and hash of the list that its client had. Both objections to a field were weak. A repetition can already differ in its
+deadline: the hub compares only the question, and returns the first signed run. And a stale list only makes the check as weak as
+it was, since a wholly dishonest hub would not have sent a newer one. Runs of version 2 are still checked by their generated key.

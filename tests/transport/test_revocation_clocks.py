@@ -10,7 +10,7 @@ from unittest import mock
 import msgspec
 import pytest
 
-from riverbend.client.revoked_signers import check_partial_signers, generate_idempotency_key
+from riverbend.client.revoked_signers import check_partial_signers, compute_revocation_digest
 from riverbend.deploy.authority import CertificateAuthority, write_certificate
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RunDocument
@@ -68,16 +68,7 @@ def stolen_credentials(cluster):
     [
         pytest.param("chosen", ["call_hub"], id="chosen-key-one-replica"),
         pytest.param(None, ["call_hub", "_call_node"], id="generated-key-whole-hub"),
-        pytest.param(
-            "chosen",
-            ["call_hub", "_call_node"],
-            id="chosen-key-whole-hub",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="a run with a chosen key does not record the list that its client knew",
-            ),
-        ),
+        pytest.param("chosen", ["call_hub", "_call_node"], id="chosen-key-whole-hub"),
     ],
 )
 def test_backdated_run_does_not_pass_a_revoked_signer(
@@ -107,6 +98,20 @@ def test_backdated_run_does_not_pass_a_revoked_signer(
             rika.wait_for_result(run_id)
 
 
+def test_a_repetition_with_a_newer_list_is_the_same_run(create_cluster):
+    cluster = create_cluster(hospital_count=1)
+    request = approve_study(cluster, submit_study(cluster))
+    first = run_study(cluster, request, idempotency_key="chosen")
+    with cluster.connect("hospital-01-owner-1") as data_owner:
+        [budget] = data_owner.list_budgets()
+        authority = CertificateAuthority(cluster.directory / "authority")
+        authority.revoke_certificates("hospital-01-operator")
+        publish_list(cluster)
+        second = run_study(cluster, request, idempotency_key="chosen")
+        assert (second.run.id, second.rows) == (first.run.id, first.rows)
+        assert data_owner.list_budgets()[0].remaining == budget.remaining
+
+
 CONCURRENT_READS = """
 import asyncio, resource, sys
 import riverbend
@@ -131,7 +136,8 @@ def test_concurrent_confirmations_use_few_descriptors(create_cluster):
 
 
 @pytest.mark.parametrize("is_renewal", [False, True], ids=["by-issue-limit", "by-key"])
-def test_generated_key_covers_a_signer_without_a_listed_serial_number(tmp_path, is_renewal):
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_a_run_covers_a_signer_without_a_listed_serial_number(tmp_path, is_renewal, format_version):
     authority = CertificateAuthority.create(tmp_path / "authority")
     researcher = Credentials(authority.issue_identity("rika", "researcher", "", tmp_path))
     files = authority.issue_identity("node", "owner", "hospital-01", tmp_path)
@@ -141,16 +147,20 @@ def test_generated_key_covers_a_signer_without_a_listed_serial_number(tmp_path, 
         write_certificate(path, lost.renew_certificate(load_certificate(path)))
     else:
         files = lost.issue_identity("node", "owner", "hospital-01", tmp_path / "new")
-    earlier_key = generate_idempotency_key(researcher.revocations)
+    earlier_digest = compute_revocation_digest(researcher.revocations.serial_numbers)
     authority.revoke_certificates("node")
     pem = authority.revocation_list_path.read_bytes()
     researcher.adopt_revocations(researcher.verifier.load_revocation_list(pem))
 
-    def check_signers(key):
+    def check_signers(digest):
+        fields = {"idempotency_key": "chosen", "revocation_digest": digest}
+        if format_version == 2:
+            fields = {"idempotency_key": f"generated-{digest}-{'0' * 32}"}
         run = RunDocument(
             researcher="rika",
             request_id="request",
-            idempotency_key=key,
+            format_version=format_version,
+            **fields,
             parameters={},
             datasets=(),
             epsilon=1,
@@ -162,6 +172,6 @@ def test_generated_key_covers_a_signer_without_a_listed_serial_number(tmp_path, 
         fetch_status = mock.AsyncMock(return_value=status)
         asyncio.run(check_partial_signers(researcher, status, ["a", "b"], fetch_status))
 
-    check_signers(earlier_key)
+    check_signers(earlier_digest)
     with pytest.raises(PermissionDeniedError, match="revoked before the run started"):
-        check_signers(generate_idempotency_key(researcher.revocations))
+        check_signers(compute_revocation_digest(researcher.revocations.serial_numbers))

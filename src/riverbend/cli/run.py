@@ -118,7 +118,7 @@ def submit_run(
             if run and is_keyed:
                 _note_earlier_run(run)
             _confirm_warnings(client, request_id, is_confirmed)
-            key = stack.enter_context(_advise_repetition(client, idempotency_key))
+            key = stack.enter_context(_advise_repetition(idempotency_key))
             arguments = (request_id, parameters, names, epsilon, deadline_seconds, key)
             with show_progress("Submitting the run"):
                 run = client.submit_run(*arguments, _is_key_new=idempotency_key is None)
@@ -129,12 +129,11 @@ def submit_run(
 
 
 @contextlib.contextmanager
-def _advise_repetition(client: "Client", idempotency_key: str | None) -> Iterator[str]:
+def _advise_repetition(idempotency_key: str | None) -> Iterator[str]:
     """Yield the run's key. If the block's outcome is unknown, tell how to avoid a second charge."""
-    from riverbend.client.revoked_signers import generate_idempotency_key
+    from riverbend.protocol.documents import generate_idempotency_key
 
-    revocations = client.asynchronous.credentials.revocations
-    key = generate_idempotency_key(revocations) if idempotency_key is None else idempotency_key
+    key = generate_idempotency_key() if idempotency_key is None else idempotency_key
     option = f"--idempotency-key={key!r}"
     try:
         yield key

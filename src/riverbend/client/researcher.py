@@ -23,7 +23,7 @@ from riverbend.aggregator.cutoffs import list_version_notices
 from riverbend.client import models
 from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient, check_timeout
 from riverbend.client.result import Result
-from riverbend.client.revoked_signers import check_partial_signers, generate_idempotency_key
+from riverbend.client.revoked_signers import check_partial_signers, compute_revocation_digest
 from riverbend.client.source_lines import locate_sql_errors
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.relations import Join, walk_relation
@@ -227,11 +227,12 @@ class ResearcherClient(BaseClient):
             raise InvalidRequestError("deadline_seconds must be a number")
         documents.check_deadline(float(deadline_seconds))
         if idempotency_key is None:
-            idempotency_key = generate_idempotency_key(self.credentials.revocations)
+            idempotency_key = documents.generate_idempotency_key()
         elif not isinstance(idempotency_key, str):
             raise InvalidRequestError("idempotency_key must be text")
         check_count(len(idempotency_key), "the length of idempotency_key", 200)
         check_prose(idempotency_key, "idempotency_key")
+        revocations = self.credentials.revocations
         arguments: dict[documents.RunField, object] = {"datasets": datasets, "epsilon": epsilon}
         return RunDocument(
             researcher=self.name,
@@ -243,6 +244,7 @@ class ResearcherClient(BaseClient):
             deadline_milliseconds=round(float(deadline_seconds) * 1000),
             partial_key=partial_key,
             defaults=tuple(name for name, value in arguments.items() if value is None),
+            revocation_digest=compute_revocation_digest(revocations.serial_numbers),
         )
 
     async def _complete_run(

@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
+import functools
 import hashlib
-import os
 import re
 from collections.abc import Awaitable, Callable, Sequence
 
@@ -14,14 +14,17 @@ from riverbend.system.errors import PermissionDeniedError, UnavailableError
 from riverbend.system.futures import discard_outcome
 from riverbend.transport.identity import Credentials, Identity, RevocationList, read_revocations
 
-_GENERATED_KEY_PATTERN = re.compile(r"generated-([0-9]{1,9})-([0-9a-f]{16})-[0-9a-f]{32}")
+# A run of format version 2 has its revocation digest in the idempotency key, if that was generated.
+_VERSION_2_KEY_PATTERN = re.compile(r"generated-([0-9]{1,9}-[0-9a-f]{16})-[0-9a-f]{32}")
+_DIGEST_PATTERN = re.compile(r"([0-9]{1,9})-[0-9a-f]{16}")
 _CONFIRMATION_COUNT = 2
 
 
-def generate_idempotency_key(revocations: RevocationList) -> str:
-    """Return a new key that names the known revocations, which the researcher then signs."""
-    digest = _hash_serial_numbers(list(revocations.serial_numbers))
-    return f"generated-{len(revocations.serial_numbers)}-{digest}-{os.urandom(16).hex()}"
+@functools.lru_cache(maxsize=16)
+def compute_revocation_digest(serial_numbers: frozenset[str]) -> str:
+    """Return RunDocument.revocation_digest: the count and the hash of a list's serial_numbers."""
+    digest = hashlib.sha256(encode(sorted(serial_numbers))).hexdigest()[:16]
+    return f"{len(serial_numbers)}-{digest}"
 
 
 async def check_partial_signers(
@@ -33,7 +36,7 @@ async def check_partial_signers(
     """Raise PermissionDeniedError if a partial's signer was revoked before its run started.
 
     An honest hub takes no partial from a revoked node, so two replicas must have each such
-    partial. Against a wholly dishonest hub, a generated key tells what was already revoked.
+    partial. Against a wholly dishonest hub, the signed run tells what was already revoked.
     """
     revocations = credentials.revocations
     signers = {}
@@ -75,16 +78,14 @@ async def _confirm_partials(
 
 
 def _list_known_revocations(revocations: RevocationList, status: RunStatus) -> list[str]:
-    """The authority only appends, so the list that a key names is a prefix of the present one."""
-    key = decode(status.run.payload, RunDocument).idempotency_key
-    if not (match := _GENERATED_KEY_PATTERN.fullmatch(key)):
+    """The authority only appends, so the list that a run names is a prefix of the present one."""
+    run = decode(status.run.payload, RunDocument)
+    key_match = _VERSION_2_KEY_PATTERN.fullmatch(run.idempotency_key)
+    digest = run.revocation_digest or (key_match[1] if key_match else "")
+    if not (match := _DIGEST_PATTERN.fullmatch(digest)):
         return []
     prefix = revocations.list_serial_numbers()[: int(match[1])]
-    return prefix if _hash_serial_numbers(prefix) == match[2] else []
-
-
-def _hash_serial_numbers(serial_numbers: list[str]) -> str:
-    return hashlib.sha256(encode(sorted(serial_numbers))).hexdigest()[:16]
+    return prefix if compute_revocation_digest(frozenset(prefix)) == digest else []
 
 
 def _build_refusal(signer: Identity) -> PermissionDeniedError:

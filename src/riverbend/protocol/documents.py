@@ -1,6 +1,7 @@
 """The signed documents: requests, decisions, endorsements, runs and partials."""
 
 import hashlib
+import os
 from typing import Annotated, Literal
 
 import msgspec
@@ -72,7 +73,7 @@ class RunDocument(Document, frozen=True, kw_only=True):
     empty, the hub fills them in, and everyone checks them against the request.
     """
 
-    format_version: Literal[1, 2] = 2  # type: ignore[assignment]
+    format_version: Literal[1, 2, 3] = 3  # type: ignore[assignment]
     researcher: Name
     request_id: Name
     idempotency_key: Name
@@ -84,6 +85,10 @@ class RunDocument(Document, frozen=True, kw_only=True):
     partial_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
     # The fields that have the request's value. Version 1 has none.
     defaults: tuple[RunField, ...] | msgspec.UnsetType = msgspec.UNSET
+    # Identifies the revocation list that the client had; see client/revoked_signers.py. Like the
+    # deadline, it is in neither the id nor the fingerprint, so a repetition may differ in it.
+    # Versions 1 and 2 have none.
+    revocation_digest: Name | msgspec.UnsetType = msgspec.UNSET
 
     def encode_for_signature(self) -> bytes:
         """Return the bytes that the researcher signs."""
@@ -106,6 +111,11 @@ class RunDocument(Document, frozen=True, kw_only=True):
         }
         fields = (self.request_id, parameters, self.datasets, self.epsilon, self.partial_key)
         return hashlib.sha256(encode((self.researcher, *fields))).digest()[:16]
+
+
+def generate_idempotency_key() -> str:
+    """Return a random key, for a run whose researcher has chosen none."""
+    return f"generated-{os.urandom(16).hex()}"
 
 
 def extract_signed_part(run: Signed) -> Signed:
