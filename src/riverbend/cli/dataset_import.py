@@ -21,13 +21,14 @@ from riverbend.cli.output import OutputFormat, print_note, print_record, print_t
 from riverbend.client.synchronous import Client
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import check_dataset_name
-from riverbend.model.schema import Schema, load_schema
+from riverbend.model.schema import SCHEMA_DIRECTORY, Schema, load_schema
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.owner_calls import DatasetSchema, GetDatasetSchema
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import HUB_GROUP
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
 from riverbend.system.text import parse_assignments
+from riverbend.system.toml_files import find_file
 
 if TYPE_CHECKING:
     from riverbend.importing.importer import ImportReport
@@ -69,7 +70,20 @@ _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
 @click.option("--encoding", help="Default: utf-8.")
 @click.option("--date-format", help="Such as %d/%m/%Y.")
 @click.option("--decimal-separator", help='"." or ",".')
-@click.option("--time-zone", help="In which timestamps take their dates, such as Europe/Berlin.")
+@click.option("--time-zone", help="The hospital's, such as Europe/Berlin, for times with a zone.")
+@click.option(
+    "--null-value",
+    "null_values",
+    multiple=True,
+    metavar="TEXT",
+    help="A NULL marker, such as NA, in place of the default ones. Repeatable.",
+)
+@click.option(
+    "--expected-rows",
+    type=click.IntRange(0),
+    metavar="N",
+    help="The source's row count, of all tables. Any other count is refused.",
+)
 @click.option(
     "--on-invalid",
     type=click.Choice(["stop", "skip"]),
@@ -98,6 +112,8 @@ def import_dataset(
     date_format: str | None,
     decimal_separator: str | None,
     time_zone: str | None,
+    null_values: tuple[str, ...],
+    expected_rows: int | None,
     on_invalid: Literal["stop", "skip"],
     dry_run: bool,
     allow_empty: bool,
@@ -117,6 +133,7 @@ def import_dataset(
         date_format=date_format,
         decimal_separator=decimal_separator,
         time_zone=time_zone,
+        null_values=null_values or None,
     )
     if profile is None and not dry_run:
         raise InvalidRequestError("--profile is required unless --dry-run is given")
@@ -131,6 +148,8 @@ def import_dataset(
             dataset, schema = _find_current_dataset(client, dataset)
         if client and not dry_run:
             dataset = _check_target(client, dataset or f"{client.group}/{schema.table}")
+        if client and schema_name and _is_shipped_schema(schema_name):
+            schema = _keep_row_limit(client, dataset or f"{client.group}/{schema.table}", schema)
         report = import_files(
             paths,
             schema,
@@ -138,6 +157,7 @@ def import_dataset(
             mapping=mapping,
             dry_run=dry_run,
             on_invalid=on_invalid,
+            expected_rows=expected_rows,
             on_progress=lambda phase, *counts: on_progress(_PHASES[phase], *counts),
         )
         if client and dataset and report.snapshot_id:
@@ -177,7 +197,7 @@ def _find_current_dataset(client: Client | None, name: str | None) -> tuple[str 
 
 def _list_current_schemas(client: Client, name: str | None) -> dict[str, Schema]:
     """The hub's list may be stale or lack the hospital, so only other roles' dry runs use it."""
-    if client.role != "operator" or client.group == HUB_GROUP:
+    if not _is_hospital_operator(client):
         return {
             dataset.name: dataset.schema
             for dataset in client.list_datasets()
@@ -197,6 +217,22 @@ def _list_current_schemas(client: Client, name: str | None) -> dict[str, Schema]
                 )
             schemas[dataset_name] = current.schema
     return schemas
+
+
+def _is_shipped_schema(schema_name: str) -> bool:
+    return find_file(schema_name, SCHEMA_DIRECTORY).parent == SCHEMA_DIRECTORY
+
+
+def _keep_row_limit(client: Client, dataset: str, schema: Schema) -> Schema:
+    """Return a shipped schema with the dataset's patient_row_limit. Its own is for new datasets."""
+    current = _get_schema(client, dataset) if _is_hospital_operator(client) else None
+    if not current or not schema.patient_row_limit or current.schema.table != schema.table:
+        return schema
+    return msgspec.structs.replace(schema, patient_row_limit=current.schema.patient_row_limit)
+
+
+def _is_hospital_operator(client: Client) -> bool:
+    return client.role == "operator" and client.group != HUB_GROUP
 
 
 def _get_schema(client: Client, dataset: str) -> DatasetSchema | None:
