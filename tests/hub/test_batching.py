@@ -13,8 +13,7 @@ from riverbend.hub.pacing import BatchPacer
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.state import commands
 from riverbend.protocol.encoding import encode
-from tests.hub.harness import HubHarness, build_run
-from tests.owner.state_harness import wrap_document
+from tests.hub.harness import HubHarness, build_run, wrap_document
 from tests.simulation.event_loop import SimulatedLoop
 from tests.simulation.fakes import install_fakes
 from tests.simulation.scheduler import Simulation
@@ -72,12 +71,12 @@ def test_a_backlog_of_large_admissions_is_split_into_commands_that_fit_the_log()
         return hub.apply(command)
 
     async def submit_runs():
-        deadlines = Deadlines(hub.state, lambda: True, lambda: 0)
+        deadlines = Deadlines(hub.state, lambda: True, lambda: 0, b"")
         proposer = BatchProposer("hub-2", hub.state, deadlines, commit_command, lambda: 0)
         gateway = Batcher(proposer.admit_runs, 0)
         byte_count = admission.count_bytes()
         calls = [gateway.submit_input(admission, False, byte_count) for _ in range(600)]
         return await asyncio.gather(*calls)
 
-    assert {entry.run.id for entry in asyncio.run(submit_runs())} == {admission.run_id}
+    assert {entry.unfinished.id for entry in asyncio.run(submit_runs())} == {admission.run_id}
     assert max(command_sizes) < MAX_COMMAND_BYTES < sum(command_sizes)

@@ -101,7 +101,8 @@ async def store_chunk(machines, index):
 def commit_chunk(table, blob, erasures=()):
     table.check_quorum(blob)
     table.check_offset(blob)
-    table.add_blob(blob, 1, erasures)
+    table.add_blob(blob, 1 + len(erasures))
+    table.erase_items(erasures)
 
 
 async def append_chunks(machines, *indexes):

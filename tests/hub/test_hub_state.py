@@ -4,11 +4,11 @@ from riverbend import ConflictError, NotFoundError, PermissionDeniedError, Unava
 from riverbend.hub.blobs.format import Extent
 from riverbend.hub.catalog import Catalog
 from riverbend.hub.state import commands
-from riverbend.hub.state.run import Run
+from riverbend.hub.state.run import Phase, Run
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import Answer, ListRuns, Outcome
 from riverbend.protocol.schema import load_default_schema
-from tests.hub.harness import STORE, HubHarness
+from tests.hub.harness import STORE, HubHarness, build_confirmation
 
 
 @pytest.fixture
@@ -16,26 +16,9 @@ def hub():
     return HubHarness().integrate()
 
 
-def test_a_rejection_before_the_last_approval_is_final():
-    hub = HubHarness()
-    steps = [("a", "approve"), ("a", "reject"), ("b", "approve"), ("a", "approve")]
-    assert [hub.decide(*step) for step in steps] == ["pending"] + 3 * ["rejected"]
-    assert isinstance(hub.admit_run(), ConflictError)
-
-
-def test_one_owner_cannot_approve_twice_or_for_another():
-    hub = HubHarness()
-    hub.decide("a", "approve")
-    assert hub.decide("a", "approve") == hub.decide("a", "approve", "b") == "pending"
+def test_one_owner_cannot_report_anothers_dataset(hub):
     schemas = {"b/visits": load_default_schema()}
     assert isinstance(hub.report("a", schemas=schemas), PermissionDeniedError)
-
-
-def test_a_late_rejection_revokes(hub):
-    assert hub.decide("a", "reject") == "integrated"
-    assert hub.admit_run().answers == ["revoked", "pending"]
-    hub.apply(commands.StartWithdrawal(hub.request_id))
-    assert hub.get_request_state() == "integrated"
 
 
 def test_admission_is_idempotent_and_counted(hub):
@@ -54,51 +37,25 @@ def test_the_first_answer_is_final_also_after_a_restart(hub):
     hub.close_run(run)
     assert hub.answer("b", run, partial=b"late") == Outcome.REFUSED
     status = hub.get_run(run)
-    assert (status.state, status.answers) == ("incomplete", ["delivered", "deadline"])
+    assert (status.phase, status.answers) == (Phase.CLOSED, ["delivered", "deadline"])
     assert status.partials == [b"first", None]
 
 
-def test_a_strict_claim_outlives_the_deadline(hub):
+@pytest.mark.parametrize("reason", ["delivered", "pending"])
+def test_no_decline_passes_for_another_kind_of_answer(hub, reason):
     run = hub.admit_run()
-    assert hub.answer("a", run) == Outcome.ACCEPTED
-    assert hub.answer("b", run, decline_reason="delivered") == Outcome.REFUSED
-    hub.close_run(run)
-    assert hub.get_run(run).state == "delivering"
-    hub.answer("a", run, partial=b"value")
-    assert hub.get_run(run).partials == [b"value", None]
-
-
-def test_a_strict_claim_whose_value_is_gone_ends_the_run_and_stays_charged(hub):
-    run = hub.admit_run()
-    assert hub.answer("a", run) == hub.answer("b", run) == Outcome.ACCEPTED
-    for _ in range(2):
-        assert hub.answer("a", run, decline_reason="restored") == Outcome.ACCEPTED
-    assert hub.get_run(run).state == "delivering"
-    hub.apply(commands.SetOwnerMembership("b", True))
-    assert (hub.get_run(run).state, hub.get_run(run).answers) == ("failed", ["lost", "removed"])
+    assert hub.answer("b", run, decline_reason=reason) == Outcome.REFUSED
+    assert hub.get_run(run).answers == ["pending", "declined"]
 
 
 def test_a_query_changes_nothing(hub):
     run = hub.admit_run()
-    assert hub.answer("a", run, is_query=True) == Outcome.OPEN
+    assert hub.answer("a", run) == Outcome.OPEN
     assert hub.get_run(run).answers == ["pending", "pending"]
-    hub.answer("a", run)
-    assert hub.answer("a", run, is_query=True) == Outcome.OPEN
     hub.answer("a", run, partial=b"value")
     hub.close_run(run)
-    outcomes = [hub.answer(owner, run, is_query=True) for owner in "ab"]
+    outcomes = [hub.answer(owner, run) for owner in "ab"]
     assert outcomes == [Outcome.ACCEPTED, Outcome.REFUSED]
-
-
-def test_a_removed_hospital_learns_that_its_undelivered_claim_is_refused(hub):
-    run = hub.admit_run()
-    assert hub.answer("a", run) == Outcome.ACCEPTED
-    hub.apply(commands.SetOwnerMembership("a", True))
-    query, delivery = Answer(run.id, is_query=True), Answer(run.id, partial=b"value")
-    assert hub.report("a", session=0, answers=[query]) == [Outcome.REFUSED]
-    refusal = hub.report("a", session=0, answers=[delivery])
-    assert isinstance(refusal, ConflictError)
-    assert hub.get_run(run).answers == ["removed", "pending"]
 
 
 def test_an_older_session_changes_nothing(hub):
@@ -164,7 +121,8 @@ def test_an_archived_run_keeps_its_id_and_its_verdicts_and_releases_its_blob(hub
     run = hub.admit_run()
     hub.answer("b", run, decline_reason="failed")
     hub.apply_batch(report_groups=[build_group(hub, run)])
-    runs = [commands.ArchivedRun(run.sequence, Extent(8, 0, 1), ["b"])]
+    runs = [commands.ArchivedRun(run.sequence, Extent(8, 0, 1))]
+    hub.apply(build_confirmation(hub.state))
     archive = commands.CommitArchive(STORE, 0, build_blob(8), runs, 0, [], [(7, 1)])
     assert hub.apply(archive) is None
     assert isinstance(hub.apply(archive), ConflictError)
@@ -191,5 +149,5 @@ def test_a_blob_grows_only_at_its_end_and_a_lost_tail_spares_the_earlier_runs(hu
     assert apply_chunk(second, 100) == 2 * [[Outcome.ACCEPTED]]
     assert hub.state.blobs.list_blobs("hub-2") == [(7, 200, False)]
     assert [hub.apply(commands.DropBlob(7, 100)) for _ in range(2)] == [True, False]
-    assert [hub.state.verdicts.is_lost(run.id) for run in (first, second)] == [False, True]
+    assert [hub.get_run(run).list_missing_owners() for run in (first, second)] == [[], ["a", "b"]]
     assert hub.state.blobs.list_blobs("hub-2") == [(7, 100, False)]

@@ -11,8 +11,7 @@ from riverbend.hub.gateway import runs, throttle
 from riverbend.hub.state import commands
 from riverbend.protocol.hub_calls import ListRuns
 from riverbend.transport.rpc import MAX_NODE_MESSAGE_BYTES
-from tests.hub.harness import DATASETS, HubHarness, build_run
-from tests.owner.state_harness import build_request, wrap_document
+from tests.hub.harness import DATASETS, HubHarness, build_request, build_run, wrap_document
 
 
 def test_a_run_list_is_read_in_pages_of_bounded_size(create_cluster):

@@ -16,7 +16,7 @@ from riverbend.node.service import Service
 from riverbend.node.store import Command
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
-from riverbend.protocol.documents import RequestDocument, compute_request_id
+from riverbend.protocol.documents import RequestDocument, compute_request_id, get_owner
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.system.errors import (
     ConflictError,
@@ -139,8 +139,8 @@ class RequestApi:
         while True:
             await self._wait_until_certain(call.request_id)
             status = self._catalog.get_request_status(sequence)
-            is_known = all(decision.state != "unknown" for decision in status.decisions.values())
-            if is_known or loop.time() >= expiry_time:
+            is_absent = self._state.generations.find_absence_error(map(get_owner, status.decisions))
+            if not is_absent or loop.time() >= expiry_time:
                 return status
             await self.waiters.wait_for_key(call.request_id, _OUTCOME_POLL_SECONDS)
 

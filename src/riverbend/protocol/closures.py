@@ -57,6 +57,7 @@ def decode_closure(closure: Signed, run: Signed) -> ClosureDocument:
     if (
         document.run_digest != hashlib.sha256(run.payload).digest()
         or document.run_id != run_document.compute_id()
+        or PENDING in document.answers
         or any(len(items) != len(run_document.datasets) for items in lists)
     ):
         raise PermissionDeniedError(f"the closure is not that of run {run_document.compute_id()}")

@@ -1,0 +1,149 @@
+"""The hub takes back only what the right member has signed."""
+
+import pytest
+from msgspec.structs import replace
+
+from riverbend import ConflictError, InvalidRequestError, NotFoundError, PermissionDeniedError
+from riverbend.protocol import hub_calls
+from riverbend.protocol.closures import RunRecord, decode_closure
+from riverbend.protocol.documents import PartialDocument
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.network_records import MembershipDocument
+from tests.hub.histories import get_run_id
+from tests.hub.test_closures import finish_run
+
+
+def change_closure(signer, status, **fields):
+    closure = replace(decode_closure(status.closure, status.run), **fields)
+    return replace(status, closure=signer.sign("closure", encode(closure)))
+
+
+def change_partial(signer, status, **fields):
+    partial = replace(decode(decode(status.partials[0], Signed).payload, PartialDocument), **fields)
+    return replace(status, partials=[encode(signer.sign("partial", encode(partial)))])
+
+
+FORGERIES = {
+    "no closure": lambda network, status: replace(status, closure=None),
+    "closure by a researcher": lambda network, status: change_closure(network.rika, status),
+    "closure by a hospital": lambda network, status: change_closure(network.a.credentials, status),
+    "closure of another run": lambda network, status: replace(
+        status, run=network.sign_run(epsilon=2 * 10**6), partials=[]
+    ),
+    "run signature": lambda network, status: replace(
+        status, run=replace(status.run, signature=bytes(64))
+    ),
+    "partial by another hospital": lambda network, status: change_partial(
+        network.b.credentials, status
+    ),
+    "partial with other values": lambda network, status: change_partial(
+        network.a.credentials, status, commitment=bytes(32)
+    ),
+    "partial of another run": lambda network, status: change_partial(
+        network.a.credentials, status, run_digest=bytes(32)
+    ),
+    "excluded partial": lambda network, status: replace(
+        status, partials=[network.b.build_claim(status.run).partial]
+    ),
+}
+
+
+@pytest.mark.parametrize("forgery", FORGERIES)
+def test_a_forged_result_is_refused(network, forgery):
+    run, status = finish_run(network, "deadline")
+    network.a.records, network.b.records = {}, {}
+    network.restore("before the run")
+    network.sync("abc")
+    with pytest.raises((PermissionDeniedError, InvalidRequestError)):
+        network.return_result(FORGERIES[forgery](network, status))
+    with pytest.raises(NotFoundError):
+        network.read_run(run)
+
+
+def test_a_researcher_returns_only_her_own_result(network):
+    other = network.issue_credentials("other", "researcher", "consortium")
+    with pytest.raises(PermissionDeniedError, match="another researcher"):
+        network.return_result(finish_run(network)[1], other)
+
+
+def test_a_hospital_returns_and_fetches_only_its_own_part(network):
+    run, status = finish_run(network)
+    fetch = hub_calls.FetchRunRecords([get_run_id(run), "0" * 32], with_partials=True)
+    assert network.b.call(fetch) == [RunRecord(run, status.closure, status.partials[1:]), None]
+    assert network.c.call(fetch) == [None, None]
+    network.a.records, network.b.records = {}, {}
+    network.restore("before the run")
+    network.sync("abc")
+    network.c.call(hub_calls.ReturnRecords(runs=[RunRecord(run, status.closure)]))
+    valid_run = network.sign_run("valid")
+    records = [RunRecord(run, None, status.partials), RunRecord(valid_run)]
+    network.a.call(hub_calls.ReturnRecords(runs=records))
+    with pytest.raises(NotFoundError):
+        network.read_run(run)
+    assert network.read_run(valid_run).state == "interrupted"
+
+
+@pytest.mark.parametrize("second_endorsement", ["missing", "by another hospital", "a rejection"])
+def test_an_integration_needs_every_hospitals_own_approval(pending_network, second_endorsement):
+    network = pending_network
+    endorsements = {
+        "missing": [],
+        "by another hospital": [network.a.build_endorsement("approve", "b/visits")],
+        "a rejection": [network.b.build_endorsement("reject")],
+    }[second_endorsement] + [network.a.build_endorsement("approve")]
+    request = hub_calls.ReturnedRequest(network.request, 0, endorsements)
+    network.a.call(hub_calls.ReturnRecords([request]))
+    assert network.get_request_state() == "pending"
+
+
+def test_the_closure_of_a_revoked_hub_node_ends_no_open_run(network):
+    stolen_key = network.issue_credentials("hub-2", "hub", "hub")
+    run, status = finish_run(network, "deadline")
+    network.publish_revocations("hub-2")
+    network.restore("answered")
+    network.sync("abc")
+    network.resume_run(run)
+    network.return_result(change_closure(stolen_key, status))
+    assert network.read_run(run).state == "running"
+
+
+def test_a_closure_with_a_pending_answer_is_refused(network):
+    signer, (_, status) = (
+        network.issue_credentials("hub-2", "hub", "hub"),
+        finish_run(network, "deadline"),
+    )
+    with pytest.raises(PermissionDeniedError):
+        network.return_result(
+            change_closure(signer, status, generation=1, answers=["delivered", "pending"])
+        )
+
+
+def test_two_closures_from_before_the_upgrade_that_disagree_are_refused(network):
+    signer, (run, status) = network.issue_credentials("hub-2", "hub", "hub"), finish_run(network)
+    network.restore("before the run")
+    network.sync("abc")
+    first = change_closure(signer, status, generation=0, commitments=[b"", b""])
+    for _ in range(2):
+        network.return_result(first)
+    assert network.read_run(run).partials == status.partials
+    second = change_closure(signer, first, answers=["delivered", "deadline"])
+    network.return_result(replace(second, partials=status.partials[:1]))
+    with pytest.raises(ConflictError, match="disagree"):
+        network.read_run(run)
+
+
+@pytest.mark.parametrize("signer", ["nobody", "the hospital", "a revoked admin"])
+def test_a_removed_hospital_cannot_return_its_own_admission(network, signer):
+    former_admin = network.issue_credentials("former", "admin", "consortium")
+    network.set_membership("b", is_removed=True)
+    network.publish_revocations("former")
+    network.restore(network.hub.create_backup())
+    payload = encode(MembershipDocument(owner="b", is_removed=False, number=2**50))
+    signed = {
+        "nobody": Signed(payload, b"", b""),
+        "the hospital": network.b.credentials.sign("membership", payload),
+        "a revoked admin": former_admin.sign("membership", payload),
+    }[signer]
+    network.b.network_records = replace(network.b.network_records, memberships=[signed])
+    network.sync("bac")
+    assert network.list_members() == "ac"
