@@ -52,6 +52,9 @@ command = CommandGroup()
 run_id_argument = click.argument(
     "run_id", metavar="RUN_ID", help="An id, or a unique prefix of one."
 )
+wait_option = click.option(
+    "--wait/--no-wait", default=True, help="Wait for the result and print it."
+)
 _MAX_NAMED_OWNERS = 3
 
 
@@ -81,10 +84,10 @@ _MAX_NAMED_OWNERS = 3
 @click.option(
     "--reuse/--no-reuse",
     default=None,
-    help="Take the free result of an identical earlier run. Default: ask on a terminal, "
-    "and otherwise run again.",
+    help="Take the free result of an identical run since the last import. Default: ask on a "
+    "terminal, and otherwise run again.",
 )
-@click.option("--wait/--no-wait", default=True, help="Wait for the result and print it.")
+@wait_option
 @yes_option
 @format_option
 def submit_run(
@@ -122,10 +125,19 @@ def submit_run(
             arguments = (request_id, parameters, names, epsilon, deadline_seconds, key)
             with show_progress("Submitting the run"):
                 run = client.submit_run(*arguments, _is_key_new=idempotency_key is None)
-        if wait:
-            _print_outcome(wait_for_result(client, run.id), output_format)
-        else:
-            print_record(_describe_run(run), output_format)
+        elif run.state == "interrupted":
+            with show_progress("Resuming the run"):
+                run = client.resume_run(run.id)
+        _print_started_run(client, run, wait, output_format)
+
+
+def _print_started_run(
+    client: "Client", run: "Run", wait: bool, output_format: OutputFormat
+) -> None:
+    if wait:
+        _print_outcome(wait_for_result(client, run.id), output_format)
+    else:
+        print_record(_describe_run(run), output_format)
 
 
 @contextlib.contextmanager
@@ -166,9 +178,12 @@ def _confirm_warnings(client: "Client", request_id: str, is_confirmed: bool) -> 
 
 
 def _note_earlier_run(run: "Run") -> None:
+    offer = "its stored result is free"
+    if run.state == "interrupted":
+        offer = "was interrupted. Resuming it charges only the hospitals that had not answered"
     print_note(
         f"Run {run.id[:SHORT_ID_LENGTH]} of {format_value(run.submitted_at)} asked the same "
-        "question, and its stored result is free."
+        f"question, and {offer}."
     )
     if exclusions := run.get_exclusions():
         print_note(
@@ -192,8 +207,12 @@ def _offer_earlier_run(run: "Run", reuse: bool | None) -> bool:
 @run_id_argument
 @profile_option
 @timeout_option
+@click.option("--provisional", is_flag=True, help="Accept a result that is not final.")
 @click.option(
-    "--provisional", is_flag=True, help="Do not wait for a hospital that is still delivering."
+    "--generation",
+    type=click.IntRange(0, 2**62),
+    metavar="NUMBER",
+    help="Selects one result of a run that was resumed after the hub had lost its first.",
 )
 @format_option
 def wait_for_run(
@@ -201,11 +220,26 @@ def wait_for_run(
     profile: Path,
     timeout_seconds: float | None,
     provisional: bool,
+    generation: int | None,
     output_format: OutputFormat,
 ) -> None:
     """Wait for a run's result and print it. This spends nothing."""
     with _connect_for_result(profile) as client:
-        _print_outcome(wait_for_result(client, run_id, timeout_seconds, provisional), output_format)
+        result = wait_for_result(client, run_id, timeout_seconds, provisional, generation)
+        _print_outcome(result, output_format)
+
+
+@command.command("resume")
+@run_id_argument
+@profile_option
+@wait_option
+@format_option
+def resume_run(run_id: str, profile: Path, wait: bool, output_format: OutputFormat) -> None:
+    """Continue an interrupted run. No hospital is charged for it twice."""
+    with _connect_for_result(profile) if wait else connect(profile) as client:
+        with show_progress("Resuming the run"):
+            run = client.resume_run(run_id)
+        _print_started_run(client, run, wait, output_format)
 
 
 @command.command("show")
@@ -245,7 +279,11 @@ def list_runs(
 
 
 def wait_for_result(
-    client: "Client", run_id: str, timeout_seconds: float | None = None, provisional: bool = False
+    client: "Client",
+    run_id: str,
+    timeout_seconds: float | None = None,
+    provisional: bool = False,
+    generation: int | None = None,
 ) -> "Result":
     """Wait for a result, and show which hospitals it waits for."""
 
@@ -258,7 +296,11 @@ def wait_for_result(
     try:
         with show_progress(f"Waiting for run {run_id[:SHORT_ID_LENGTH]}") as on_progress:
             return client.wait_for_result(
-                run_id, timeout_seconds, provisional=provisional, on_progress=report_run
+                run_id,
+                timeout_seconds,
+                provisional=provisional,
+                generation=generation,
+                on_progress=report_run,
             )
     except (KeyboardInterrupt, SystemExit):
         print_note(f"The run continues. To get its result: riverbend run wait {run_id}")

@@ -1,4 +1,4 @@
-"""A researcher's calls: requests, runs and results."""
+"""A researcher's calls that check, submit and find requests and runs."""
 
 import asyncio
 import contextlib
@@ -8,25 +8,19 @@ import numbers
 import os
 import sys
 import time
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from decimal import Decimal
-from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
-from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from msgspec.structs import replace
 
-from riverbend.aggregator.combiner import Combiner
 from riverbend.aggregator.cutoffs import list_version_notices
 from riverbend.client import models
-from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient, check_timeout
-from riverbend.client.result import Result
-from riverbend.client.revoked_signers import check_partial_signers, compute_revocation_digest
+from riverbend.client.revoked_signers import compute_revocation_digest
+from riverbend.client.run_reader import RunReader
 from riverbend.client.source_lines import locate_sql_errors
 from riverbend.model.epsilon import parse_epsilon
-from riverbend.model.relations import Join, walk_relation
 from riverbend.model.request_file import (
     RequestDraft,
     RequestSource,
@@ -36,17 +30,15 @@ from riverbend.model.request_file import (
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import check_count, encode_parameters, guess_encoding
 from riverbend.protocol import documents, hub_calls
+from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument, RunDocument
-from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.system.configuration import HUB_GROUP
+from riverbend.protocol.encoding import decode, encode
 from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
-    PermissionDeniedError,
     RiverbendError,
     UnavailableError,
 )
-from riverbend.system.futures import call_in_daemon_thread
 from riverbend.system.text import check_prose, quote_value
 
 if TYPE_CHECKING:
@@ -56,21 +48,12 @@ _logger = logging.getLogger(__name__)
 Epsilon = str | Decimal | int | float
 _MAX_OWN_RUN_COUNT = 1000
 _RUN_PAGE_SIZE = 1000
-# Hospitals need longer than this to leave a silent hub replica, so an earlier ping gains little.
-_MIN_RESULT_PING_DELAY_SECONDS = 0.2
 
 
-class ResearcherClient(BaseClient):
+class ResearcherClient(RunReader):
     """The calls of the researcher role."""
 
-    # A command replaces this with one that has a child process.
-    combiner = Combiner()
     _has_submitted_run = False
-
-    @functools.cached_property
-    def _own_runs(self) -> dict[str, Signed]:
-        """The runs that this client signed and has not read, by id. They need no verification."""
-        return {}
 
     @functools.cached_property
     def _version_notices(self) -> dict[str, list[str]]:
@@ -81,17 +64,6 @@ class ResearcherClient(BaseClient):
     def warned_request_ids(self) -> set[str]:
         """The requests whose version notice the user has seen."""
         return set()
-
-    @functools.cached_property
-    def _partial_key(self) -> X25519PrivateKey:
-        self._require_role("run requests", "researcher")
-        try:
-            key = load_pem_private_key(Path(self.profile.partial_key).read_bytes(), None)
-        except (OSError, ValueError, TypeError) as error:
-            raise InvalidRequestError(f"cannot load the profile's partial_key: {error}") from None
-        if not isinstance(key, X25519PrivateKey):
-            raise InvalidRequestError("the profile's partial_key is not an X25519 private key")
-        return key
 
     async def _load_draft(self, source: RequestSource) -> tuple[RequestDraft, dict[str, Schema]]:
         """Return a draft and its distinct schemas, each under the first dataset that has it."""
@@ -169,7 +141,11 @@ class ResearcherClient(BaseClient):
         from riverbend.query.compiler import compile_statistic
         from riverbend.query.release_equality import has_same_release
 
-        summaries = await self.list_requests(author=self.name, search=draft.title[:200])
+        summaries = await self.call_hub(
+            hub_calls.ListRequests(
+                None, self.name, None, None, 1000, draft.title[:200], list(draft.datasets)
+            )
+        )
         for request_id in (item.id for item in summaries if item.title == draft.title):
             document = await self.get_request_document(request_id)
             statistic = replace(draft.statistic, version=document.draft.statistic.version)
@@ -198,10 +174,20 @@ class ResearcherClient(BaseClient):
             document = self._build_request(draft, schemas)
         signed = self.credentials.sign("request", encode(document))
         await self.call_hub(hub_calls.SubmitRequest(signed))
+        request_id = documents.compute_request_id(signed.payload)
+        self._cache_request(request_id, signed)
+        return await self.get_request(request_id)
+
+    async def _get_request(self, request_id: str, *, wait: bool) -> models.Request:
+        """An undecided request has no other copy than its author's, so that is sent again."""
+        signed, limits = await self._load_request(request_id)
         try:
-            return await self.get_request(documents.compute_request_id(signed.payload))
+            return await super()._get_request(request_id, wait=wait)
         except NotFoundError:
-            raise UnavailableError("the hub has just lost the request; submit it again") from None
+            if limits.request.author != self.name:
+                raise
+        await self.call_hub(hub_calls.SubmitRequest(signed))
+        return await super()._get_request(request_id, wait=wait)
 
     async def withdraw_request(self, request_id: str) -> models.Request:
         """Withdraw one's own pending request."""
@@ -340,6 +326,8 @@ class ResearcherClient(BaseClient):
             request_id, parameters, datasets, epsilon, deadline_seconds, idempotency_key
         )
         run_id, is_key_new = document.compute_id(), _is_key_new or idempotency_key is None
+        # A hub that has lost the result of this key must not compute another.
+        await self._return_stored_run(run_id)
         try:
             status = await self._submit_run(document, parameters or {}, started_at, is_key_new)
         except UnavailableError as error:
@@ -352,7 +340,7 @@ class ResearcherClient(BaseClient):
         if self._has_submitted_run:
             self._hub.prefer_address(status.preferred_address)
         self._has_submitted_run = True
-        return self._read_run(run_id, status)
+        return await self._show_run(run_id, status)
 
     async def is_key_used(self, request_id: str, idempotency_key: str) -> bool:
         """Tell whether one has a run of the request with idempotency_key."""
@@ -371,26 +359,45 @@ class ResearcherClient(BaseClient):
         datasets: Sequence[str] | None = None,
         epsilon: Epsilon | None = None,
     ) -> models.Run | None:
-        """Return one's latest run of this question that has not failed. Its result is free.
+        """Return one's latest run of this question on today's data. Its result is free.
 
-        An incomplete run is returned only if there is no other. A run of more datasets counts if
+        No run counts that has failed, or that a hospital answered before its latest import. An
+        incomplete run is returned only if there is no other. A run of more datasets counts if
         exactly the given ones contributed to it.
         """
         request_id = await self.resolve_id("request", request_id)
         question = self._build_run(request_id, parameters, datasets, epsilon)
         question = await self._complete_run(question, parameters or {})
-        owners = set(map(documents.get_owner, question.datasets))
-        incomplete_ids = []
+        incomplete_run = None
         async for row, earlier in self._scan_similar_runs(question):
-            if earlier.datasets == question.datasets and row.state == "incomplete":
-                incomplete_ids.append(row.id)
-            elif earlier.datasets == question.datasets and row.state != "failed":
-                return models.build_run(row.id, earlier, row)
-            elif row.state == "incomplete" and set(earlier.datasets) > set(question.datasets):
-                run = await self.get_run(row.id)
-                if run.owners.keys() - run.get_exclusions().keys() == owners:
-                    return run
-        return await self.get_run(incomplete_ids[0]) if incomplete_ids else None
+            is_equal = earlier.datasets == question.datasets and row.state != "failed"
+            is_wider = row.state == "incomplete" and set(earlier.datasets) > set(question.datasets)
+            if not (is_equal or is_wider):
+                continue
+            status = await self.call_hub(hub_calls.GetRunStatus(row.id, omits_partials=True))
+            publication_ids = {
+                dataset: publication_id
+                for dataset, answer, publication_id in zip(
+                    earlier.datasets, status.answers, status.publication_ids, strict=True
+                )
+                if answer == DELIVERED
+            }
+            if is_wider and publication_ids.keys() != set(question.datasets):
+                continue
+            if not await self._are_publications_current(publication_ids):
+                # All earlier runs precede that import too.
+                break
+            run = await self._show_run(row.id, status)
+            if is_wider or run.state not in ("incomplete", "failed"):
+                return run
+            if run.state == "incomplete":
+                incomplete_run = incomplete_run or run
+        return incomplete_run
+
+    async def _are_publications_current(self, publication_ids: dict[str, str]) -> bool:
+        """A removed hospital's dataset is not listed, and has no newer publication."""
+        statuses = await self.call_hub(hub_calls.ListDatasets(list(publication_ids)))
+        return all(publication_ids[item.budget.dataset] == item.publication_id for item in statuses)
 
     async def _scan_similar_runs(
         self, question: RunDocument
@@ -427,90 +434,3 @@ class ResearcherClient(BaseClient):
         return models.ModelList(
             [models.build_run(row.id, decode(row.run, RunDocument), row) async for row in rows]
         )
-
-    def _read_run(self, run_id: str, status: hub_calls.RunStatus) -> models.Run:
-        document = decode(status.run.payload, RunDocument)
-        if document.compute_id() != run_id or len(status.answers) != len(document.datasets):
-            raise PermissionDeniedError(f"the hub's reply does not describe run {run_id}")
-        return models.build_run(run_id, document, status)
-
-    async def get_run(self, run_id: str) -> models.Run:
-        """Return a run's state, with each owner's progress."""
-        run_id = await self.resolve_id("run", run_id)
-        call = hub_calls.GetRunStatus(run_id, omits_partials=True)
-        return self._read_run(run_id, await self.call_hub(call))
-
-    async def wait_for_result(
-        self,
-        run_id: str,
-        timeout_seconds: float | None = None,
-        *,
-        provisional: bool = False,
-        on_progress: Callable[[models.Run], None] | None = None,
-    ) -> Result:
-        """Return a run's result, at any later time and at no cost.
-
-        provisional returns a "delivering" run's answer from the owners that have delivered.
-        After timeout_seconds, UnavailableError is raised and the run continues.
-        """
-        check_timeout(timeout_seconds)
-        states = ("delivering", *hub_calls.FINAL_RUN_STATES)[0 if provisional else 1 :]
-        run, started_at = None, time.monotonic()
-        max_wait_seconds = min(hub_calls.MAX_RUN_WAIT_SECONDS, self._timeout_seconds / 4)
-        if provisional or on_progress:
-            max_wait_seconds = hub_calls.MAX_WAIT_SECONDS
-        try:
-            async with asyncio.timeout(timeout_seconds):
-                run_id = await self.resolve_id("run", run_id)
-                while True:
-                    # Each wait is as long as all before it, so a slow burst is polled less often.
-                    waited_seconds = min(time.monotonic() - started_at, max_wait_seconds)
-                    wait_seconds = max(waited_seconds, hub_calls.MAX_WAIT_SECONDS)
-                    waits = not provisional or run is not None
-                    call = hub_calls.GetRunStatus(run_id, waits, wait_seconds)
-                    hedge_seconds = wait_seconds + WAIT_MARGIN_SECONDS
-                    ping_delay_seconds = max(waited_seconds / 2, _MIN_RESULT_PING_DELAY_SECONDS)
-                    called_at = time.monotonic()
-                    status = await self.call_hub(call, hedge_seconds, ping_delay_seconds)
-                    run = self._read_run(run_id, status)
-                    if run.state in states:
-                        break
-                    if on_progress:
-                        on_progress(run)
-        except TimeoutError:
-            awaited = run.list_awaited_owners() if run else []
-            raise UnavailableError(
-                f"run {run_id} has no result after {timeout_seconds:g} s"
-                + (f"; it awaits {', '.join(awaited)}" if awaited else "")
-            ) from None
-        verifier = self.credentials.verifier
-        signed_part = documents.extract_signed_part(status.run)
-        is_own_run = signed_part == self._own_runs.pop(run_id, None)
-        if not is_own_run and verifier.verify("run", signed_part).name != self.name:
-            raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
-        call, addresses = hub_calls.GetRunStatus(run_id), self.profile.hub_addresses
-        # Every address sends the result again, over the same link.
-        transfer_seconds = 2 * len(addresses) * (time.monotonic() - called_at)
-        call_seconds = self._timeout_seconds + transfer_seconds
-        await check_partial_signers(
-            self.credentials,
-            status,
-            addresses,
-            lambda address: self._call_node(call, address, HUB_GROUP, call_seconds),
-        )
-        signed_request, limits = await self._load_request(run.request_id)
-        document = decode(status.run.payload, RunDocument)
-        if document != limits.fill_defaults(document):
-            raise PermissionDeniedError(f"the hub changed the datasets or epsilon of run {run_id}")
-        notices = await self._load_version_notices(run.request_id)
-        arguments = signed_request, limits.request, verifier, self._partial_key, self.combiner
-        build_result = functools.partial(Result, run, status, *arguments, notices)
-        if not any(isinstance(item, Join) for item in walk_relation(limits.request.release.output)):
-            return build_result()
-        # A join of cells can take minutes and gigabytes, so only one is combined at a time.
-        async with self._join_lock:
-            return await call_in_daemon_thread(build_result)
-
-    @functools.cached_property
-    def _join_lock(self) -> asyncio.Lock:
-        return asyncio.Lock()

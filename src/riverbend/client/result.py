@@ -14,6 +14,7 @@ from riverbend.aggregator.cutoffs import (
 )
 from riverbend.aggregator.verification import verify_partial
 from riverbend.client.models import Run
+from riverbend.protocol.closures import decode_closure
 from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.envelope import open_envelope, read_omitted_count, read_values
@@ -40,8 +41,10 @@ if TYPE_CHECKING:
 class Result:
     """The answer to a run, computed only from the partials of contributors.
 
-    state is "complete", "incomplete" or "failed". It is "delivering" only for a provisional
-    result, whose excluded then also names the owners that are still "delivering".
+    state is "complete", "incomplete" or "failed". generation identifies the period of the hub,
+    between two power losses or restores, that closed the run. is_resumed tells that an earlier one
+    had opened it. If the hub lost an earlier result before that, other_generations lists those
+    that it has since recovered.
 
     cutoff_counts estimates how many patients each limit of the request affected, and
     cutoff_notices says so in sentences. Both are empty if no limit can affect any patient.
@@ -61,6 +64,11 @@ class Result:
     ) -> None:
         self.run = run
         self.state = run.state
+        self.generation = status.generation
+        self.other_generations = status.other_generations
+        self.is_resumed = bool(
+            status.closure and decode_closure(status.closure, status.run).is_resumed
+        )
         self.request = request
         self.partials: dict[str, list[int]] = {}
         self.excluded: dict[str, str] = {}
@@ -72,7 +80,7 @@ class Result:
         value_count = request.release.value_count
         for (owner, answer), encoded in zip(run.owners.items(), status.partials, strict=True):
             if encoded is None:
-                self.excluded[owner] = "delivering" if answer == "accepted" else answer
+                self.excluded[owner] = answer
                 continue
             signed = decode(encoded, Signed)
             partial = verify_partial(verifier, signed, owner, status.run)
@@ -165,7 +173,20 @@ class Result:
             f"{len(run.datasets)} hospitals contributed, each at epsilon {run.epsilon:f}.",
             f"Contributors: {', '.join(self.contributors) or 'none'}",
             *self.caveats.list_exclusions(),
+            *self.list_resumption_notices(),
         ]
+
+    def list_resumption_notices(self) -> list[str]:
+        """Return what a reader must know of a run that the hub has opened more than once."""
+        notices = []
+        if self.is_resumed:
+            notices.append("The run was resumed after a power loss or a restore of the hub.")
+        for generation in self.other_generations:
+            notices.append(
+                "It has another result, which may have other contributors: "
+                f"riverbend run wait {self.run.id} --generation {generation}"
+            )
+        return notices
 
     def _repr_html_(self) -> str:
         parameters = Fields({"parameters": self.run.parameters})

@@ -8,14 +8,36 @@ import tempfile
 from pathlib import Path
 from typing import TypeVar
 
-from riverbend.protocol.closures import RunRecord
+from riverbend.protocol.closures import RunRecord, decode_closure, derive_final_state
+from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.hub_calls import RunStatus
 
 _logger = logging.getLogger(__name__)
 _Value = TypeVar("_Value")
 # A file is this header with the format version, the SHA-256 of the rest, and the encoded value.
 _HEADER = b"RBRESULT" + (1).to_bytes(4)
 _CONTENT_OFFSET = len(_HEADER) + hashlib.sha256().digest_size
+
+
+def build_status(record: RunRecord) -> RunStatus:
+    """Return the status of a stored record, as the hub gave it."""
+    assert record.closure
+    closure = decode_closure(record.closure, record.run)
+    partials = {
+        decode(decode(encoded, Signed).payload, PartialDocument).owner: encoded
+        for encoded in record.partials
+    }
+    owners = map(get_owner, decode(record.run.payload, RunDocument).datasets)
+    return RunStatus(
+        derive_final_state(closure.answers),
+        record.run,
+        closure.admitted_at,
+        closure.answers,
+        list(map(partials.get, owners)),
+        generation=closure.generation,
+        closure=record.closure,
+    )
 
 
 class ResultStore:

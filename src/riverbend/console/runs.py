@@ -127,15 +127,22 @@ async def show_run(request: web.Request) -> web.Response:
     """Show a run's progress, and then its result."""
     page = Page(request)
     run = await page.client.get_run(request.match_info["id"])
-    is_provisional = run.state == "delivering" and page.get_text("provisional")
     view = None
-    if run.state in FINAL_RUN_STATES or is_provisional:
-        result = await page.client.wait_for_result(run.id, provisional=True)
+    if run.state in FINAL_RUN_STATES:
+        result = await page.client.wait_for_result(run.id)
         run = result.run
         view = _build_result_view(page, result)
     return page.render_template(
         "run", run=run, request=await page.client.get_request(run.request_id), view=view
     )
+
+
+@routes.post("/runs/{id}/resume")
+async def resume_run(request: web.Request) -> web.Response:
+    """Continue an interrupted run."""
+    page = Page(request)
+    run = await page.client.resume_run(request.match_info["id"])
+    return page.build_redirect(f"runs/{run.id}")
 
 
 @routes.get("/runs/{id}/result.{extension:csv|jsonl}")

@@ -1,0 +1,288 @@
+"""A researcher's reads of runs and results, from the hub or from her own copies."""
+
+import asyncio
+import contextlib
+import functools
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
+from msgspec.structs import replace
+
+from riverbend.aggregator.combiner import Combiner
+from riverbend.aggregator.cutoffs import list_version_notices
+from riverbend.client import models
+from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient, check_timeout
+from riverbend.client.result import Result
+from riverbend.client.result_store import ResultStore, build_status
+from riverbend.client.revoked_signers import check_partial_signers
+from riverbend.model.relations import Join, walk_relation
+from riverbend.protocol import hub_calls
+from riverbend.protocol.closures import DELIVERED, RunRecord, decode_closure
+from riverbend.protocol.documents import RunDocument, extract_signed_part
+from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.hub_calls import FINAL_RUN_STATES, GetRunStatus, RunStatus
+from riverbend.system.configuration import HUB_GROUP
+from riverbend.system.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
+)
+from riverbend.system.files import hash_file
+from riverbend.system.futures import call_in_daemon_thread
+
+# Hospitals need longer than this to leave a silent hub replica, so an earlier ping gains little.
+_MIN_RESULT_PING_DELAY_SECONDS = 0.2
+# A stored run needs no hub, so its read waits only this long for each call that repairs the hub.
+_RETURN_TIMEOUT_SECONDS = 1.0
+
+
+def read_run(run_id: str, status: RunStatus) -> models.Run:
+    """Return the run that status describes, which must be that of run_id."""
+    document = decode(status.run.payload, RunDocument)
+    if document.compute_id() != run_id or len(status.answers) != len(document.datasets):
+        raise PermissionDeniedError(f"the hub's reply does not describe run {run_id}")
+    return models.build_run(run_id, document, status)
+
+
+def _has_all_partials(status: RunStatus) -> bool:
+    return sum(map(bool, status.partials)) == status.answers.count(DELIVERED)
+
+
+class RunReader(BaseClient):
+    """Stores each closure that it shows, and from then on shows that one whatever the hub has."""
+
+    # A command replaces this with one that has a child process.
+    combiner = Combiner()
+
+    @functools.cached_property
+    def _own_runs(self) -> dict[str, Signed]:
+        """The runs that this client has submitted and not yet read, by id."""
+        return {}
+
+    @functools.cached_property
+    def _partial_key(self) -> X25519PrivateKey:
+        self._require_role("run requests", "researcher")
+        try:
+            key = load_pem_private_key(Path(self.profile.partial_key).read_bytes(), None)
+        except (OSError, ValueError, TypeError) as error:
+            raise InvalidRequestError(f"cannot load the profile's partial_key: {error}") from None
+        if not isinstance(key, X25519PrivateKey):
+            raise InvalidRequestError("the profile's partial_key is not an X25519 private key")
+        return key
+
+    @functools.cached_property
+    def _store(self) -> ResultStore:
+        self._require_role("read runs", "researcher")
+        default_directory = Path(self.profile.private_key).with_name(f"{self.name}.results")
+        # Run ids repeat in another network, such as a local one that was created again.
+        network_id = hash_file(Path(self.profile.ca_certificate))[:16]
+        return ResultStore(Path(self.profile.result_directory or default_directory) / network_id)
+
+    @functools.cached_property
+    def _join_lock(self) -> asyncio.Lock:
+        return asyncio.Lock()
+
+    async def get_run(self, run_id: str) -> models.Run:
+        """Return a run's state, with each owner's progress."""
+        run_id = await self.resolve_id("run", run_id)
+        if stored := await self._load_stored_status(run_id):
+            return read_run(run_id, stored)
+        status = await self.call_hub(GetRunStatus(run_id, omits_partials=True))
+        return await self._show_run(run_id, status)
+
+    async def resume_run(self, run_id: str) -> models.Run:
+        """Continue an interrupted run with a new deadline. No hospital is charged for it twice.
+
+        A final run stays as it is. The hub then gets whatever it lacks of one's stored copy.
+        """
+        run_id = await self.resolve_id("run", run_id)
+        if record := await self._return_stored_run(run_id):
+            return read_run(run_id, build_status(record))
+        try:
+            status = await self.call_hub(hub_calls.ResumeRun(run_id, omits_partials=True))
+        except NotFoundError:
+            if run_id not in self._own_runs:
+                raise
+            call = hub_calls.SubmitRun(self._own_runs[run_id], omits_partials=True)
+            status = await self.call_hub(call)
+        return await self._show_run(run_id, status)
+
+    async def wait_for_result(
+        self,
+        run_id: str,
+        timeout_seconds: float | None = None,
+        *,
+        provisional: bool = False,
+        generation: int | None = None,
+        on_progress: Callable[[models.Run], None] | None = None,
+    ) -> Result:
+        """Return a run's result, at any later time and at no cost.
+
+        If a power loss of the hub interrupts a run that this client submitted, the wait resumes it.
+        Any other interrupted run raises ConflictError until resume_run. After timeout_seconds,
+        UnavailableError is raised and the run continues. generation selects one of
+        Result.other_generations. provisional accepts a result that is not final; every run has its
+        final result by its deadline, and none is shown earlier.
+        """
+        check_timeout(timeout_seconds)
+        last_run = None
+
+        def note_progress(run: models.Run) -> None:
+            nonlocal last_run
+            last_run = run
+            if on_progress:
+                on_progress(run)
+
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                run_id = await self.resolve_id("run", run_id)
+                stored = await self._load_stored_status(run_id)
+                if stored and generation in (None, stored.generation):
+                    generation = stored.generation
+                if stored and generation == stored.generation and _has_all_partials(stored):
+                    status, transfer_seconds = stored, 0.0
+                else:
+                    status, transfer_seconds = await self._wait_for_closure(
+                        run_id, generation, note_progress, is_polling=bool(on_progress)
+                    )
+        except TimeoutError:
+            awaited = last_run.list_awaited_owners() if last_run else []
+            raise UnavailableError(
+                f"run {run_id} has no result after {timeout_seconds:g} s"
+                + (f"; it awaits {', '.join(awaited)}" if awaited else "")
+            ) from None
+        if status is stored:
+            return await self._build_result(run_id, status)
+        await self._check_signers(run_id, status, transfer_seconds)
+        result = await self._build_result(run_id, status)
+        await self._store_status(result.run, status)
+        return result
+
+    async def _wait_for_closure(
+        self,
+        run_id: str,
+        generation: int | None,
+        on_progress: Callable[[models.Run], None],
+        is_polling: bool,
+    ) -> tuple[RunStatus, float]:
+        """Return the final status with its partials, and the duration of the call that gave it."""
+        started_at = time.monotonic()
+        max_wait_seconds = min(hub_calls.MAX_RUN_WAIT_SECONDS, self._timeout_seconds / 4)
+        if is_polling:
+            max_wait_seconds = hub_calls.MAX_WAIT_SECONDS
+        while True:
+            # Each wait is as long as all before it, so a slow burst is polled less often.
+            called_at = time.monotonic()
+            waited_seconds = min(called_at - started_at, max_wait_seconds)
+            wait_seconds = max(waited_seconds, hub_calls.MAX_WAIT_SECONDS)
+            status = await self.call_hub(
+                GetRunStatus(run_id, True, wait_seconds, generation=generation),
+                hedge_seconds=wait_seconds + WAIT_MARGIN_SECONDS,
+                ping_delay_seconds=max(waited_seconds / 2, _MIN_RESULT_PING_DELAY_SECONDS),
+            )
+            if status.state in FINAL_RUN_STATES:
+                return status, time.monotonic() - called_at
+            if status.state == "interrupted":
+                status = await self._resume_own_run(run_id)
+            on_progress(read_run(run_id, status))
+
+    async def _resume_own_run(self, run_id: str) -> RunStatus:
+        """Reading never spends, so only the client that asked for a run continues it unasked."""
+        if run_id in self._own_runs:
+            call = hub_calls.ResumeRun(run_id, is_automatic=True, omits_partials=True)
+            if (status := await self.call_hub(call)).state != "interrupted":
+                return status
+        raise ConflictError(
+            f"run {run_id} was interrupted by a power loss or a restore of the hub; continue it "
+            f"with `riverbend run resume {run_id}` or resume_run, which charges no hospital twice"
+        )
+
+    async def _check_signers(self, run_id: str, status: RunStatus, transfer_seconds: float) -> None:
+        call = GetRunStatus(run_id, generation=status.generation)
+        addresses = self.profile.hub_addresses
+        # Every address sends the result again, over the same link.
+        call_seconds = self._timeout_seconds + 2 * len(addresses) * transfer_seconds
+        await check_partial_signers(
+            self.credentials,
+            status,
+            addresses,
+            lambda address: self._call_node(call, address, HUB_GROUP, call_seconds),
+        )
+
+    async def _build_result(self, run_id: str, status: RunStatus) -> Result:
+        run, verifier = read_run(run_id, status), self.credentials.verifier
+        signed_part = extract_signed_part(status.run)
+        is_own_run = signed_part == self._own_runs.pop(run_id, None)
+        if not is_own_run and verifier.verify("run", signed_part).name != self.name:
+            raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
+        signed_request, limits = await self._load_request(run.request_id)
+        document = decode(status.run.payload, RunDocument)
+        if document != limits.fill_defaults(document):
+            raise PermissionDeniedError(f"the hub changed the datasets or epsilon of run {run_id}")
+        notices = list_version_notices(limits.request.draft.statistic)
+        arguments = signed_request, limits.request, verifier, self._partial_key, self.combiner
+        build_result = functools.partial(Result, run, status, *arguments, notices)
+        if not any(isinstance(item, Join) for item in walk_relation(limits.request.release.output)):
+            return build_result()
+        # A join of cells can take minutes and gigabytes, so only one is combined at a time.
+        async with self._join_lock:
+            return await call_in_daemon_thread(build_result)
+
+    async def _show_run(self, run_id: str, status: RunStatus) -> models.Run:
+        """Return the run of a status from the hub, unless an earlier closure has been shown."""
+        if record := self._store.load_record(run_id):
+            return read_run(run_id, build_status(record))
+        run = read_run(run_id, status)
+        if run.state in FINAL_RUN_STATES:
+            await self._store_status(run, status)
+        return run
+
+    async def _store_status(self, run: models.Run, status: RunStatus) -> None:
+        """Store a final status with its verified partials, unless another closure is stored."""
+        if (
+            not status.closure
+            or decode_closure(status.closure, status.run).answers != status.answers
+        ):
+            raise PermissionDeniedError(f"the hub's reply lacks the closure of run {run.id}")
+        self.credentials.verifier.verify("closure", status.closure)
+        signed_request, _ = await self._load_request(run.request_id)
+        earlier = self._store.load_record(run.id)
+        if earlier is None or build_status(earlier).generation == status.generation:
+            self._store.save_request(run.request_id, signed_request)
+            partials = [partial for partial in status.partials if partial]
+            if earlier is None or len(partials) > len(earlier.partials):
+                self._store.save_record(run.id, RunRecord(status.run, status.closure, partials))
+
+    async def _load_stored_status(self, run_id: str) -> RunStatus | None:
+        """Return the status of a stored run, after an attempt to give it to a hub that lacks it."""
+        if not (record := self._store.load_record(run_id)):
+            return None
+        stored, return_call = build_status(record), await self._build_return(record)
+        read = GetRunStatus(run_id, omits_partials=True, generation=stored.generation)
+        with contextlib.suppress(NotFoundError, ConflictError, UnavailableError):
+            status = await self._hub.call(read, _RETURN_TIMEOUT_SECONDS)
+            if status.closure and status.generation == stored.generation:
+                return replace(stored, other_generations=status.other_generations)
+        with contextlib.suppress(RiverbendError):
+            await self._hub.call(return_call, _RETURN_TIMEOUT_SECONDS)
+        return stored
+
+    async def _return_stored_run(self, run_id: str) -> RunRecord | None:
+        """Return a run's stored record, if there is one, once the hub has it too."""
+        if record := self._store.load_record(run_id):
+            await self.call_hub(await self._build_return(record))
+        return record
+
+    async def _build_return(self, record: RunRecord) -> hub_calls.ReturnResult:
+        """It also caches the stored request, which the hub may have lost."""
+        request_id = decode(record.run.payload, RunDocument).request_id
+        if stored_request := self._store.load_request(request_id):
+            self._cache_request(request_id, stored_request)
+        signed_request, _ = await self._load_request(request_id)
+        return hub_calls.ReturnResult(signed_request, record)
