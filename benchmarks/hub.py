@@ -99,7 +99,7 @@ async def integrate_examples(
     await asyncio.gather(*(owner.approve_requests(list(value_counts)) for owner in owners))
     async with connect_user(cluster, "admin") as admin:
         while await admin.list_requests(state="pending"):
-            await asyncio.gather(*(owner.record_outcomes() for owner in owners))
+            await asyncio.sleep(0.1)
     for owner in owners:
         owner.close()
     return statistics, value_counts

@@ -25,11 +25,15 @@ _RESULT_BYTES = 9_000_000
 _NUMBERS = "WITH RECURSIVE n(i) AS (SELECT 1000 UNION ALL SELECT i + 1 FROM n LIMIT ?)"
 # The rows that archived runs and their requests leave in the state, with their usual sizes.
 _RUN_ROWS = (
-    "INSERT INTO runs SELECT i, hex(randomblob(16)), 'researcher-' || i % 2000, 1, randomblob(16)",
-    "INSERT INTO final_runs SELECT i, 'complete', abs(random()), i, 1500, x'90'",
+    "INSERT INTO runs SELECT i, hex(randomblob(16)), 'researcher-' || i % 2000,"
+    " 1, randomblob(16), i",
+    "INSERT INTO closures SELECT i, i, 1 << 61, randomblob(145), 0, abs(random()), i, 3500",
 )
 _REQUEST_ROW = "INSERT INTO request_documents SELECT i, randomblob(3000)"
-_APPROVAL_ROW = "INSERT INTO endorsements SELECT i, 'hospital-01', randomblob(1300)"
+_APPROVAL_ROW = (
+    "INSERT INTO decision_records SELECT 'hospital-01', hex(randomblob(32)), 'hospital-01/visits',"
+    " 'approval', i, '', '', randomblob(1300)"
+)
 
 
 async def _measure_memory(cluster: LocalCluster, arguments: argparse.Namespace) -> None:

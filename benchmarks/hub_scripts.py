@@ -28,7 +28,7 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.ledger import OutcomeEntry, Policy
+from riverbend.protocol.ledger import Policy
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import HUB_GROUP, NodeConfig, Profile, load_config
 from riverbend.system.errors import OverloadedError
@@ -37,6 +37,7 @@ from riverbend.transport.identity import Credentials
 
 Result = TypeVar("Result")
 _TIMEOUT_SECONDS = 120.0
+_FETCH_INTERVAL_SECONDS = 0.2
 # The size of a signed partial without its values, and that of a debit's ledger record.
 _PARTIAL_OVERHEAD_BYTES = 640
 _RECORD_BYTES = 360
@@ -81,7 +82,8 @@ class ScriptedOwner:
         self._answers: list[hub_calls.Answer] = []
         self._has_answers = asyncio.Event()
         self._session, self._report_numbers = 0, itertools.count(1)
-        self.report_count = 0
+        self._records_version = self.report_count = 0
+        self._unfetched_run_ids: list[str] = []
 
     async def _call_hub(self, call: Call[Reply]) -> Reply:
         return await self._hub.call(call, _TIMEOUT_SECONDS)
@@ -93,19 +95,19 @@ class ScriptedOwner:
     async def _send_report(self, **fields: Any) -> None:
         number = next(self._report_numbers)
         await self._call_hub(
-            hub_calls.Report(
-                self._session, budgets=self._budgets, number=number, is_complete=True, **fields
-            )
+            hub_calls.Report(self._session, budgets=self._budgets, number=number, **fields)
         )
 
-    async def _pull_work(self, run_sequence: int, outcome_sequence: int) -> hub_calls.Work:
-        pull = hub_calls.PullWork(run_sequence, outcome_sequence, 0, 0.6, self._session)
+    async def _pull_work(self, run_sequence: int, integration_sequence: int) -> hub_calls.Work:
+        pull = hub_calls.PullWork(
+            run_sequence, integration_sequence, self._records_version, 0.6, self._session
+        )
         return await self._call_hub(pull)
 
     async def publish_dataset(self, schema: Schema) -> None:
         """Report the hospital's dataset."""
         await self._open_session()
-        await self._send_report(schemas={self._dataset: schema})
+        await self._send_report(schemas={self._dataset: schema}, is_complete=True)
 
     async def approve_requests(self, request_ids: Sequence[str]) -> None:
         """Report an approval of each request. Only real owners check its signatures."""
@@ -117,34 +119,44 @@ class ScriptedOwner:
             endorsements.append(self._wrap_payload(encode(endorsement)))
         await self._send_report(endorsements=endorsements)
 
-    async def record_outcomes(self) -> None:
-        """Report the outcomes that the hub has for this hospital."""
-        outcomes: list[OutcomeEntry] = (await self._pull_work(0, 0)).outcomes
-        await self._send_report(outcomes=outcomes)
-
     def _wrap_payload(self, payload: bytes) -> Signed:
         return Signed(payload, self._credentials.certificate, bytes(64))
 
     async def _pull_runs(self, value_counts: Mapping[str, int], round_trip_seconds: float) -> None:
-        run_sequence = outcome_sequence = 0
+        run_sequence = integration_sequence = 0
         while True:
-            work = await self._pull_work(run_sequence, outcome_sequence)
-            outcome_sequence = work.last_outcome_sequence
+            work = await self._pull_work(run_sequence, integration_sequence)
+            if work.integrations:
+                integration_sequence = work.integrations[-1][0]
+            if work.network_records:
+                self._records_version = work.network_records.version
             self._hub.prefer_address(work.preferred_address)
             for open_run in work.runs:
                 run_sequence = open_run.sequence
                 run = decode(open_run.run.payload, RunDocument)
                 run_id = run.compute_id()
                 partial = _build_partial(run_id, self._name, value_counts[run.request_id])
-                self._answers.append(hub_calls.Answer(run_id, "", partial))
+                self._answers.append(hub_calls.Answer(run_id, "", partial, bytes(32), "0" * 16))
                 self._has_answers.set()
             await asyncio.sleep(round_trip_seconds)
+
+    async def _fetch_closures(self) -> None:
+        while True:
+            await asyncio.sleep(_FETCH_INTERVAL_SECONDS)
+            if run_ids := self._unfetched_run_ids[:1000]:
+                records = await self._call_hub(hub_calls.FetchRunRecords(run_ids))
+                self._unfetched_run_ids[: len(records)] = [
+                    run_id
+                    for run_id, record in zip(run_ids, records, strict=False)
+                    if not (record and record.closure)
+                ]
 
     async def answer_runs(self, value_counts: Mapping[str, int], round_trip_seconds: float) -> None:
         """Answer runs until cancelled."""
         await self._open_session()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._pull_runs(value_counts, round_trip_seconds))
+            tasks.create_task(self._fetch_closures())
             while True:
                 await self._has_answers.wait()
                 await asyncio.sleep(round_trip_seconds)
@@ -156,6 +168,7 @@ class ScriptedOwner:
                 receipt = self._wrap_payload(bytes(_RECORD_BYTES * len(answers)))
                 report = self._send_report(receipt=receipt, answers=answers)
                 await asyncio.gather(report, asyncio.sleep(answer_count / self._runs_per_second))
+                self._unfetched_run_ids += [answer.run_id for answer in answers]
 
     def close(self) -> None:
         """Close the connections."""

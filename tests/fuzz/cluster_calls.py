@@ -8,8 +8,10 @@ from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.blobs.format import HEADER, Extent
 from riverbend.owner.compute import tasks
 from riverbend.protocol import calls, hub_calls, owner_calls
+from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.encoding import encode
+from riverbend.protocol.network_records import MembershipDocument, NetworkRecords
 from riverbend.system.configuration import Member
 from tests.fuzz import corpus
 from tests.fuzz.hub_state import build_report
@@ -82,7 +84,15 @@ class CallGenerator:
         report = build_report(
             rng, self.session, "hospital-03/visits", [self._pending_id], self._run_ids
         )
+        request, record = (
+            Unsigned("request", self._pending_request),
+            RunRecord(Unsigned("run", run)),
+        )
+        admission = MembershipDocument(owner="hospital-03", is_removed=False, number=1)
+        membership = Unsigned("membership", admission)
         user_calls = [
+            hub_calls.ResumeRun(self._run_ids[-1]),
+            hub_calls.ReturnResult(request, record),
             *[hub_calls.SubmitRequest(Unsigned("request", self._pending_request))] * 5,
             *[hub_calls.SubmitRun(Unsigned("run", run))] * 5,
             hub_calls.ReturnRequest(Unsigned("request", self._pending_request)),
@@ -102,8 +112,13 @@ class CallGenerator:
             hub_calls.PullWork(0, 0, 0, 0.01),
             hub_calls.PullWork(rng.randrange(3), 0, 0, 0.01, self.session, rng.random() < 0.5),
             hub_calls.GetIntegration(request_id),
-            hub_calls.ListUndeliveredRuns(),
-            hub_calls.GetDeliveredPartial(self._run_ids[-1]),
+            hub_calls.FetchRunRecords(self._run_ids, rng.random() < 0.5),
+            hub_calls.ReturnRecords(
+                [hub_calls.ReturnedRequest(request, 0)], [record], self._run_ids
+            ),
+            hub_calls.ExchangeNetworkRecords(
+                self.session, NetworkRecords(memberships=[membership])
+            ),
             *[report] * 5,
         ]
         blob_id = rng.choice([*self._blob_files.list_sizes(), 1])
@@ -121,7 +136,7 @@ class CallGenerator:
             *(("hub", call) for call in store_calls),
             ("admin", hub_calls.PublishRevocations(revocation_list)),
             ("admin", hub_calls.StartMembershipChange("hospital-03")),
-            ("admin", hub_calls.SetOwnerRemoved("hospital-03", False)),
+            ("admin", hub_calls.SetMembership(membership)),
         ]
 
     def _list_owner_calls(self, rng, run):

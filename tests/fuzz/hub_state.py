@@ -9,23 +9,26 @@ from riverbend.hub import messages
 from riverbend.hub.blobs.archives import write_archive
 from riverbend.hub.blobs.format import BlobBuilder, Extent, unpack_item
 from riverbend.hub.catalog import Catalog
-from riverbend.hub.gateway.reports import _split_report
+from riverbend.hub.gateway.reports import move_items, split_report
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.rules import LEGACY_RULES_VERSION, RULES_VERSION
-from riverbend.hub.state.run import Run
+from riverbend.hub.state.run import Phase, Run
+from riverbend.hub.state.verdicts import build_run
+from riverbend.migrations import hub_schema
 from riverbend.model.request_file import validate_draft
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits, compute_request_id
 from riverbend.protocol.encoding import Name, Signed, decode, decode_union, encode
-from riverbend.protocol.ledger import OutcomeEntry, Policy
+from riverbend.protocol.ledger import Policy
+from riverbend.protocol.network_records import MembershipDocument
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.errors import NotFoundError, RiverbendError
 from riverbend.transport.identity import RevocationList
 from tests.fuzz import corpus
 from tests.fuzz.mutation import Unsigned, mutate_repeatedly, sign_documents
 from tests.fuzz.replicas import COMMAND_COUNT, ReplicaPair
+from tests.hub.harness import STORE, build_confirmation, build_leader, wrap_document
 
 OWNERS = ("a", "b")
 DATASETS = ("a/visits", "b/visits")
@@ -35,7 +38,6 @@ REQUEST_IDS = [compute_request_id(encode(request)) for request in REQUESTS]
 RUNS = [corpus.build_run(REQUEST_IDS[n // 5], DATASETS, str(n)) for n in range(6)]
 RUN_IDS = [run.compute_id() for run in RUNS]
 KNOWN_TEXTS = (*OWNERS, *DATASETS, "a/other", *REQUEST_IDS, *RUN_IDS, "accepted", "lost")
-STORE = commands.StoreSession("hub-1", 1)
 
 
 class Submission(Command, frozen=True):
@@ -107,13 +109,13 @@ class BlobFuzzer:
         state, items = self._pair.state, []
         for (run_id,) in state.store.execute("SELECT id FROM runs").fetchall():
             entry = state.runs.find_entry(run_id)
-            items += entry.run.partials if entry.run else []
-            if entry.archived_record and not state.verdicts.is_lost(run_id):
-                assert decode(self.read_item(entry.archived_record), Run).id == run_id
-                items.append(entry.archived_record)
+            items += entry.unfinished.partials if entry.unfinished else []
+            for record in filter(None, (attempt.record for attempt in entry.final)):
+                run = decode(self.read_item(record), Run)
+                assert run.id == run_id
+                items += [record] if isinstance(record, Extent) else run.partials
         query = "SELECT item FROM receipts UNION ALL SELECT item FROM receipt_pages"
         items += [decode_union(item, bytes | Extent) for (item,) in state.store.execute(query)]
-        items += state.lost_results.list_items().values()
         return [item for item in items if isinstance(item, Extent)]
 
     def check_references(self):
@@ -126,6 +128,7 @@ class BlobFuzzer:
         surplus.subtract(extent.blob_id for extent in extents)
         # An archive is permanent, and still counts the runs of a lost tail.
         assert not -surplus and (+surplus).keys() <= self._archive_ids, surplus
+        assert set(extents).isdisjoint(self._pair.state.blobs.list_erasures())
         assert all(extent.end_offset <= sizes[extent.blob_id] for extent in extents)
 
 
@@ -136,22 +139,10 @@ def build_report(rng, session, dataset, request_ids, run_ids):
             run_id,
             rng.choice(["", "", "restored", "other"]),
             rng.choice([b"", b"p"]),
-            is_query=rng.random() < 0.1,
-            may_have_left=rng.random() < 0.3,
         )
         for run_id in rng.choices(run_ids, k=2)
     ]
-    outcome = rng.choice(["integrated", "rejected", "withdrawn", "expired"])
-    subject_id = rng.choice(run_ids if outcome == "expired" else request_ids)
-    if rng.random() < 0.2:
-        owner = rng.choice(OWNERS)
-        outcome, subject_id = rng.choice(
-            [
-                ("owner_excluded", f"{rng.choice(run_ids)}/{owner}"),
-                ("hospital_removed", f"{owner}/{rng.randrange(5)}"),
-                ("hospital_admitted", f"{owner}/{rng.randrange(9)}"),
-            ]
-        )
+    veto = hub_calls.Cancellation(rng.choice(request_ids), dataset, "withdrawn")
     return hub_calls.Report(
         session=session,
         receipt=Signed(b"receipt", b"", b""),
@@ -160,10 +151,29 @@ def build_report(rng, session, dataset, request_ids, run_ids):
         schemas={dataset: load_default_schema()},
         budgets=[hub_calls.BudgetStatus(dataset, 2027, Policy())],
         number=1,
-        outcomes=[OutcomeEntry(subject_id, outcome, OWNERS[:1])],
-        verdicts={rng.choice(run_ids): rng.random() < 0.5} if rng.random() < 0.1 else {},
+        first_position=rng.randrange(3),
+        vetoes=[(2, veto)] * (rng.random() < 0.1),
         is_complete=rng.random() < 0.5,
     )
+
+
+def generate_return(rng, holder):
+    """Return what a gateway makes of a verified record."""
+    document = rng.choice(RUNS)
+    document = replace(document, datasets=rng.choice([DATASETS, DATASETS, DATASETS[1:]]))
+    admission = commands.Admission.from_document(wrap_document(document), document, 1, 0)
+    run = build_run(admission, rng.choice([Phase.INTERRUPTED, Phase.FINAL]))
+    absence = "deadline" if run.phase == Phase.FINAL else "pending"
+    run.answers = [rng.choice(["delivered", absence]) for _ in run.owners]
+    choices = [b"p", None] if run.phase == Phase.FINAL else [b"p"]
+    run.partials = [rng.choice(choices) if item == "delivered" else None for item in run.answers]
+    if run.phase == Phase.FINAL:
+        run.generation = rng.randrange(3)
+        run.closure = wrap_document(run.build_closure())
+    returned = commands.ReturnedRun(
+        run, document.request_id, admission.fingerprint, rng.random() < 0.1
+    )
+    return commands.LoggedReturn(holder, [returned], rng.sample(RUN_IDS, 1))
 
 
 def generate_input(rng, state):
@@ -173,17 +183,23 @@ def generate_input(rng, state):
     report = build_report(rng, record.session, f"{owner}/visits", REQUEST_IDS, run_ids)
     is_set = rng.random() < 0.5
     change_number = rng.choice([0, state.store.get_setting("last_change_number")])
+    document = MembershipDocument(owner=owner, is_removed=rng.random() < 0.3, number=change_number)
+    membership, roster = Unsigned("membership", document), {rng.choice(OWNERS): [b"origin"]}
+    records = (RevocationList(), roster, [wrap_document(document)], [wrap_document(document)])
     weights_by_input = [
         (commands.AddRequest(Unsigned("request", rng.choice(REQUESTS)), 1), 3),
         (commands.StartWithdrawal(rng.choice(REQUEST_IDS)), 1),
         (Submission(Unsigned("run", rng.choice(RUNS)), rng.choice([b"", b"a"]), is_set), 6),
-        (commands.StartSession(owner, rng.randbytes(16)), 2),
+        (commands.StartSession(build_leader(owner), rng.randbytes(16)), 2),
         (OwnerReport(owner, replace(report, number=record.report_number + 1)), 12),
-        (commands.ShareDeadlines(STORE, is_set, 1, [(1, 1000)]), 1),
-        (commands.EndGracePeriod(STORE), 1),
+        (commands.ShareDeadlines(STORE, is_set, [(1, 1000)]), 1),
+        (commands.EndSyncWindow(STORE), 2),
+        (build_confirmation(state), 4),
+        (commands.ReopenRun(STORE, rng.choice(run_ids), is_set), 2),
+        (generate_return(rng, owner), 3),
+        (commands.MergeNetworkRecords(owner, record.session, rng.random() < 0.1, *records), 1),
         (commands.DrawChangeNumber(rng.randrange(3)), 1),
-        (commands.SetOwnerMembership(owner, rng.random() < 0.3, is_set, change_number), 1),
-        (commands.FinishRemoval(owner, change_number), 1),
+        (commands.StoreMembership(membership), 1),
         (StoreRevocations(RevocationList(rng.randrange(5), frozenset("abc"), b"pem")), 1),
     ]
     return rng.choices(*zip(*weights_by_input, strict=True))[0]
@@ -191,11 +207,14 @@ def generate_input(rng, state):
 
 def build_command(value, pair, blobs, due_run_ids=()):
     """Return the command for an input, or raise RiverbendError where a gateway would."""
-    value = decode_union(encode(value), commands.HubCommand | Submission | OwnerReport)
-    batch = commands.ApplyBatch(STORE, pair.index + 1, list(due_run_ids), list(due_run_ids[1:]))
+    if not isinstance(value, commands.LoggedReturn):
+        value = decode_union(encode(value), commands.HubCommand | Submission | OwnerReport)
+    batch = commands.ApplyBatch(STORE, pair.index + 1, list(due_run_ids))
     if isinstance(value, OwnerReport):
+        value = split_report(value.owner, value.report)
+    if isinstance(value, commands.LoggedReport | commands.LoggedReturn):
         builder = blobs.create_builder(may_extend=True)
-        logged = _split_report(builder, value.owner, value.report)
+        logged = move_items(builder, value)
         blob = blobs.store_chunk(builder) if builder.item_count else None
         return replace(batch, report_groups=[encode(commands.ReportGroup(blob, [logged]))])
     if isinstance(value, Submission):
@@ -218,9 +237,11 @@ def apply_random_commands(pair, blobs, rng, command_count):
             pair.apply_command(blobs.generate_loss())
         elif choice < 0.03:
             pair.begin_epoch(is_history_lost=choice < 0.025)
-            pair.apply_command(commands.OpenStore(STORE, 0, 1, RULES_VERSION))
+            pair.apply_command(commands.OpenStore(STORE, 0, 1))
         value = generate_input(rng, pair.state)
-        value = sign_documents(mutate_repeatedly(value, rng, KNOWN_TEXTS, (0, 0, 1, 1, 2)))
+        # A gateway verifies these before it proposes them; tests/fuzz/cluster.py mutates its input.
+        if not isinstance(value, commands.LoggedReturn | commands.MergeNetworkRecords):
+            value = sign_documents(mutate_repeatedly(value, rng, KNOWN_TEXTS, (0, 0, 1, 1, 2)))
         due_run_ids = rng.sample(RUN_IDS, rng.choice([0, 0, 0, 2]))
         try:
             command = build_command(value, pair, blobs, due_run_ids)
@@ -231,7 +252,7 @@ def apply_random_commands(pair, blobs, rng, command_count):
 
 
 def run_case(rng):
-    pair = ReplicaPair(HubState)
+    pair = ReplicaPair(HubState, hub_schema.TABLES)
     blobs = BlobFuzzer(pair, rng)
 
     def apply_report(owner, **fields):
@@ -239,17 +260,15 @@ def run_case(rng):
         report = hub_calls.Report(record.session, number=record.report_number + 1, **fields)
         pair.apply_command(build_command(OwnerReport(owner, report), pair, blobs))
 
-    pair.apply_command(
-        commands.OpenStore(STORE, 0, 1, rng.choice([LEGACY_RULES_VERSION, RULES_VERSION]))
-    )
+    pair.apply_command(commands.OpenStore(STORE, 0, 1))
     for owner, dataset in zip(OWNERS, DATASETS, strict=True):
-        pair.apply_command(commands.StartSession(owner, b""))
+        pair.apply_command(commands.StartSession(build_leader(owner), b""))
         apply_report(owner, schemas={dataset: load_default_schema()}, is_complete=True)
     pair.apply_command(sign_documents(commands.AddRequest(Unsigned("request", REQUESTS[0]), 1)))
     for owner, dataset in zip(OWNERS, DATASETS, strict=True):
         endorsement = corpus.build_endorsement(REQUEST_IDS[0], dataset, "approve")
         apply_report(owner, endorsements=[sign_documents(endorsement)])
-    apply_report("a", outcomes=[OutcomeEntry(REQUEST_IDS[0], "integrated")])
+    pair.apply_command(build_confirmation(pair.state))
     for _ in range(3):
         apply_random_commands(pair, blobs, rng, COMMAND_COUNT // 3)
         asyncio.run(write_archive(blobs, blobs))

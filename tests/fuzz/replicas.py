@@ -1,8 +1,8 @@
 """Two replicas of a state machine, of which one restarts before every command."""
 
-import sqlite3
-
+from riverbend.consensus.database import open_memory_database
 from riverbend.consensus.state_machine import WriteBackState
+from riverbend.migrations.schema import create_memory_database
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import RiverbendError
 
@@ -19,8 +19,8 @@ def dump_tables(database):
 class ReplicaPair:
     """The restarts expose any cache that differs from what the database holds."""
 
-    def __init__(self, state_type):
-        self.databases = [sqlite3.connect(":memory:") for _ in range(2)]
+    def __init__(self, state_type, tables):
+        self.databases = [create_memory_database(tables) for _ in range(2)]
         self.state, self._restarted_state = state_type(), state_type()
         self.state.open(self.databases[0])
         self.index = 0
@@ -51,11 +51,8 @@ class ReplicaPair:
             state.flush()
 
     def restore_backup(self, backup):
-        for database in self.databases:
-            database.commit()
-            database.deserialize(backup)
+        self.databases = [open_memory_database(backup) for _ in range(2)]
         self.state.open(self.databases[0])
 
     def create_backup(self):
-        self.databases[0].commit()
-        return self.databases[0].serialize()
+        return self.databases[0].serialize("main")

@@ -134,7 +134,7 @@ class ScriptedHospital:
                 self.call(hub_calls.ReturnRecords(runs=[record]))
             else:
                 self.call(hub_calls.ReturnRecords(lost_run_ids=[run_id]))
-        return [get_run_id(item.run) for item in work.runs]
+        return [get_run_id(item.run) for item in work.runs if item.remaining_seconds > 0]
 
     def _fetch_integration(self, request_id):
         with contextlib.suppress(UnavailableError):

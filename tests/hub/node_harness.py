@@ -13,6 +13,7 @@ from msgspec.structs import asdict
 from riverbend.consensus.database import open_memory_database
 from riverbend.hub.child import HubChild
 from riverbend.hub.node import HubNode
+from riverbend.hub.state.commands import DropBlob
 from riverbend.migrations import hub_schema
 from riverbend.migrations.schema import create_memory_database
 from riverbend.protocol.encoding import encode
@@ -176,6 +177,15 @@ class InProcessHub:
 
     def call(self, credentials, call):
         return self.loop.run_until_complete(self.start_call(credentials, call))
+
+    def commit_command(self, encoded_command):
+        self.loop.run_until_complete(self.replica.propose(encoded_command))
+
+    def lose_blobs(self):
+        """Delete every blob, and commit that. A store without peers never reports a loss."""
+        for path in sorted(self.blob_directory.iterdir()):
+            path.unlink(missing_ok=True)
+            self.commit_command(encode(DropBlob(int(path.stem, 16))))
 
     def run_for(self, duration_seconds):
         self.loop.run_until_complete(asyncio.sleep(duration_seconds))

@@ -154,15 +154,14 @@ def test_a_partial_that_its_hospital_has_lost_too_is_reported_until_a_client_ret
 
 
 @pytest.mark.parametrize("hub_options", [{}, {"archive_run_count": 1}])
-def test_the_hospitals_replace_a_blob_that_no_machine_has(network):
+def test_the_hospitals_replace_a_blob_that_no_machine_has(network, hub_options):
     run, expected = finish_run(network)
     network.a.fetch_closures()
     network.hub.run_for(5)
-    for path in network.hub.blob_directory.iterdir():
-        path.unlink()
-    network.hub.run_for(5)
-    for hospital in (network.b, network.a, network.b):
-        hospital.pull_work()
+    network.hub.lose_blobs()
+    # An archive has receipts too, whose loss ends the sessions.
+    network.sync("bac" if hub_options else "")
+    network.pull_work()
     assert network.read_run(run) == expected
 
 

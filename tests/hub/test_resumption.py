@@ -47,9 +47,13 @@ def test_a_delayed_expiry_or_signature_does_nothing_in_a_later_generation(networ
     network.restore(backup)
     network.sync("abc")
     network.resume_run(run)
-    for command in commands:
-        network.hub.loop.run_until_complete(network.hub.replica.propose(command))
-    assert network.read_run(run).state == "running"
+    network.hub.commit_command(commands[0])
+    network.hub.replica.dropped_types.add("ConfirmOutcomes")
+    assert network.a.claim(run) == network.b.claim(run) == Outcome.ACCEPTED
+    network.hub.run_for(0.01)
+    network.hub.replica.dropped_types.clear()
+    network.hub.commit_command(commands[1])
+    assert decode_closure(network.read_run(run).closure, run).answers == 2 * ["delivered"]
 
 
 @pytest.mark.parametrize("is_resubmitted", [False, True])

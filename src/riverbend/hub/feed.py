@@ -96,6 +96,8 @@ class FeedPublisher:
         """Note that run has entered a phase."""
         if run.phase == Phase.RUNNING:
             self._opened_runs.append(run)
+        elif run.phase == Phase.SUPERSEDED:
+            self._changed_owners.update(run.list_owners(PENDING))
         elif run.phase == Phase.FINAL:
             for subscription in self._watchers.pop(run.id, ()):
                 subscription.final_runs.append(run)

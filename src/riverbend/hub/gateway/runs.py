@@ -77,10 +77,16 @@ class RunApi:
         self._reads: Batcher[str, FoundRun] = Batcher(self._find_runs, 0)
         # The researcher of each run whose end the feed will bring.
         self._watched_runs: dict[str, str] = {}
+        # The runs whose end it has brought. One that is None must be read from the replica.
         self._final_runs: collections.OrderedDict[str, Run | None] = collections.OrderedDict()
         self._waiters = Waiters()
         self._preferred_address = ""
         link.handlers[messages.Feed].append(self._handle_feed)
+        link.handlers[messages.StoreMap].append(self._forget_locations)
+
+    def _forget_locations(self, _message: messages.StoreMap) -> None:
+        """The partials of the final runs may have moved into an archive."""
+        self._final_runs.update(dict.fromkeys(self._final_runs))
 
     def _handle_feed(self, feed: messages.Feed) -> None:
         self._preferred_address = feed.researcher_address
@@ -168,7 +174,7 @@ class RunApi:
                 wait_seconds -= (self._loop.time() + wait_seconds) % _WAIT_GRANULARITY_SECONDS
             await self._wait_until_final(run_id, wait_seconds)
         run = self._final_runs.pop(run_id, None)
-        if run and run.researcher == caller.name and call.generation is None:
+        if run and run.researcher == caller.name and call.wait and call.generation is None:
             await self._link.check_caller(caller)
             return self._results.prepare_status(run, call.omits_partials, [])
         return await self._finish_read(caller, call, await self._read_run(caller, run_id))

@@ -88,7 +88,7 @@ class HubState:
         self.requests = RequestTable(store)
         self.votes = VoteTable(store, self.owners, self.on_request_change, notify_owner)
         self.runs = RunTable(store, self.on_run_change)
-        self.verdicts = VerdictRule(self.runs, self.owners)
+        self.verdicts = VerdictRule(self.runs, self.owners, notify_owner)
         self.results = ResultRecovery(
             store, self.blobs, self.requests, self.votes, self.runs, self.verdicts, notify_owner
         )

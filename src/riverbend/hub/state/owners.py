@@ -114,7 +114,9 @@ class OwnerTable:
 
     def draw_membership_number(self, unix_milliseconds: int) -> int:
         """Return the number of a new change. The clock orders it after those of a lost history."""
-        number = max(self._store.get_setting("last_change_number") + 1, unix_milliseconds)
+        number = min(
+            max(self._store.get_setting("last_change_number") + 1, unix_milliseconds), 2**62
+        )
         self._store.set_setting("last_change_number", number)
         return number
 

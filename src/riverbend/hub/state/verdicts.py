@@ -1,6 +1,7 @@
 """The normal path of a run: its admission, the owners' answers, its deadline and its signature."""
 
 import sys
+from collections.abc import Callable
 
 from riverbend.hub.blobs.format import Item
 from riverbend.hub.state.commands import Admission
@@ -50,9 +51,12 @@ def derive_verdict(entry: RunEntry | None, owner: str) -> Outcome:
 class VerdictRule:
     """An owner's first answer is final, and a closed run takes none."""
 
-    def __init__(self, runs: RunTable, owners: OwnerTable) -> None:
+    def __init__(
+        self, runs: RunTable, owners: OwnerTable, on_owner_change: Callable[[str], None]
+    ) -> None:
         self._runs = runs
         self._owners = owners
+        self._on_owner_change = on_owner_change
 
     def open_run(
         self, admission: Admission, quota: RunQuota, generation: int, clock: ClockReading
@@ -78,6 +82,7 @@ class VerdictRule:
         """Stop waiting for the answers of owner. The partials that it has delivered stay."""
         for run in list(self._runs.inboxes[owner].values()):
             self._runs.record_answer(run, owner, "removed")
+        self._on_owner_change(owner)
 
     def apply_answer(
         self, owner: str, answer: Answer, partial: Item | None
