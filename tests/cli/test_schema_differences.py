@@ -95,7 +95,8 @@ def test_a_check_warns_if_hospitals_spell_a_column_differently(
     assert not researcher.check_request(draft).warnings
     dotless_code = {"code": 'type = "text", pattern = "[A-Z][0-9]{2,3}"'}
     import_columns(1, COLUMNS | THREE_SEXES | dotless_code)
-    (warning,) = researcher.check_request(draft).warnings
+    unmatched, warning = researcher.check_request(draft).warnings
+    assert "hospital-02/visits: code never matches 'E11.%'. Import writes 'E11%'." in unmatched
     assert "hospital-02/visits" in warning and "code has another pattern" in warning
     draft = build_draft(hospitals, "SELECT COUNT(*) FROM visits WHERE sex LIKE 'F%'")
     assert not researcher.check_request(draft).warnings

@@ -1,0 +1,312 @@
+"""Finds the comparisons and patterns that no text of a column's public domain can satisfy.
+
+The column's texts pass through the SQL's functions as an automaton, which is then intersected with
+that of the test. See journal/unmatched-patterns.md.
+"""
+
+import contextlib
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from riverbend.model.codes import list_code_spellings
+from riverbend.model.expressions import (
+    TEXT,
+    Call,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+    Parameter,
+    Value,
+    list_distinct_nodes,
+)
+from riverbend.model.relations import Relation, Scan, list_column_sources, walk_relation
+from riverbend.model.schema import Column as SchemaColumn
+from riverbend.model.schema import Schema
+from riverbend.query.analysis.automata import (
+    Automaton,
+    StepCounter,
+    UndecidableError,
+    build_trie,
+    has_common_text,
+    transform_texts,
+)
+from riverbend.query.analysis.text_languages import (
+    build_column_automaton,
+    build_test_automaton,
+    build_transducer,
+)
+from riverbend.query.plan import Aggregation, Plan
+from riverbend.query.render.evaluation import evaluate_expression
+from riverbend.query.rewriting import list_expressions
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import quote_value
+
+_Origin = SchemaColumn | Expression
+# By name, the values of the text parameters whose values are known.
+ParameterTexts = Mapping[str, Sequence[str]]
+_MAX_LISTED_VALUES = 10
+# A few seconds. A list of 2,000 codes takes about a tenth of it.
+_MAX_STEP_COUNT = 2_000_000
+_MIRRORED_OPERATORS = {"less": "greater", "greater": "less"}
+_TEST_FUNCTIONS = (
+    *("like_escape", "ilike_escape", "starts_with", "ends_with", "contains"),
+    *("regexp_matches", "regexp_full_match"),
+)
+
+
+class _Test(NamedTuple):
+    """operator(subject, *arguments). The arguments of "between" are its bounds."""
+
+    operator: str
+    subject: Expression
+    arguments: tuple[Expression, ...]
+
+
+class _Source(NamedTuple):
+    """The texts that an expression can take from column, or from constants if that is None."""
+
+    automaton: Automaton
+    column: SchemaColumn | None = None
+    sql: str = ""
+
+
+def list_unmatched_texts(plan: Plan, schema: Schema, parameters: ParameterTexts) -> set[str]:
+    """Return a warning for each test that no declared text satisfies."""
+    warnings, steps = set(), StepCounter(_MAX_STEP_COUNT)
+    for aggregation in plan.aggregations:
+        relations = list(walk_relation(aggregation.input))
+        checker = _TestChecker(_trace_origins(relations, schema), parameters, steps)
+        for test in dict.fromkeys(_list_tests(aggregation, relations)):
+            with contextlib.suppress(UndecidableError, InvalidRequestError):
+                warnings |= set(checker.list_warnings(test) if test.subject.type == TEXT else ())
+    return warnings
+
+
+def _trace_origins(
+    relations: Sequence[Relation], schema: Schema
+) -> dict[Expression, list[_Origin]]:
+    """Return, for each column, the schema columns and the expressions whose values it copies."""
+    origins: dict[Expression, list[_Origin]] = {}
+    for relation in reversed(relations):
+        if isinstance(relation, Scan):
+            table = schema.list_tables()[relation.table_index]
+            for column, source in zip(relation.columns, relation.sources, strict=True):
+                origins[column] = [table.get_column(source)]
+            continue
+        for column, sources in list_column_sources(relation):
+            items = (item for node in filter(None, sources) for item in origins.get(node, [node]))
+            origins[column] = list({id(item): item for item in items}.values())
+    return origins
+
+
+def _list_tests(aggregation: Aggregation, relations: Sequence[Relation]) -> Iterator[_Test]:
+    """Yield each test and declared key, with every operand that may be its subject."""
+    for node in list_distinct_nodes(*list_expressions((aggregation, *relations))):
+        yield from _list_bounds(node)
+        match node:
+            case Operation("equal" | "not_equal" | "in", (subject, *options)):
+                yield from (_Test("equal", subject, (option,)) for option in options)
+                yield from (_Test("equal", option, (subject,)) for option in options[:1])
+            case Operation("like", (subject, pattern)):
+                yield _Test("like", subject, (pattern,))
+            case Call("strpos", (subject, text)):
+                yield _Test("contains", subject, (text,))
+            case Call(function, (subject, *arguments)) if function in _TEST_FUNCTIONS:
+                yield _Test(function, subject, tuple(arguments))
+            case Operation("and", parts):
+                bounds = {test[:2]: test.arguments for part in parts for test in _list_bounds(part)}
+                for (operator, subject), lower in bounds.items():
+                    if operator == "greater" and (upper := bounds.get(("less", subject))):
+                        yield _Test("between", subject, lower + upper)
+    for expression, key in zip(aggregation.keys, aggregation.table.keys, strict=True):
+        for value in key.values if key.type == TEXT else ():
+            yield _Test("equal", expression, (Constant(value, TEXT),))
+
+
+def _list_bounds(node: Expression) -> Iterator[_Test]:
+    if isinstance(node, Operation):
+        operator = node.operator.removesuffix("_equal")
+        if operator in _MIRRORED_OPERATORS:
+            first, second = node.arguments
+            yield _Test(operator, first, (second,))
+            yield _Test(_MIRRORED_OPERATORS[operator], second, (first,))
+
+
+class _TestChecker:
+    """Checks the tests of one aggregation. Each method may raise UndecidableError."""
+
+    def __init__(
+        self,
+        origins: dict[Expression, list[_Origin]],
+        parameters: ParameterTexts,
+        steps: StepCounter,
+    ) -> None:
+        self._origins = origins
+        self._parameters = parameters
+        self._steps = steps
+        self._values: dict[Expression, Sequence[Value]] = {}
+        self._sources: dict[object, _Source] = {}
+
+    def list_warnings(self, test: _Test) -> Iterator[str]:
+        """Check test for each value of its one parameter or constant column with several."""
+        self._steps.count_steps(1)
+        row_count = max(len(self._list_values(item)) for item in test.arguments)
+        variables = self._list_variables(*test.arguments)
+        if len(variables) > 1:
+            raise UndecidableError
+        for row_index in range(row_count):
+            arguments = [self._get_value(item, row_index) for item in test.arguments]
+            with contextlib.suppress(UndecidableError):
+                sources = self._list_sources(test.subject, variables, row_index)
+                if warning := self._find_warning(sources, test.operator, arguments):
+                    yield warning
+
+    def _list_variables(self, *nodes: Expression) -> set[Expression]:
+        leaves = (n for n in list_distinct_nodes(*nodes) if isinstance(n, Column | Parameter))
+        return {leaf for leaf in leaves if len(self._list_values(leaf)) > 1}
+
+    def _get_value(self, node: Expression, row_index: int) -> Value:
+        values = self._list_values(node)
+        return values[row_index if len(values) > 1 else 0]
+
+    def _list_values(self, node: _Origin) -> Sequence[Value]:
+        """Return the values of an expression that reads no stored column."""
+        if isinstance(node, SchemaColumn):
+            raise UndecidableError
+        if node not in self._values:
+            self._values[node] = ()
+            self._values[node] = self._compute_values(node)
+        if not self._values[node]:
+            raise UndecidableError
+        return self._values[node]
+
+    def _compute_values(self, node: Expression) -> Sequence[Value]:
+        if isinstance(node, Constant):
+            return [node.value]
+        if isinstance(node, Parameter):
+            return self._parameters.get(node.name, ())
+        if isinstance(node, Column):
+            # A number may be a count or a sum of its origins.
+            origins = self._origins.get(node, ()) if node.type == TEXT else ()
+            return list(dict.fromkeys(v for item in origins for v in self._list_values(item)))
+        if len(self._list_variables(node)) > 1:
+            return ()
+        row_count = max(len(self._list_values(item)) for item in node.arguments)
+        self._steps.count_steps(1000 + row_count)
+        arguments: list[Expression] = []
+        columns = {}
+        for index, item in enumerate(node.arguments):
+            values = self._list_values(item)
+            if len(values) > 1:
+                columns[f"argument_{index}"] = values
+                arguments.append(Column(f"argument_{index}", item.type))
+            else:
+                arguments.append(Constant(values[0], item.type))
+        return evaluate_expression(replace(node, arguments=tuple(arguments)), columns, {})
+
+    def _list_sources(
+        self, node: _Origin, variables: set[Expression], row_index: int
+    ) -> list[_Source]:
+        self._steps.count_steps(1)
+        branches: Sequence[_Origin]
+        match node:
+            case SchemaColumn(type="text"):
+                if id(node) not in self._sources:
+                    self._sources[id(node)] = _Source(build_column_automaton(node), node, node.name)
+                return [self._sources[id(node)]]
+            case Constant(value):
+                return [_Source(build_trie([] if value is None else [str(value)]))]
+            case Call(function, (text, *others)) if self._list_variables(*others) <= variables:
+                arguments = tuple(self._get_value(item, row_index) for item in others)
+                sources = self._list_sources(text, variables, row_index)
+                return [self._apply_function(item, function, arguments) for item in sources]
+            case Column() if self._origins.get(node):
+                branches = self._origins[node]
+            case Operation("coalesce"):
+                branches = node.arguments
+            case Operation("case"):
+                branches = (*node.arguments[1::2], node.arguments[-1])
+            case _:
+                raise UndecidableError
+        return [s for item in branches for s in self._list_sources(item, variables, row_index)]
+
+    def _apply_function(
+        self, source: _Source, function: str, arguments: tuple[Value, ...]
+    ) -> _Source:
+        key = (source.automaton, function, arguments)
+        if key not in self._sources:
+            transducer = build_transducer(function, arguments)
+            automaton = transform_texts(source.automaton, transducer, self._steps)
+            sql = f"{function}({', '.join([source.sql, *map(quote_value, arguments)])})"
+            self._sources[key] = _Source(automaton, source.column, sql)
+        return self._sources[key]
+
+    def _can_match(self, sources: list[_Source], operator: str, arguments: list[Value]) -> bool:
+        tests = [(operator, arguments)]
+        if operator == "between":
+            tests = [("greater", arguments[:1]), ("less", arguments[1:])]
+        automata = [build_test_automaton(*test) for test in tests]
+        self._steps.count_steps(sum(len(item.edges) for item in automata))
+        return any(has_common_text([item.automaton, *automata], self._steps) for item in sources)
+
+    def _find_warning(
+        self, sources: list[_Source], operator: str, arguments: list[Value]
+    ) -> str | None:
+        source, text = next((item for item in sources if item.column), None), arguments[0]
+        if not source or not source.column or not isinstance(text, str):
+            return None
+        column, hint = source.column, _find_syntax_hint(operator, text)
+        if not column.values and not column.pattern:
+            return hint and f"{source.sql} is compared with {quote_value(text)}. {hint}"
+        # A test for the empty text is a common precaution.
+        if not (text or column.values) or self._can_match(sources, operator, arguments):
+            return None
+        if column.values and not hint:
+            listed_values = ", ".join(map(quote_value, column.values[:_MAX_LISTED_VALUES]))
+            suffix = ", ..." if len(column.values) > _MAX_LISTED_VALUES else "."
+            owner = "Its values" if source.sql == column.name else f"The values of {column.name}"
+            hint = f"{owner} are {listed_values}{suffix}"
+        hint = hint or self._find_spelling_hint(sources, operator, arguments)
+        if not hint:
+            hint = f"Its codes have the pattern {quote_value(column.pattern)}"
+            hint += (
+                ", so only other text could match."
+                if column.import_rules.allows_other_text
+                else "."
+            )
+        return f"{source.sql} {_describe_failure(operator, arguments)}. {hint}"
+
+    def _find_spelling_hint(
+        self, sources: list[_Source], operator: str, arguments: list[Value]
+    ) -> str | None:
+        match = re.fullmatch(r"(\^?)([0-9A-Za-z.]+)([%$]?)", str(arguments[0]))
+        if not match or operator == "between":
+            return None
+        texts = [match[1] + spelling + match[3] for spelling in list_code_spellings(match[2])]
+        texts = [t for t in texts if self._can_match(sources, operator, [t, *arguments[1:]])]
+        return f"Import writes {quote_value(texts[0])}." if len(texts) == 1 else None
+
+
+def _find_syntax_hint(operator: str, text: str) -> str | None:
+    if re.fullmatch(r"[%^]?\$[a-z]\w*%?", text):
+        return "A parameter is written without quotes, as in LIKE $name || '%'."
+    if "like" not in operator and re.fullmatch(r"%?[0-9A-Za-z.]{3,}%", text):
+        return "Only LIKE reads % as a wildcard."
+    return None
+
+
+def _describe_failure(operator: str, arguments: Sequence[Value]) -> str:
+    template = {
+        "equal": "is never {}",
+        "less": "is never less than {}",
+        "greater": "is never greater than {}",
+        "between": "is never between {} and {}",
+        "starts_with": "never starts with {}",
+        "ends_with": "never ends with {}",
+        "contains": "never contains {}",
+    }.get(operator, "never matches {}")
+    return template.format(*map(quote_value, arguments))
