@@ -17,7 +17,7 @@ the time. Regular expressions are read by `re._parser`, which is private, so a t
 
 **Why a warning and no refusal.** `diagnosis_code` allows other text, so strictly even `$a` can be stored, and a request for
 data quality may look for such values. Counting all other text would have silenced `'$a'` and `'E11%'`. Counting none would
-warn of every ICD-9 code. So numeric codes count, and the message says that only other text could match. A column with
+warn of every ICD-9 code. So numeric codes count, as does equality with a word such as `unknown`, and the message says that only other text could match. A column with
 neither `values` nor `pattern` gets only the hints for a quoted parameter and for `%` outside `LIKE`.
 
 **Parameters.** Listed values are checked with the request. Values from a range are known only at the run, so `run submit`

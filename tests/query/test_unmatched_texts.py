@@ -52,7 +52,7 @@ def check_condition(condition, **sections):
         ("upper(trim(code)) = {}", "I214", "I21.4"),
         ("replace(code, '.', '') LIKE {}", "I21.4%", "I214%"),
         ("split_part(code, '.', 1) = {}", "I214", "I21"),
-        ("coalesce(code, 'none') = {}", "None", "I21"),
+        ("coalesce(code, '-') = {}", "I214", "unknown"),
         ("code BETWEEN 'I210' AND {}", "I219", "I22"),
         ("code >= {}", "i21", "I21"),
         ("regexp_matches(code, {})", "^I214|^I219", "^I214|^I22"),

@@ -262,8 +262,7 @@ class _TestChecker:
         column, hint = source.column, _find_syntax_hint(operator, text)
         if not column.values and not column.pattern:
             return hint and f"{source.sql} is compared with {quote_value(text)}. {hint}"
-        # A test for the empty text is a common precaution.
-        if not (text or column.values) or self._can_match(sources, operator, arguments):
+        if _is_placeholder(column, operator, text) or self._can_match(sources, operator, arguments):
             return None
         if column.values and not hint:
             listed_values = ", ".join(map(quote_value, column.values[:_MAX_LISTED_VALUES]))
@@ -289,6 +288,14 @@ class _TestChecker:
         texts = [match[1] + spelling + match[3] for spelling in list_code_spellings(match[2])]
         texts = [t for t in texts if self._can_match(sources, operator, [t, *arguments[1:]])]
         return f"Import writes {quote_value(texts[0])}." if len(texts) == 1 else None
+
+
+def _is_placeholder(column: SchemaColumn, operator: str, text: str) -> bool:
+    """Return whether the test is a usual one for a missing code, such as '' or 'unknown'."""
+    if column.values or operator != "equal":
+        return False
+    is_word = bool(re.fullmatch(r"[A-Za-z ]{3,}", text))
+    return not text or (is_word and column.import_rules.allows_other_text)
 
 
 def _find_syntax_hint(operator: str, text: str) -> str | None:
