@@ -102,6 +102,8 @@ class RunStatus(msgspec.Struct, frozen=True, array_like=True):
     may_resume: bool = False
     # The generations of the run's other closures.
     other_generations: list[Count] = []
+    # The publication that each delivered partial has read, or "" if that is not known.
+    publication_ids: list[str] = []
 
 
 class RunRow(msgspec.Struct, frozen=True, array_like=True):

@@ -106,6 +106,7 @@ class ResultReader:
                 closure=self._get_closure(run),
                 may_resume=run.phase == Phase.INTERRUPTED and run.may_resume,
                 other_generations=other_generations,
+                publication_ids=run.publication_ids or [""] * len(answers),
             )
 
         return LargeReply(len(run.signed) + sum(map(get_item_length, items)), build_status)
