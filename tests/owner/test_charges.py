@@ -7,7 +7,6 @@ from decimal import Decimal
 import pytest
 
 from riverbend.client.models import build_budget, build_spending
-from riverbend.owner.state import commands
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.owner_calls import SpendingRows
 from tests.owner.restore_harness import RestoreHarness
@@ -18,8 +17,8 @@ from tests.owner.unsigned_audit import check_audit
 RENYI_ORDERS = [1 + 0.004 * 1.1**index for index in range(220)]
 
 
-def create_harness(is_upgraded=True):
-    harness = RestoreHarness(is_upgraded)
+def create_harness():
+    harness = RestoreHarness()
     harness.owner.integrate(max_runs=10_000, sql=PATIENT_COUNT, collaborators=("a", "b"))
     return harness
 
@@ -57,81 +56,27 @@ def test_a_higher_zcdp_budget_reopens_no_cap_and_no_allowance(accountant):
     assert owner.hold("further") == "researcher_cap"
 
 
-def test_the_refund_of_a_settled_debit_buys_no_rho_under_a_lowered_budget():
-    harness = create_harness()
-    owner = harness.owner
-    owner.set_policy(escrow_allowance=0)
-    owner.hold("strict", 2 * UNIT)
-    harness.answer_claim("strict", Outcome.ACCEPTED)
+def test_a_refund_after_the_move_buys_no_rho_under_a_lowered_budget():
+    owner = create_harness().owner
+    owner.hold("refunded", 2 * UNIT)
     owner.set_policy(accountant="zcdp")
-    harness.answer_claim("strict", Outcome.REFUSED, is_unsent=True)
+    owner.answer_claims(Outcome.REFUSED, is_unsent=True)
     assert owner.set_policy(budget=2 * UNIT) is None
     assert compute_loss([("zcdp", 0.1)] * count_admitted_runs(owner)) <= 2
 
 
-@pytest.mark.parametrize("is_upgraded", [True, False], ids=["current", "stored by 0.2"])
-def test_voided_escrow_at_the_largest_amounts_leaves_a_state_that_opens(is_upgraded):
-    owner = create_harness(is_upgraded).owner
+def test_voided_escrow_at_the_largest_amounts_leaves_a_state_that_opens():
+    owner = create_harness().owner
     key = (owner.request_id, DATASET)
     requests = owner.state.governance.requests
     requests[key] = requests[key]._replace(epsilon=1900 * UNIT)
     owner.set_policy(budget=10**7 * UNIT, accountant="zcdp", escrow_allowance=10**9 * UNIT)
     for index in range(8):
-        expected = "budget_exhausted" if is_upgraded and index else "held"
+        expected = "budget_exhausted" if index else "held"
         assert owner.hold(f"run-{index}", 1900 * UNIT) == expected
         owner.answer_claims(Outcome.REFUSED)
-    owner = owner.copy()
-    owner.apply(commands.UpgradeRules)
     amount = build_budget(owner.copy().get_budget()).escrow_used
-    assert 10**7 < amount * (8 if is_upgraded else 1) < 10**8
-
-
-@pytest.mark.parametrize("accountant", ["basic", "zcdp"])
-def test_the_upgrade_keeps_the_amounts_and_refunds_a_held_debit(accountant):
-    owner = create_harness(is_upgraded=False).owner
-    owner.set_policy(accountant=accountant)
-    owner.hold("first", researcher="a")
-    owner.set_policy(accountant="zcdp")
-    owner.hold("second")
-    owner.answer_claims()
-    settled = read_spending(owner)
-    owner.hold("held")
-    before = read_spending(owner).budget
-    owner.apply(commands.UpgradeRules)
-    assert read_spending(owner).budget.spent == pytest.approx(before.spent, abs=Decimal("1e-9"))
-    request_id, owner = owner.request_id, owner.copy()
-    owner.request_id = request_id
-    owner.set_policy(budget=20 * UNIT)
-    owner.answer_claims(Outcome.REFUSED)
-    after = read_spending(owner)
-    assert after.by_researcher == pytest.approx(settled.by_researcher, abs=Decimal("1e-9"))
-    assert (after.budget.held, after.budget.spent) == (0, sum(after.by_researcher.values()))
-    check_audit(owner)
-
-
-def test_an_early_year_has_only_the_rho_that_the_true_year_left():
-    owner = create_harness().owner
-    owner.hold("basic", 5 * UNIT)
-    owner.apply(commands.OpenYear, 2028)
-    owner.set_policy(accountant="zcdp")
-    owner.clock_year = 2027
-    assert count_admitted_runs(owner) == 62
-
-
-def test_a_budget_raised_before_a_recovery_rescales_no_debit_of_release_0_2():
-    harness = create_harness(is_upgraded=False)
-    harness.owner.set_policy(accountant="zcdp")
-    backup = harness.owner.copy()
-    harness.owner.hold("run", UNIT)
-    expected = read_spending(harness.owner).by_researcher
-    harness.run_session()
-    harness.restore_hospital(backup)
-    harness.owner.apply(commands.UpgradeRules)
-    harness.owner.set_policy(budget=40 * UNIT)
-    harness.run_session()
-    spending = read_spending(harness.owner)
-    assert (spending.budget.limit, spending.by_researcher) == (40, expected)
-    check_audit(harness.owner)
+    assert 10**7 < amount * 8 < 10**8
 
 
 @pytest.mark.parametrize("seed", range(60))
@@ -152,10 +97,10 @@ def test_random_histories_agree_with_a_model_of_the_privacy_loss(seed):
         elif outbox and rng.random() < 0.5:
             entry = rng.choice(outbox).entry
             outcome, is_unsent = rng.choice([Outcome.ACCEPTED, Outcome.REFUSED]), rng.random() < 0.7
-            harness.answer_claim(entry.run_id, outcome, is_unsent=is_unsent)
-            if owner.state.debits.find_state(entry.run_id) == "voided":
+            owner.answer_claims(outcome, is_unsent, entry.run_id)
+            if outcome == Outcome.REFUSED:
                 debit = debits.pop(entry.run_id)
-                reserved += [debit] if entry.is_escrow and not is_unsent else []
+                reserved += [] if is_unsent else [debit]
         else:
             epsilon, name = rng.choice([0.1, 0.25, 0.5, 1, 2]), rng.choice("ab")
             result = owner.hold(str(step), int(epsilon * UNIT), researcher=name)

@@ -5,22 +5,25 @@ import contextlib
 import math
 from types import SimpleNamespace
 
+import pytest
+from msgspec.structs import replace
+
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
-from riverbend.owner.state.commands import Candidate, Hold, OwnerCommand, RaiseSlot, RunTerms
+from riverbend.owner.state.commands import OwnerCommand, RaiseSlot
 from riverbend.protocol.encoding import decode_union, encode
-from riverbend.protocol.hub_calls import Outcome
 from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
 
 
 @contextlib.asynccontextmanager
-async def submit_holds(hold_count, epsilon, parameters):
+async def submit_holds(hold_count, epsilon, parameters, escrow_allowance=None):
     """Yield the state, the queue, the futures of the holds, and the list of committed batches.
 
     The futures are in the order of the runs' submission, and the holds arrive in reverse order.
     """
     owner, batches = OwnerHarness(), []
     owner.integrate()
+    owner.set_policy(escrow_allowance=escrow_allowance)
 
     def propose(command):
         batches.append(decode_union(command, OwnerCommand))
@@ -29,11 +32,11 @@ async def submit_holds(hold_count, epsilon, parameters):
         return result
 
     queue = DebitQueue(owner.state, SimpleNamespace(propose=propose), Sender(witness=None))
+    queue.start_session(owner.state.session_id)
     queue.can_report = lambda: True
     task, results = asyncio.create_task(queue.commit_batches()), []
     for index in reversed(range(hold_count)):
-        terms = RunTerms(str(index), owner.request_id, DATASET, "rika", epsilon)
-        hold = Hold(0, terms, parameters, "a", Candidate("1", b"value", b"hash", b"partial"))
+        hold = replace(owner.build_hold(str(index), epsilon), parameters=parameters)
         results.insert(0, queue.submit_hold(hold, submitted_at=index, deadline=math.inf))
     yield owner.state, queue, results, batches
     task.cancel()
@@ -44,13 +47,25 @@ def test_verdicts_share_an_entry_with_the_holds_that_they_make_room_for():
         async with submit_holds(8, UNIT // 4, {}) as (state, queue, results, batches):
             await asyncio.wait(results, return_when=asyncio.FIRST_COMPLETED)
             assert [result.done() for result in results] == [True] * 4 + [False] * 4
-            verdicts = [(position, Outcome.ACCEPTED, True) for position in state.debits.outbox]
-            queue.add_verdicts(verdicts, 0, fence=0, is_urgent=False)
+            verdicts = dict.fromkeys(state.debits.outbox, True)
+            queue.add_verdicts(verdicts, 0, is_urgent=False)
             queue.resume_work()
             assert await asyncio.gather(*results) == ["held"] * 8
-            sizes = [(len(batch.settle.outcomes), len(batch.holds)) for batch in batches]
+            sizes = [(len(batch.settle.verdicts), len(batch.holds)) for batch in batches]
             assert sizes == [(0, 4), (4, 4)]
-            assert all(debit.entry.is_escrow for debit in state.debits.outbox.values())
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize(("escrow_allowance", "epsilon"), [(0, 1), (None, 3 * UNIT)])
+def test_a_run_beyond_the_window_is_held_alone(escrow_allowance, epsilon):
+    async def check():
+        async with submit_holds(3, epsilon, {}, escrow_allowance) as (state, queue, results, _):
+            for result in results:
+                assert await result == "held"
+                assert len(state.debits.outbox) == 1
+                queue.add_verdicts(dict.fromkeys(state.debits.outbox, True), 0, is_urgent=False)
+                queue.resume_work()
 
     asyncio.run(check())
 

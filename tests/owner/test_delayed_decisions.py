@@ -9,12 +9,19 @@ from riverbend.node.store import StoreRevocations
 from riverbend.owner.state import commands
 from riverbend.protocol.documents import DecisionDocument
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.ledger import DatasetEntry
 from riverbend.protocol.owner_calls import Decide
-from riverbend.protocol.schema import load_default_schema
 from riverbend.transport.identity import RevocationList
 from tests.deploy.waiting import wait_until
-from tests.owner.state_harness import DATA_OWNER, DATASET, UNIT, OwnerHarness, wrap_document
+from tests.owner.state_harness import (
+    DATA_OWNER,
+    DATASET,
+    UNIT,
+    OwnerHarness,
+    build_identity,
+    wrap_document,
+)
+
+CALLER = build_identity(*DATA_OWNER, serial_number="serial")
 
 
 @pytest.fixture
@@ -24,7 +31,7 @@ def owner():
 
 def build_approval(dataset=DATASET):
     decision = DecisionDocument(request_id="request", dataset=dataset, kind="approve")
-    return (commands.Decide, *DATA_OWNER, wrap_document(decision), os.urandom(16), "serial")
+    return (commands.Decide, CALLER, os.urandom(32), wrap_document(decision))
 
 
 def test_a_refused_approval_stays_refused_after_its_author_is_listed_again(owner):
@@ -41,8 +48,7 @@ def test_a_refused_approval_stays_refused_after_its_author_is_listed_again(owner
 def test_a_refused_approval_stays_refused_after_its_dataset_is_imported(owner):
     approval = build_approval("hospital-01/labs")
     assert isinstance(owner.apply(*approval), NotFoundError)
-    entry = DatasetEntry("op", "hospital-01/labs", "a", load_default_schema())
-    assert owner.apply(commands.PublishDataset, owner.start_change(), entry, UNIT) is None
+    assert owner.publish_dataset("a", UNIT, "hospital-01/labs") is None
     assert isinstance(owner.apply(*approval), NotFoundError)
 
 
@@ -56,7 +62,7 @@ def test_a_committed_approval_is_not_refused_after_its_author_is_removed(owner):
 def test_a_delayed_call_of_a_revoked_certificate_is_refused(owner):
     nonce = owner.start_change()
     owner.state.apply(1, encode(StoreRevocations(RevocationList(1, frozenset(["serial"]), b"pem"))))
-    change = (commands.SetPolicy, nonce, *DATA_OWNER, DATASET, {"budget": 1}, True, None, "serial")
+    change = (commands.SetPolicy, CALLER, nonce, DATASET, {"budget": 1})
     position = owner.state.ledger.position
     for command in (build_approval(), change):
         assert isinstance(owner.apply(*command), PermissionDeniedError)

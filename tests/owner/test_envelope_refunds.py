@@ -1,190 +1,169 @@
-"""Which refused envelopes cost nothing, and which runs a possibly restored ledger declines."""
+"""What becomes of a debit: no charge on a guess, no refund of a sent envelope, one value."""
+
+import hashlib
 
 import pytest
 
-from riverbend import ConflictError, UnavailableError
+from riverbend import ConflictError
+from riverbend.node.store import StoreRevocations
 from riverbend.owner.state import commands
-from riverbend.protocol.encoding import encode
-from riverbend.protocol.hub_calls import Outcome
-from riverbend.protocol.ledger import EarlierRunsEntry
-from riverbend.protocol.owner_calls import ListDebits
-from tests.owner.state_harness import DATASET, SENDER, UNIT, OwnerHarness
-from tests.owner.test_restored_changes import list_records, recover_ledger
+from riverbend.protocol.closures import ClosureDocument, RunRecord
+from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.hub_calls import Answer, Outcome
+from riverbend.transport.identity import RevocationList
+from tests.owner.state_harness import DATASET, SENDER, UNIT, OwnerHarness, build_run, wrap_document
+from tests.owner.unsigned_audit import check_audit
+
+DEBIT_OUTCOMES = {"held": None, "settled": Outcome.ACCEPTED, "reserved": Outcome.INTERRUPTED}
 
 
 @pytest.fixture
 def owner():
     harness = OwnerHarness()
     harness.integrate()
-    harness.state.apply(1, encode(commands.PrepareSession(bytes(32))))
     return harness
 
 
-def list_records_without_voids(owner, position):
-    """Return the records as the receipts of releases 0.1 and 0.2 have them."""
-    return [row for row in list_records(owner, position) if b"SettlementEntry" not in row[1]]
+def hold_debit(owner, state="held", run_id="run", run=None):
+    """Bring a new debit of UNIT into state, and return its position."""
+    assert owner.hold(run_id, UNIT, run=run) == "held"
+    position = owner.state.ledger.position
+    if DEBIT_OUTCOMES[state]:
+        owner.answer_claims(DEBIT_OUTCOMES[state])
+    return position
 
 
-def hold_debit(owner):
-    assert owner.hold("run", UNIT) == "held"
-    return owner.state.ledger.position
+def get_totals(owner):
+    budget = owner.get_budget()
+    return budget.spent, budget.held, budget.reserved
 
 
-def test_only_the_sender_gets_the_allowance_back_and_only_once(owner):
+def test_only_the_sender_gets_the_reserve_back_and_only_once(owner):
     position = hold_debit(owner)
-    owner.apply(commands.Settle, [], 0, [(position, SENDER)])
-    assert owner.get_budget().escrow_held == UNIT
-    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, [(position, b"other")])
-    assert owner.get_budget().escrow_voided == UNIT
+    owner.settle(unsent_envelopes=[(position, SENDER)])
+    assert get_totals(owner) == (UNIT, UNIT, 0)
+    owner.settle(verdicts={position: False}, unsent_envelopes=[(position, b"other")])
+    assert get_totals(owner) == (0, 0, UNIT)
     restarted = owner.copy()
     for _ in range(2):
-        restarted.apply(commands.Settle, [], 0, [(position, SENDER)])
-        assert (restarted.get_budget().escrow_voided, restarted.get_budget().spent) == (0, 0)
+        restarted.settle(unsent_envelopes=[(position, SENDER)] * 2)
+        assert get_totals(restarted) == (0, 0, 0)
+    check_audit(restarted)
 
 
-def test_an_envelope_that_another_leader_took_over_counts_as_sent(owner):
-    position = hold_debit(owner)
-    owner.answer_claims(Outcome.OPEN)
-    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, [(position, SENDER)])
-    assert owner.get_budget().escrow_voided == UNIT
+@pytest.mark.parametrize("state", DEBIT_OUTCOMES)
+def test_an_envelope_that_another_leader_took_over_counts_as_sent(owner, state):
+    hold_debit(owner, state)
+    assert owner.resume("run", b"other") == "held"
+    owner.answer_claims(Outcome.REFUSED, is_unsent=True)
+    assert get_totals(owner) == ((UNIT, 0, 0) if state == "settled" else (0, 0, UNIT))
 
 
-@pytest.mark.parametrize("is_strict", [False, True])
-def test_an_envelope_that_a_lost_history_may_have_sent_counts_as_sent(is_strict):
-    owner = OwnerHarness(is_upgraded=True)
-    owner.integrate()
-    owner.set_policy(escrow_allowance=0 if is_strict else None)
-    position = hold_debit(owner)
-    if is_strict:
-        owner.answer_claims()
-    owner.apply(commands.ConfirmLedger, owner.epoch + 1, EarlierRunsEntry([], []), position)
-    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, [(position, SENDER)])
-    budget = owner.get_budget()
-    assert (budget.spent if is_strict else budget.escrow_voided) == UNIT
+def test_an_envelope_that_its_own_sender_resumed_is_still_refunded(owner):
+    hold_debit(owner)
+    assert owner.resume("run") == "held"
+    owner.answer_claims(Outcome.REFUSED, is_unsent=True)
+    assert get_totals(owner) == (0, 0, 0)
 
 
-def test_a_refused_strict_delivery_is_refunded_only_if_it_never_left(owner):
-    owner.set_policy(escrow_allowance=0)
-    position = hold_debit(owner)
+@pytest.mark.parametrize("state", ["held", "reserved"])
+def test_an_envelope_that_a_lost_history_may_have_sent_counts_as_sent(owner, state):
+    position = hold_debit(owner, state)
+    owner.state.begin_epoch(is_history_lost=False)
+    owner = owner.copy()
+    owner.start_session()
+    owner.settle(verdicts={position: False}, unsent_envelopes=[(position, SENDER)])
+    assert get_totals(owner) == (0, 0, UNIT)
+
+
+def test_the_replies_to_an_earlier_session_are_ignored(owner):
+    position, session_id = hold_debit(owner), owner.state.session_id
+    owner.start_session()
+    assert isinstance(owner.apply(commands.Settle, session_id, [(position, False)]), ConflictError)
+    assert owner.get_debit_state("run") == "held"
+
+
+@pytest.mark.parametrize("state", DEBIT_OUTCOMES)
+def test_a_resumed_run_gets_the_stored_partial_under_the_same_debit(owner, state):
+    owner.set_policy(budget=UNIT)
+    hold_debit(owner, state)
+    assert owner.resume("run", b"other", partial=b"second") == "held"
+    owner = owner.copy()
+    assert owner.list_envelopes(b"other") == {"run": b"p"}
     owner.answer_claims()
-    owner.answer_claims(Outcome.REFUSED)
-    assert owner.get_budget().spent == UNIT
-    owner.apply(commands.Settle, [], 0, [(position, SENDER)])
-    budget = owner.get_budget()
-    assert (budget.spent, budget.held, budget.escrow_voided) == (0, 0, 0)
+    assert get_totals(owner) == (UNIT, 0, 0)
+    assert (owner.list_debits(), owner.list_claims()) == ([("run", "settled", b"plaintext-p")], {})
+    check_audit(owner)
 
 
-@pytest.mark.parametrize("outcome", ["delivered", "sent", "unsent"])
-def test_a_strict_debit_shows_its_value_only_once_it_cannot_be_refunded(owner, outcome):
-    def read_values():
-        [(_, plaintext)] = owner.state.debits.read_ledger(position, position + 10)[:1]
-        [row] = owner.state.debits.list_debits(ListDebits(DATASET, None, None, 0, 10))
-        assert row.plaintext == plaintext
-        return plaintext
-
-    owner.set_policy(escrow_allowance=0)
-    position = hold_debit(owner)
-    owner.answer_claims()
-    assert (read_values(), owner.state.debits.list_withheld_run_ids()) == (None, ["run"])
-    if outcome == "delivered":
-        owner.answer_claims()
-    else:
-        owner.answer_claims(Outcome.REFUSED)
-        owner.apply(commands.Settle, [], 0, [], None, [(position, b"other")])
-        assert (read_values(), owner.state.debits.list_withheld_run_ids()) == (None, ["run"])
-        if outcome == "sent":
-            owner.apply(commands.Settle, [], 0, [], None, [(position, SENDER)])
-    owner.apply(commands.Settle, [], 0, [(position, SENDER)])
-    assert not owner.state.debits.list_withheld_run_ids()
-    expected = ("voided", False) if outcome == "unsent" else ("settled", True)
-    assert (owner.state.debits.find_state("run"), bool(read_values())) == expected
+def test_a_refunded_partial_is_never_sent(owner):
+    hold_debit(owner)
+    owner.answer_claims(Outcome.REFUSED, is_unsent=True)
+    assert owner.resume("run", partial=b"p") == "already_answered"
+    assert owner.list_claims() == {}
+    assert not owner.state.release.build_run_record(owner.state.debits.find_debit("run")).partials
 
 
-def test_no_page_of_an_export_lacks_the_values_that_a_later_refund_erased(owner):
-    owner.set_policy(escrow_allowance=0)
-    position = hold_debit(owner)
-    owner.answer_claims()
-    head_position = owner.state.ledger.position
-    owner.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, [(position, SENDER)])
-    with pytest.raises(ConflictError, match="repeat the export"):
-        owner.state.debits.read_ledger(1, head_position)
-    assert len(owner.state.debits.read_ledger(1, head_position + 1)) == head_position + 1
+@pytest.mark.parametrize("state", DEBIT_OUTCOMES)
+def test_a_revoked_partial_is_never_sent(owner, state):
+    hold_debit(owner, state)
+    assert owner.resume("run") == "held"
+    owner.decide(owner.request_id, "revoke")
+    assert list(owner.list_claims().values()) == [Answer("run", "revoked")]
+    assert owner.resume("run") == "revoked"
 
 
-def test_an_earlier_run_stays_bound_to_its_inputs_after_a_further_restore(owner):
-    restored, position = owner.copy(), owner.state.ledger.position
-    restored.request_id = owner.request_id
-    owner.apply(commands.ConfirmLedger, 1, EarlierRunsEntry(["run"], ["inputs"]), position)
-    records = [record for _, record in owner.state.ledger.list_reported_records(position, 100)]
-    restored.apply(commands.RecoverRecords, records)
-    restored.apply(commands.ConfirmLedger, 1, EarlierRunsEntry(["run"], ["new"]), position)
-    restored.inputs_id = "new"
-    assert [restored.hold("run"), restored.hold("later")] == ["restored", "held"]
-    restored.inputs_id = "inputs"
-    assert restored.hold("run") == "held"
+def test_a_resumed_run_must_be_the_debited_one_and_have_an_unrevoked_signer(owner):
+    hold_debit(owner, "reserved")
+    assert owner.resume("run", run=build_run("other question")) == "already_answered"
+    owner.apply_command(StoreRevocations(RevocationList(1, frozenset(["1"]), b"pem")))
+    assert owner.resume("run") == "invalid_run"
+    assert owner.list_claims() == {}
 
 
-@pytest.mark.parametrize(("is_upgraded", "expected"), [(False, "restored"), (True, "")])
-def test_only_release_0_2_may_have_sent_another_value_of_an_unreceipted_debit(
-    is_upgraded, expected
-):
-    owner = OwnerHarness(is_upgraded=is_upgraded)
-    owner.integrate()
-    position = hold_debit(owner)
-    owner.apply(commands.UpgradeRules)
-    owner.apply(commands.ConfirmLedger, 1, EarlierRunsEntry(["run"], ["other"]), position - 1)
-    assert owner.list_claims()[position].decline_reason == expected
+@pytest.mark.parametrize("state", DEBIT_OUTCOMES)
+def test_only_a_settled_partial_is_returned_to_the_hub(owner, state):
+    hold_debit(owner, state)
+    record = owner.state.release.build_run_record(owner.state.debits.find_debit("run"))
+    assert (record.run, record.partials) == (build_run("run"), [b"p"] * (state == "settled"))
 
 
-def test_recovered_debits_that_were_voided_exhaust_no_budget(owner):
-    owner.set_policy(escrow_allowance=0)
-    restored, position = owner.copy(), owner.state.ledger.position
-    restored.request_id = owner.request_id
-    for index in range(3):
-        assert owner.hold(f"run-{index}", 4 * UNIT) == "held"
-        owner.answer_claims(Outcome.REFUSED)
-    records = [record for _, record in list_records_without_voids(owner, position)]
-    restored.apply(commands.RecoverRecords, records)
-    assert not restored.state.restoration.are_budgets_current(epoch=0)
-    assert restored.hold("new") == "not_ready"
-    nonce = restored.start_change()
-    assert isinstance(restored.set_policy(nonce, request_cap=None), UnavailableError)
-    restored.answer_claims(Outcome.REFUSED)
-    assert restored.state.restoration.are_budgets_current(epoch=0)
-    assert (restored.get_budget().spent, restored.hold("new")) == (0, "held")
-    assert restored.set_policy(nonce, request_cap=None) is None
-
-
-def test_a_voided_debit_from_the_backup_shows_no_total_above_the_cap(owner):
-    owner.set_policy(budget=6 * UNIT, escrow_allowance=0)
-    assert owner.hold("voided", 4 * UNIT) == "held"
-    restored, position = owner.copy(), owner.state.ledger.position
-    owner.answer_claims(Outcome.REFUSED)
-    assert owner.hold("open", 4 * UNIT) == "held"
-    recover_ledger(restored, list_records_without_voids(owner, position), position)
-    debit = list(restored.state.debits.outbox.values())[-1]
-    command = commands.RestorePartial(debit.position, debit.entry.commitment, b"partial")
-    restored.state.apply(1, encode(command))
-    assert not restored.state.debits.has_valueless_debit()
-    assert not restored.state.restoration.are_budgets_current(epoch=0)
-    restored.apply(commands.Settle, [(position, Outcome.REFUSED, True)], 0, [])
-    assert restored.state.restoration.are_budgets_current(epoch=0)
-
-
-def test_a_recovery_counts_a_voided_envelope_once(owner):
-    owner.apply(commands.ConfirmLedger, 1, EarlierRunsEntry([], []), 0)
-    restored, position = owner.copy(), owner.state.ledger.position
-    owner.hold("run", UNIT // 2)
-    recover_ledger(restored, list_records(owner, position), position)
-    restored.answer_claims(Outcome.REFUSED)
-    assert restored.get_budget().escrow_voided == UNIT // 2
-
-
-def test_a_refund_from_the_backup_does_not_reduce_the_reserve(owner):
-    position = hold_debit(owner)
-    owner.answer_claims(Outcome.REFUSED)
-    restored, resume_position = owner.copy(), owner.state.ledger.position
-    owner.hold("later")
-    recover_ledger(restored, list_records(owner, resume_position), resume_position)
-    restored.apply(commands.Settle, [], 0, [(position, SENDER)])
-    assert restored.get_budget().escrow_voided == UNIT
+@pytest.mark.parametrize("state", DEBIT_OUTCOMES)
+@pytest.mark.parametrize(
+    ("answers", "expected"),
+    [
+        ([("delivered", b"hash-p")], "settled"),
+        ([("deadline", b"")], "reserved"),
+        ([("delivered", b"hash-other")], "reserved"),
+        ([("delivered", b"hash-p"), ("deadline", b"")], "settled"),
+        ([("deadline", b""), ("delivered", b"hash-p"), ("deadline", b"")], "settled"),
+    ],
+)
+def test_a_debit_is_charged_exactly_if_a_closure_lists_it(owner, state, answers, expected):
+    document = RunDocument(
+        researcher="rika",
+        request_id=owner.request_id,
+        idempotency_key="key",
+        parameters={},
+        datasets=(DATASET,),
+        epsilon=UNIT,
+        deadline_milliseconds=1,
+        partial_key=bytes(32),
+    )
+    run, run_id = wrap_document(document), document.compute_id()
+    hold_debit(owner, state, run_id, run)
+    for answer, commitment in answers:
+        closure = ClosureDocument(
+            run_id=run_id,
+            generation=len(answer),
+            run_digest=hashlib.sha256(run.payload).digest(),
+            admitted_at=0,
+            is_resumed=False,
+            answers=[answer],
+            commitments=[commitment],
+            publication_ids=[""],
+        )
+        owner.settle(run_records={run_id: RunRecord(run, wrap_document(closure))})
+    assert get_totals(owner) == ((UNIT, 0, 0) if expected == "settled" else (0, 0, UNIT))
+    assert owner.state.debits.run_records.list_incomplete_ids(0) == []
+    check_audit(owner)

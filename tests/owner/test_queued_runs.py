@@ -1,7 +1,6 @@
 """Runs that are queued or padded while their request, snapshot or leader changes."""
 
 import asyncio
-import sqlite3
 import time
 from types import SimpleNamespace
 from unittest import mock
@@ -11,10 +10,10 @@ import pytest
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.state.commands import RaiseSlot
-from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import UnavailableError
 from tests.deploy.waiting import wait_until
+from tests.owner.state_harness import OwnerHarness
 from tests.owner.test_padded_runs import DATASET, HOSPITAL, PAIR_SQL
 from tests.owner.test_worker_shares import SORTED_PAIRS_SECONDS
 
@@ -99,8 +98,7 @@ def test_run_that_waits_for_a_deleted_snapshot_is_returned_to_its_caller():
 
 
 def test_stored_slot_of_an_earlier_release_starts_again_and_keeps_its_overrun_count():
-    state = OwnerState()
-    state.open(sqlite3.connect(":memory:"))
+    state = OwnerHarness.create_empty().state
     state.slots.raise_slot(YEAR, RaiseSlot(0, DATASET, CODE_DIGEST, 1000 * 10**6))
 
     async def compute_partial():

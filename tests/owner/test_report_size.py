@@ -3,19 +3,17 @@
 from msgspec.structs import replace
 
 from riverbend.owner.leader.receipts import ReceiptBuilder
-from riverbend.owner.state import commands
 from riverbend.protocol.encoding import encode
 from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
 
 
 def test_a_new_session_divides_the_schemas_among_reports():
     owner = OwnerHarness()
-    entry = owner.state.governance.datasets[DATASET]
-    entry = replace(entry, schema=replace(entry.schema, columns=entry.schema.columns * 100))
+    schema = owner.state.governance.datasets[DATASET].schema
+    schema = replace(schema, columns=schema.columns * 100)
     for index in range(40):
-        copy = replace(entry, dataset=f"hospital-01/table-{index}")
-        assert owner.apply(commands.PublishDataset, owner.start_change(), copy, UNIT) is None
-    builder = ReceiptBuilder(owner.state, None, owner.state.ledger.position, [])
+        assert owner.publish_dataset("a", UNIT, f"hospital-01/table-{index}", schema) is None
+    builder = ReceiptBuilder(owner.state, None, owner.state.ledger.position)
     reports = []
     while (report := builder.build_report(session=1, number=1)).schemas:
         reports.append(report)

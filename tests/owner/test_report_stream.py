@@ -12,7 +12,7 @@ from riverbend.owner.leader.delivery_time import DeliveryTimer
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.protocol.hub_calls import Report
 from riverbend.system.errors import OverloadedError
-from tests.owner.state_harness import UNIT, OwnerHarness
+from tests.owner.state_harness import SENDER, UNIT, OwnerHarness
 
 
 class ScriptedHub:
@@ -46,13 +46,11 @@ async def open_stream(window_size):
     link = HubLink(hub)
     link.window_size, link.get_time = window_size, lambda: hub.now
     link.tasks = SimpleNamespace(create_task=asyncio.create_task)
-    state = SimpleNamespace(debits=SimpleNamespace(outbox={}), outcome_fence=0)
+    state = mock.Mock(debits=SimpleNamespace(outbox={}))
     needs_report = asyncio.Event()
     queue = mock.Mock(needs_report=needs_report, resume_work=needs_report.set)
-    receipts = mock.Mock(position=0, is_awaited=False)
-    receipts.build_report = lambda session, number: Report(
-        session, number=number, verdicts={"run": True}
-    )
+    receipts = mock.Mock(position=0, is_awaited=False, is_behind=lambda: False)
+    receipts.build_report = lambda session, number, _: Report(session, number, budgets=["any"])
     with mock.patch.object(reports, "_RETRY_SECONDS", 3600):
         stream = reports.ReportStream(state, link, 1, queue, receipts)
         task = asyncio.create_task(stream.send_reports())
@@ -99,10 +97,10 @@ def test_no_envelope_overtakes_one_that_waits_for_the_window():
         assert owner.hold(run_id, epsilon) == "held"
     link = mock.Mock(get_time=lambda: 0.0)
     queue = mock.Mock(verdicts={})
+    queue.sender.id = SENDER
     queue.sender.may_have_left.return_value = False
     position = owner.state.ledger.position
     stream = reports.ReportStream(owner.state, link, 1, queue, mock.Mock(position=position))
-    stream._receipted_position = position
     claims, _ = stream._build_claims()
     assert [claim.run_id for claim in claims.values()] == ["first"]
 

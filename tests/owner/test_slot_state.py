@@ -1,21 +1,19 @@
 """Slots in the replicated state."""
 
-import sqlite3
-
 from riverbend.owner.state.commands import OpenYear, RaiseSlot
-from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.encoding import encode
+from tests.owner.state_harness import OwnerHarness
 
 
 def test_slot_only_rises_survives_a_restart_and_ends_with_its_year():
-    database, state = sqlite3.connect(":memory:"), OwnerState()
-    state.open(database)
+    owner = OwnerHarness.create_empty()
+    owner.start_session()
+    state = owner.state
     state.apply(1, encode(OpenYear(0, 2030)))
     position = state.ledger.position
     for microseconds in (8000, 4000):
         state.apply(2, encode(RaiseSlot(0, "h/visits", b"code", microseconds)))
-    state = OwnerState()
-    state.open(database)
+    state = owner.copy().state
     assert state.ledger.position == position
     assert state.slots.get_slot(2030, "h/visits", b"code") == (0.008, 2)
     assert state.slots.get_slot(2030, "h/visits", b"other") == (0, 0)

@@ -8,7 +8,6 @@ from riverbend import ConflictError, InvalidRequestError
 from riverbend.audit.export import export_ledger
 from riverbend.audit.verify import verify_export
 from riverbend.client.models import build_budget
-from riverbend.owner.state import commands
 from riverbend.protocol.hub_calls import Outcome
 from tests.deploy.waiting import wait_until
 from tests.owner.state_harness import DATA_OWNER, DATASET, UNIT, OwnerHarness
@@ -72,34 +71,13 @@ def test_a_refund_buys_no_rho_under_a_lowered_budget(owner, budget, expected):
 def test_the_next_year_has_the_whole_cap(owner):
     owner.hold("basic", 5 * UNIT)
     owner.set_policy(accountant="zcdp")
-    owner.apply(commands.OpenYear, 2028)
+    owner.open_next_year()
     assert count_admitted_runs(owner) == 218
 
 
 def test_a_spent_budget_cannot_move(owner):
     owner.hold("basic", 5 * UNIT)
     assert isinstance(owner.set_policy(accountant="zcdp", budget=5 * UNIT), ConflictError)
-
-
-def test_a_version_1_command_is_refused_again_when_it_is_replayed(owner):
-    owner.hold("basic", UNIT)
-    fields = (owner.start_change(), *DATA_OWNER, DATASET, {"accountant": "zcdp"})
-    assert isinstance(owner.apply(commands.SetPolicy, *fields), ConflictError)
-
-
-@pytest.mark.parametrize("is_move_receipted", [True, False])
-def test_a_restore_never_enlarges_the_cap_of_a_move(owner, is_move_receipted):
-    owner.hold("first", UNIT)
-    restored, position = owner.copy(), owner.state.ledger.position
-    owner.hold("second", 4 * UNIT)
-    if is_move_receipted:
-        owner.set_policy(accountant="zcdp")
-        owner.hold("third")
-    restored.set_policy(accountant="zcdp")
-    records = [record for _, record in owner.state.ledger.list_reported_records(position, 100)]
-    restored.apply(commands.RecoverRecords, records)
-    expected, budget = owner.get_budget(), restored.get_budget()
-    assert (budget.policy, budget.spent) == (expected.policy, expected.spent)
 
 
 def test_a_cluster_moves_and_its_ledger_verifies(create_cluster, tmp_path):

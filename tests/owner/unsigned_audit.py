@@ -3,9 +3,8 @@
 from types import SimpleNamespace
 from unittest import mock
 
-from msgspec.structs import replace
-
 from riverbend.audit import rules
+from riverbend.owner.state import listings
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.ledger import LedgerRecord
@@ -18,21 +17,16 @@ def check_audit(owner):
     values = [0] * decode(payload, RequestDocument).release.value_count
     # Whoever a record names has signed it, with the key that the ledger lists.
     signer = SimpleNamespace(name="", public_key=mock.ANY, group="hospital-01")
-    replay = rules.LedgerRules(SimpleNamespace(verify=lambda *_: signer), signer.group)
+    ranges = listings.summarize_chain(owner.state).adopted_ranges
+    replay = rules.LedgerRules(SimpleNamespace(verify=lambda *_: signer), signer.group, ranges)
     with mock.patch.multiple(
         rules,
         read_values=lambda *_: values,
         verify_integration=lambda _, entry: decode(entry.request.payload, RequestDocument),
     ):
-        for encoded, plaintext in owner.state.debits.read_ledger(1, 2**62):
+        for encoded, plaintext in listings.iterate_ledger(owner.state, 1, 2**62):
             record = decode(encoded, LedgerRecord)
-            signer.name = getattr(record.entry, "data_owner", "")
+            signer.name = getattr(record.get_content(), "data_owner", "")
             replay.check_record(record, plaintext)
-    assert replay.find_missing_values(owner.state.debits.list_withheld_run_ids()) is None
-    for key, budget in replay.budgets.items():
-        expected = owner.state.budgets.get_budget(*key)
-        if not owner.state.ledger.is_upgraded:
-            # Only the upgrade's record states the allowance that a recovery has forfeited.
-            assert budget.escrow_voided <= expected.escrow_voided
-            budget = replace(budget, escrow_voided=expected.escrow_voided)
-        assert budget == expected
+    for budget in replay.list_budgets():
+        assert budget == owner.state.budgets.get_budget(budget.dataset, budget.year)

@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Iterator
 
+from riverbend.audit.earlier_rules import EarlierRules
 from riverbend.audit.ledger_lines import read_record, write_record
 from riverbend.audit.lines import (
     MALFORMED_ERRORS,
@@ -18,8 +19,8 @@ from riverbend.audit.reports import LedgerReport
 from riverbend.audit.rules import LedgerRules, MissingValuesError
 from riverbend.client.models import build_budget, convert_time
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.ledger import GENESIS_HASH, compute_record_hash
-from riverbend.protocol.owner_calls import LedgerHeadDocument
+from riverbend.protocol.ledger import GENESIS_HASH, LedgerRecord, compute_record_hash
+from riverbend.protocol.owner_calls import ChainSummary, LedgerHeadDocument
 from riverbend.system.errors import RiverbendError
 
 NumberedLines = Iterator[tuple[int, str]]
@@ -31,12 +32,17 @@ class LedgerVerification:
     def __init__(self, codec: Codec, lines: NumberedLines) -> None:
         self._codec = codec
         self._lines = lines
-        self._position = 0
-        self._record_hash = GENESIS_HASH
-        # The line of each entry, by position. The head stands for position 0.
+        # The line of the head, and then of each entry.
         self._line_numbers: list[int] = []
         self._read_head()
-        self._rules = LedgerRules(codec.verifier, self._signer.group)
+        # An export of releases 0.1 to 0.3 has only their records.
+        last_position = self._head.position
+        self._chain = self._head.chain or ChainSummary(1, last_position + 1, last_position, [])
+        self._position = self._chain.first_position - 1
+        # Unknown if a restore has lost the records before a checkpoint.
+        self._record_hash = None if self._position else GENESIS_HASH
+        self._earlier_rules = EarlierRules(codec.verifier, self._signer.group)
+        self._rules = LedgerRules(codec.verifier, self._signer.group, self._chain.adopted_ranges)
 
     def _read_head(self) -> None:
         line_number = 1
@@ -82,12 +88,21 @@ class LedgerVerification:
                 "one was and every later hash was recomputed",
                 self._position,
             )
-        if missing := self._rules.find_missing_values(set(self._head.withheld_run_ids or ())):
+        if self._head.chain:
+            self._check_restatement()
+        elif missing := self._earlier_rules.find_missing_values(self._head.withheld_run_ids or ()):
             raise self._build_error(str(missing), missing.position)
         return self._build_report()
 
+    def _check_restatement(self) -> None:
+        """An upgrade must keep every debit and block of the records before its checkpoint."""
+        if omitted := self._earlier_rules.list_restrictions() - self._rules.list_restrictions():
+            cause = f"the upgrade has omitted the debit or block of {min(map(str, omitted))}"
+            raise self._build_error(cause, min(self._chain.start_position, self._position))
+
     def _build_error(self, cause: str, position: int) -> VerificationError:
-        return VerificationError(cause, self._line_numbers[position], position)
+        line_number = self._line_numbers[position - self._chain.first_position + 1]
+        return VerificationError(cause, line_number, position)
 
     def _verify_line(self, line_number: int, text: str) -> None:
         line = parse_line(text)
@@ -99,20 +114,29 @@ class LedgerVerification:
         require_condition(
             self._position < self._head.position, "the entry was added after the signed head"
         )
-        record, plaintext = read_record(self._codec, line)
+        record, plaintext = read_record(
+            self._codec, line, self._position + 1 < self._chain.start_position
+        )
         record_hash = compute_record_hash(encode(record))
         require_condition(
             line["hash"] == record_hash.hex(), "the entry was changed: it does not match its hash"
         )
         check_rendering(line, write_record(self._codec, record, record_hash, plaintext))
-        if record.previous_hash != self._record_hash:
+        if self._record_hash not in (None, record.previous_hash):
             require_condition(self._position, "the first entry does not start the chain")
             raise self._build_error(
                 "the entry was changed or replaced: its hash is not the previous_hash of "
                 f"position {record.position}",
                 self._position,
             )
-        self._rules.check_record(record, plaintext)
+        if isinstance(record, LedgerRecord):
+            is_start = record.position == max(
+                self._chain.start_position, self._chain.first_position
+            )
+            require_condition(record.starts_chain() == is_start, "the chain has no single start")
+            self._rules.check_record(record, plaintext)
+        else:
+            self._earlier_rules.check_record(record, plaintext)
         self._position, self._record_hash = record.position, record_hash
         self._line_numbers.append(line_number)
 
@@ -128,24 +152,36 @@ class LedgerVerification:
         return f"the entry was removed or renumbered: {finding}"
 
     def _build_report(self) -> LedgerReport:
-        rules = self._rules
+        rules = self._rules if self._head.chain else self._earlier_rules
+        counts = rules.count_events()
+        budgets = sorted(rules.list_budgets(), key=lambda budget: (budget.dataset, budget.year))
         return LedgerReport(
             hospital=self._signer.group,
             signed_by=self._signer.name,
             signed_at=convert_time(self._head.signed_at),
             entry_count=self._position,
-            head_hash=self._record_hash.hex(),
-            integration_count=rules.counts["integration"],
-            release_count=rules.counts["release"],
-            held_count=len(rules.held_debits),
-            voided_count=rules.counts["voided"],
-            recovered_count=rules.counts["recovered"],
+            head_hash=self._head.record_hash.hex(),
+            integration_count=counts["integration"],
+            release_count=counts["release"],
+            held_count=counts["held"],
+            voided_count=counts["voided"],
+            recovered_count=counts["recovered"],
             # A dataset that is published before the first year opens has its policy in year 0.
-            budgets=[build_budget(rules.budgets[key]) for key in sorted(rules.budgets) if key[1]],
-            notes=rules.list_notes()
-            + [
-                f"The strict debit of run {run_id} is settled, but the hub has not confirmed its "
-                "delivery. The hospital withholds its values, since it may yet be refunded."
-                for run_id in self._head.withheld_run_ids or ()
-            ],
+            budgets=[build_budget(budget) for budget in budgets if budget.year],
+            notes=self._list_notes(),
+            confirmed_count=self._chain.receipted_position,
         )
+
+    def _list_notes(self) -> list[str]:
+        notes = self._earlier_rules.list_notes() + self._rules.list_notes()
+        notes += [
+            f"The strict debit of run {run_id} is settled, but the hub has not confirmed its "
+            "delivery. The hospital withholds its values, since it may yet be refunded."
+            for run_id in self._head.withheld_run_ids or ()
+        ]
+        if self._chain.first_position > 1:
+            notes.append(
+                f"A restore has lost the entries before position {self._chain.first_position}, "
+                "which an earlier release made. The upgrade restated their decisions and debits."
+            )
+        return notes

@@ -8,7 +8,7 @@ from collections.abc import AsyncGenerator, Callable, Iterator
 from pathlib import Path
 from typing import TextIO
 
-from riverbend.audit.ledger_lines import LEDGER_FORMAT, write_record
+from riverbend.audit.ledger_lines import LEDGER_FORMAT, decode_record, write_record
 from riverbend.audit.lines import FORMAT_VERSION, Codec
 from riverbend.audit.results import RESULT_FORMAT, list_result_lines
 from riverbend.client.base import BaseClient
@@ -16,8 +16,8 @@ from riverbend.client.result import Result
 from riverbend.client.synchronous import Client
 from riverbend.protocol import owner_calls
 from riverbend.protocol.encoding import decode
-from riverbend.protocol.ledger import LedgerRecord, compute_record_hash
-from riverbend.system.errors import ConflictError, InvalidRequestError, UnavailableError
+from riverbend.protocol.ledger import compute_record_hash
+from riverbend.system.errors import InvalidRequestError, UnavailableError
 
 # Receives the number of entries written, and their total.
 ProgressCallback = Callable[[int, int], None]
@@ -29,17 +29,24 @@ async def stream_ledger(
     """Yield the export of a data owner's hospital, one page of entries at a time."""
     codec = Codec(client.credentials.verifier)
     signed_head = await client.call_hospital(owner_calls.GetLedgerHead())
-    last_position = decode(signed_head.payload, owner_calls.LedgerHeadDocument).position
+    head = decode(signed_head.payload, owner_calls.LedgerHeadDocument)
+    assert head.chain
+    last_position, start_position = head.position, head.chain.start_position
     head_line = {"type": "head", "head": codec.write_field("head", signed_head)}
     yield _format_header(LEDGER_FORMAT) + "".join(codec.format_lines([head_line]))
-    position = 0
+    position = head.chain.first_position - 1
     while position < last_position:
         page = await client.call_hospital(owner_calls.ReadLedger(position + 1, last_position))
         if not page:
             raise UnavailableError(f"the ledger no longer has position {position + 1}")
         lines = (
-            write_record(codec, decode(record, LedgerRecord), compute_record_hash(record), values)
-            for record, values in page
+            write_record(
+                codec,
+                decode_record(record, index < start_position),
+                compute_record_hash(record),
+                values,
+            )
+            for index, (record, values) in enumerate(page, position + 1)
         )
         yield "".join(codec.format_lines(lines))
         position += len(page)
@@ -63,11 +70,8 @@ def export_ledger(
         async for text in stream_ledger(client.asynchronous, on_progress):
             file.write(text)
 
-    while True:
-        # A refund has erased values that the signed head still covers. Each can do so only once.
-        with contextlib.suppress(ConflictError), _open_export(Path(path)) as file:
-            client.run_coroutine(write_pages(file))
-            return
+    with _open_export(Path(path)) as file:
+        client.run_coroutine(write_pages(file))
 
 
 def export_result(result: Result, path: str | os.PathLike[str]) -> None:

@@ -18,9 +18,10 @@ from riverbend.client.models import convert_time
 from riverbend.model.epsilon import format_epsilon, parse_epsilon
 from riverbend.model.request_file import RequestDraft
 from riverbend.protocol import documents
+from riverbend.protocol.budgets import Policy
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import SALT_BYTES, read_omitted_count
-from riverbend.protocol.ledger import Policy, ReceiptDocument
+from riverbend.protocol.ledger import ReceiptDocument
 from riverbend.protocol.owner_calls import LedgerHeadDocument
 from riverbend.protocol.values import pack_values, unpack_values
 from riverbend.system.errors import RiverbendError
@@ -29,7 +30,7 @@ from riverbend.transport.identity import Verifier
 Line = dict[str, Any]
 T = TypeVar("T", bound=msgspec.Struct)
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 MAX_LINE_LENGTH = 64 * 2**20
 # What reading a field of the wrong name, type or range raises.
 MALFORMED_ERRORS = (
@@ -46,11 +47,12 @@ _EPSILON_FIELDS = {
     "epsilon",
     "charge",
     "budget",
+    "remaining",
     "escrow_allowance",
     "request_cap",
     "researcher_cap",
 }
-_TIME_FIELDS = {"recorded_at", "signed_at"}
+_TIME_FIELDS = {"recorded_at", "signed_at", "elapsed_until"}
 _HEX_FIELDS = {
     "previous_hash",
     "record_hash",
@@ -58,6 +60,7 @@ _HEX_FIELDS = {
     "public_key",
     "run_digest",
     "ciphertext",
+    "session_id",
 }
 _STRUCT_FIELDS: dict[str, type[msgspec.Struct]] = {"policy": Policy, "draft": RequestDraft}
 _SIGNED_FIELDS: dict[str, type[documents.Document]] = {

@@ -23,12 +23,14 @@ class LedgerReport(msgspec.Struct, frozen=True, kw_only=True):
     release_count: int
     held_count: int
     voided_count: int
-    # Debits copied from receipts after a restore. They have no values.
+    # Settled debits whose values a restore has lost.
     recovered_count: int
     # Recomputed from the entries, for each dataset and year.
     budgets: list[Budget]
     # What the export cannot show.
     notes: list[str]
+    # The hub had no receipt of the entries after this position, so a restore could undo them.
+    confirmed_count: int
 
 
 class ResultReport(msgspec.Struct, frozen=True, kw_only=True):

@@ -5,33 +5,39 @@ It shares no state or decision with the hospital's state machine, only the arith
 
 import collections
 import dataclasses
-from collections.abc import Container
+from collections.abc import Iterable
 from fractions import Fraction
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from riverbend.audit.lines import ViolationError, require_condition
-from riverbend.model.statistic import ParameterDomain, decode_parameters
+from riverbend.model.epsilon import format_epsilon
+from riverbend.model.statistic import EncodedParameters, ParameterDomain, decode_parameters
 from riverbend.privacy import charges
-from riverbend.privacy.accountant import (
-    compute_cost,
-    move_to_zcdp,
-    sum_squared_shares,
-)
+from riverbend.privacy.accountant import compute_cost, move_to_zcdp, sum_squared_shares
 from riverbend.protocol import ledger
-from riverbend.protocol.documents import DecisionDocument, compute_request_id, get_owner
+from riverbend.protocol.budgets import BudgetStatus
+from riverbend.protocol.documents import (
+    DecisionDocument,
+    RequestDocument,
+    compute_request_id,
+    get_owner,
+)
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.envelope import read_values
-from riverbend.protocol.hub_calls import BudgetStatus, PrivacyLoss
 from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Verifier
 
-_RECOVERABLE_ENTRY_TYPES = (*ledger.REPORTED_ENTRY_TYPES, ledger.SaltedDatasetEntry)
+# The states from which a debit may enter each state.
+_PREVIOUS_STATES = {
+    "settled": ("held", "reserved"),
+    "reserved": ("held", "settled"),
+    "refunded": ("reserved",),
+}
 
 
-class _RunLimits(NamedTuple):
+class RunLimits(NamedTuple):
     """What an integrated request allows. The document itself is not kept."""
 
     researchers: frozenset[str]
@@ -42,23 +48,63 @@ class _RunLimits(NamedTuple):
     squared_shares: Fraction
 
 
+def read_limits(request: RequestDocument) -> RunLimits:
+    """Return what request allows."""
+    draft = request.draft
+    return RunLimits(
+        frozenset((request.author, *draft.collaborators)),
+        draft.statistic.parameters,
+        draft.epsilon,
+        draft.max_runs,
+        request.release.value_count,
+        sum_squared_shares(request.release),
+    )
+
+
+class _DebitTerms(Protocol):
+    """The fields that the debits of all releases share."""
+
+    @property
+    def run_id(self) -> str: ...
+    @property
+    def researcher(self) -> str: ...
+    @property
+    def epsilon(self) -> int: ...
+    @property
+    def parameters(self) -> EncodedParameters: ...
+
+
+def check_limits(entry: _DebitTerms, limits: RunLimits, debit_count: int) -> None:
+    """Require that the debit_count-th debit of a request stays within limits."""
+    run = f"run {entry.run_id}"
+    require_condition(
+        entry.researcher in limits.researchers,
+        f"{entry.researcher}, who submitted {run}, is not an author or a collaborator",
+    )
+    require_condition(0 < entry.epsilon <= limits.epsilon, f"{run} exceeds the approved epsilon")
+    require_condition(debit_count <= limits.max_runs, f"{run} exceeds the approved max_runs")
+    decode_parameters(limits.parameters, entry.parameters)
+
+
 @dataclasses.dataclass
 class _RequestState:
     """A request on one dataset."""
 
-    is_approved: bool = False
+    approval_position: int = 0
     block_position: int = 0
-    block_author: str = ""
-    limits: _RunLimits | None = None
+    limits: RunLimits | None = None
     debit_count: int = 0
-    # Recovered debits that precede the integration, which receipts do not carry.
-    unchecked_debits: list[ledger.HoldEntry] = dataclasses.field(default_factory=list)
 
 
-class _HeldDebit(NamedTuple):
-    entry: ledger.HoldEntry
-    is_recovered: bool
+@dataclasses.dataclass(slots=True)
+class _Debit:
+    position: int
+    # Without its parameters.
+    entry: ledger.DebitEntry
     has_values: bool
+    # Whether a restore or an upgrade may have lost the values.
+    may_lack_values: bool
+    state: str = "held"
 
 
 class MissingValuesError(ViolationError):
@@ -70,158 +116,143 @@ class MissingValuesError(ViolationError):
 
 
 class LedgerRules:
-    """counts has the number of "integration", "release", "voided" and "recovered" events."""
+    """adopted_ranges are the positions that, by the signed head, came back without their values."""
 
-    def __init__(self, verifier: Verifier, hospital: str) -> None:
+    def __init__(
+        self, verifier: Verifier, hospital: str, adopted_ranges: Iterable[tuple[int, int]] = ()
+    ) -> None:
         self._verifier = verifier
         self._hospital = hospital
-        self._year = 0
-        self._is_upgraded = False
-        # By run id: the debits that an UpgradeEntry converts, each with its state, and the charges
-        # that differ from what their entries state.
-        self._convertible_debits: dict[str, tuple[ledger.HoldEntry, str]] = {}
-        self._charges: dict[str, charges.Charge] = {}
+        self._adopted_ranges = [range(first, last + 1) for first, last in adopted_ranges]
+        self._year = self._loss_position = self._loss_year = self._integration_count = 0
+        # The year for which each dataset's budget was confirmed, since the last loss.
+        self._confirmed_years: dict[str, int] = {}
         self._data_owners: dict[str, ledger.DataOwnerEntry] = {}
-        self._snapshots: set[tuple[str, str]] = set()
-        self._request_states: dict[tuple[str, str], _RequestState] = collections.defaultdict(
+        self._publications: set[tuple[str, str]] = set()
+        self._request_states = collections.defaultdict[tuple[str, str], _RequestState](
             _RequestState
         )
-        self._debit_positions: dict[str, int] = {}
+        self._debits: dict[str, _Debit] = {}
+        # What is spent or reserved of each cap.
         self._spending: collections.Counter[tuple[str, int, str, str]] = collections.Counter()
-        self._recovered_positions: list[int] = []
-        self._excess_positions: dict[str, int] = {}
-        # Superseded debits whose replacement has not followed yet, by run id.
-        self._superseded_debits: dict[str, ledger.HoldEntry] = {}
-        # The debits that an UnsentEntry may name: voided ones in escrow release, and settled ones
-        # in strict release whose values are erased. It must name each of the latter.
-        self._voided_escrow_debits: dict[str, ledger.HoldEntry] = {}
-        self._erased_strict_debits: dict[str, _HeldDebit] = {}
         self._notes: list[str] = []
-        self.held_debits: dict[str, _HeldDebit] = {}
-        self.budgets: dict[tuple[str, int], BudgetStatus] = {}
-        self.counts: collections.Counter[str] = collections.Counter()
+        self._budgets: dict[tuple[str, int], BudgetStatus] = {}
+        # True from a CheckpointEntry until the first record that is not marked is_recovered.
+        self._is_restating = False
 
     def check_record(self, record: ledger.LedgerRecord, plaintext: bytes | None) -> None:
         """Apply the next record, or raise a RiverbendError with the rule that it breaks."""
-        if record.is_recovered:
-            is_reported = isinstance(record.entry, _RECOVERABLE_ENTRY_TYPES)
-            require_condition(is_reported, "no receipt carries this kind of entry")
-            self._recovered_positions.append(record.position)
-        if self._superseded_debits:
-            self._check_replacement(record)
-        match entry := record.entry:
+        entry = record.get_content()
+        self._is_restating &= record.is_recovered
+        self._is_restating |= isinstance(entry, ledger.CheckpointEntry)
+        if record.is_recovered and not self._is_restating:
+            require_condition(self._is_repeatable(entry), "no recovery repeats this kind of entry")
+        match entry:
             case ledger.DataOwnerEntry():
                 self._data_owners[entry.name] = entry
-            case ledger.DatasetEntry():
-                self._snapshots.add((entry.dataset, entry.snapshot_id))
-                self._snapshots.add((entry.dataset, entry.compute_publication_id()))
+            case ledger.PublicationEntry():
+                self._publications.add((entry.dataset, entry.publication_id))
             case ledger.YearEntry():
-                require_condition(
-                    self._year in (0, entry.year - 1), f"{entry.year} does not follow {self._year}"
-                )
-                self._year = entry.year
+                self._check_year(entry)
             case ledger.PolicyEntry():
                 self._check_policy(entry, record.is_recovered)
             case ledger.DecisionEntry():
                 self._check_decision(entry, record)
+            case ledger.VetoEntry():
+                state = self._request_states[entry.request_id, entry.dataset]
+                is_first = self._is_restating or not (
+                    state.approval_position or state.block_position
+                )
+                require_condition(is_first, f"request {entry.request_id} already has a vote")
+                state.block_position = record.position
             case ledger.IntegrationEntry():
                 self._check_integration(entry)
-            case ledger.HoldEntry():
+            case ledger.DebitEntry():
                 self._check_debit(entry, record, plaintext)
-            case ledger.SettlementEntry():
-                self._check_settlement(entry)
-            case ledger.UnsentEntry():
-                for run_id in entry.run_ids:
-                    self._check_unsent_envelope(run_id)
-            case ledger.SupersessionEntry():
-                self._check_supersession(entry.run_id)
-            case ledger.EarlierDebitsEntry() if record.is_recovered:
-                self._recover_charges(entry)
-            case ledger.AnnulmentEntry():
-                self._check_annulment(entry)
-            case ledger.RecoveryEntry():
-                self._check_recovery(entry)
-            case ledger.UpgradeEntry():
-                self._convert_budgets()
+            case ledger.VerdictEntry():
+                for name in _PREVIOUS_STATES:
+                    for run_id in getattr(entry, name):
+                        self._check_verdict(run_id, name)
+            case ledger.LossEntry():
+                self._loss_position, self._confirmed_years = record.position, {}
+                self._loss_year = max(self._loss_year, entry.year, self._year)
+                self._notes.append(
+                    f"Before position {record.position}, both the hospital and the hub may have "
+                    "lost records, and releases with them."
+                )
+            case ledger.BudgetConfirmationEntry():
+                self._check_confirmation(entry)
+            case ledger.TotalsEntry(totals=totals):
+                require_condition(self._is_restating, "only an upgrade may state a budget's totals")
+                self._budgets[totals.dataset, totals.year] = totals
 
-    def _convert_budgets(self) -> None:
-        require_condition(not self._is_upgraded, "the ledger was upgraded before")
-        self._is_upgraded = True
-        debits_by_key = collections.defaultdict(list)
-        for entry, state in self._convertible_debits.values():
-            debits_by_key[entry.dataset, entry.year].append((entry, state))
-        for key, budget in self.budgets.items():
-            self.budgets[key], new_charges = charges.convert_budget(budget, debits_by_key[key])
-            for (entry, state), charge in zip(debits_by_key[key], new_charges, strict=True):
-                self._charges[entry.run_id] = charge
-                self._add_spending(entry, (charge.epsilon - entry.cost) * (state != "voided"))
+    def _is_repeatable(self, entry: ledger.LedgerEntry) -> bool:
+        if isinstance(entry, ledger.DecisionEntry):
+            return decode(entry.decision.payload, DecisionDocument).kind != "approve"
+        return isinstance(entry, ledger.DebitEntry) and bool(self._loss_position)
 
-    def _recover_charges(self, recovered: ledger.EarlierDebitsEntry) -> None:
-        for run_id, epsilon in recovered.charges:
-            entry, state = self._convertible_debits.get(run_id, (None, "voided"))
-            if entry and state != "voided":
-                self._adjust_totals(entry, state, spent=-1, held=-(state == "held"))
-                self._charges[run_id] = self._charges[run_id]._replace(epsilon=epsilon)
-                self._adjust_totals(entry, state, spent=1, held=state == "held")
+    def list_budgets(self) -> list[BudgetStatus]:
+        """Return the recomputed budget of each dataset and year."""
+        return list(self._budgets.values())
 
-    def find_missing_values(
-        self, withheld_run_ids: Container[str] = ()
-    ) -> MissingValuesError | None:
-        """After the last record, return the error of a charged strict debit without values."""
-        for run_id, debit in self._erased_strict_debits.items():
-            if not debit.is_recovered and run_id not in withheld_run_ids:
-                return MissingValuesError(run_id, self._debit_positions[run_id])
-        return None
+    def list_restrictions(self) -> set[str | tuple[str, str]]:
+        """Return the run ids with a debit, and the (request id, dataset) pairs with a block."""
+        blocks = (key for key, state in self._request_states.items() if state.block_position)
+        return {*self._debits, *blocks}
+
+    def count_events(self) -> collections.Counter[str]:
+        """Return the number of "integration", "release", "held", "voided" and "recovered"."""
+        counts = collections.Counter(integration=self._integration_count)
+        for debit in self._debits.values():
+            counts["release"] += debit.has_values and debit.state != "held"
+            counts["held"] += debit.state == "held"
+            counts["voided"] += debit.state in ("reserved", "refunded")
+            counts["recovered"] += debit.state == "settled" and not debit.has_values
+        return counts
 
     def list_notes(self) -> list[str]:
         """Return what the replay could check only in part."""
-        notes = self._notes + [
-            f"Recovered debits exceed the {limit} from position {position}, counting those that "
-            "were refunded before the restore."
-            for limit, position in self._excess_positions.items()
+        return self._notes + [
+            f"{len(positions):,} entries from position {positions.start} to {positions.stop - 1} "
+            "were recovered from receipts after a restore. Their debits may have no values."
+            for positions in self._adopted_ranges
         ]
-        notes += [
-            f"The debit of run {run_id} was superseded, and the export ends before its replacement."
-            for run_id in self._superseded_debits
-        ]
-        if positions := self._recovered_positions:
-            notes.append(
-                f"Positions {positions[0]} to {positions[-1]} were recovered after a restore, and "
-                "the recovery had not finished, or they undo the changes of a revoked certificate."
-            )
-        if count := sum(len(state.unchecked_debits) for state in self._request_states.values()):
-            notes.append(
-                f"For {count:,} recovered debits the ledger has this hospital's decision, but the "
-                "integration with the other hospitals' approvals was lost in the restore."
-            )
-        return notes
 
     def _find_budget(self, dataset: str, year: int) -> BudgetStatus | None:
         """A year without a policy of its own continues the previous one."""
-        if budget := self.budgets.get((dataset, year)):
+        if budget := self._budgets.get((dataset, year)):
             return budget
-        years = [key[1] for key in self.budgets if key[0] == dataset and key[1] < year]
+        years = [key[1] for key in self._budgets if key[0] == dataset and key[1] < year]
         if not years:
             return None
-        policy = self.budgets[dataset, max(years)].policy
-        return self._create_budget(dataset, year, policy.clear_move())
+        policy = self._budgets[dataset, max(years)].policy
+        return BudgetStatus(dataset, year, policy.clear_move())
 
-    def _create_budget(self, dataset: str, year: int, policy: ledger.Policy) -> BudgetStatus:
-        loss = PrivacyLoss() if self._is_upgraded else None
-        return BudgetStatus(dataset, year, policy, privacy_loss=loss)
+    def _get_budget(self, dataset: str, year: int) -> BudgetStatus:
+        if budget := self._find_budget(dataset, year):
+            return budget
+        raise ViolationError(f"{dataset} had no budget in {year}")
 
     def _get_listed_key(self, name: str, dataset: str) -> bytes:
-        if not self._is_listed(name, dataset):
-            raise ViolationError(f"{name} was not a listed data owner of {dataset}")
-        return self._data_owners[name].public_key
-
-    def _is_listed(self, name: str, dataset: str) -> bool:
         entry = self._data_owners.get(name)
-        return bool(entry and entry.public_key and dataset in (entry.datasets or [dataset]))
+        if entry and entry.public_key and dataset in (entry.datasets or [dataset]):
+            return entry.public_key
+        raise ViolationError(f"{name} was not a listed data owner of {dataset}")
+
+    def _check_year(self, entry: ledger.YearEntry) -> None:
+        may_skip = self._is_restating or not self._year
+        if isinstance(entry, ledger.ManualYearEntry):
+            may_skip = True
+            for dataset, _ in self._budgets:
+                self._get_listed_key(entry.author, dataset)
+        require_condition(
+            entry.year == self._year + 1 or (may_skip and entry.year > self._year),
+            f"{entry.year} does not follow {self._year}",
+        )
+        self._year = entry.year
 
     def _check_policy(self, entry: ledger.PolicyEntry, is_recovered: bool) -> None:
         budget, policy = self._find_budget(entry.dataset, entry.year), entry.policy
-        # The operator who publishes a dataset sets its first policy.
         if budget and not is_recovered:
             self._get_listed_key(entry.author, entry.dataset)
             require_condition(entry.year == self._year, f"{entry.year} was not the open year")
@@ -236,8 +267,21 @@ class LedgerRules:
                 charges.is_within_budget(replace(budget, policy=policy)),
                 "the budget was set below what was spent",
             )
-        budget = budget or self._create_budget(entry.dataset, entry.year, policy)
-        self.budgets[entry.dataset, entry.year] = replace(budget, policy=policy)
+        elif self._budgets and not is_recovered:
+            # An operator sets a dataset's first policy.
+            require_condition(not policy.budget, "no data owner gave this further dataset a budget")
+        budget = budget or BudgetStatus(entry.dataset, entry.year, policy)
+        self._budgets[entry.dataset, entry.year] = replace(budget, policy=policy)
+
+    def _check_confirmation(self, entry: ledger.BudgetConfirmationEntry) -> None:
+        self._get_listed_key(entry.author, entry.dataset)
+        budget = self._get_budget(entry.dataset, self._year)
+        self._budgets[entry.dataset, self._year] = charges.reduce_remaining(budget, entry.remaining)
+        self._confirmed_years[entry.dataset] = self._year
+        self._notes.append(
+            f"{entry.author} stated that {format_epsilon(entry.remaining)} remained of the budget "
+            f"of {entry.dataset} in {self._year}."
+        )
 
     def _check_decision(self, entry: ledger.DecisionEntry, record: ledger.LedgerRecord) -> None:
         signer = self._verifier.verify("decision", entry.decision)
@@ -247,7 +291,7 @@ class LedgerRules:
             and signer.group == get_owner(decision.dataset) == self._hospital,
             f"the decision is signed by {signer.name} of {signer.group}",
         )
-        # A change made after a restore can supersede the listing that a recovered decision had.
+        # The listing that a repeated decision had may have been replaced since.
         if not record.is_recovered:
             require_condition(
                 self._get_listed_key(signer.name, decision.dataset) == signer.public_key,
@@ -255,248 +299,122 @@ class LedgerRules:
             )
         state = self._request_states[decision.request_id, decision.dataset]
         if decision.kind == "approve":
-            state.is_approved = True
-        elif not state.block_position:
-            state.block_position, state.block_author = record.position, entry.data_owner
-
-    def _check_annulment(self, entry: ledger.AnnulmentEntry) -> None:
-        state = self._request_states[entry.request_id, entry.dataset]
-        require_condition(
-            state.block_position
-            and self._recovered_positions
-            and not self._is_listed(state.block_author, entry.dataset),
-            f"no recovery has unlisted a data owner who blocked request {entry.request_id}",
-        )
-        self._notes.append(
-            f"A recovery annulled the decision at position {state.block_position}, because "
-            f"{state.block_author} had been removed before the restore."
-        )
-        state.block_position = 0
+            state.approval_position = record.position
+        else:
+            state.block_position = state.block_position or record.position
 
     def _check_integration(self, entry: ledger.IntegrationEntry) -> None:
         request = verify_integration(self._verifier, entry)
         request_id, draft = compute_request_id(entry.request.payload), request.draft
         dataset = next((name for name in draft.datasets if get_owner(name) == self._hospital), "")
         state = self._request_states[request_id, dataset]
-        require_condition(state.is_approved, f"no earlier entry approves request {request_id}")
-        state.limits = _RunLimits(
-            frozenset((request.author, *draft.collaborators)),
-            draft.statistic.parameters,
-            draft.epsilon,
-            draft.max_runs,
-            request.release.value_count,
-            sum_squared_shares(request.release),
+        require_condition(
+            state.approval_position, f"no earlier entry approves request {request_id}"
         )
-        while state.unchecked_debits:
-            _check_limits(state.unchecked_debits.pop(), state.limits, state.debit_count)
-        self.counts["integration"] += 1
+        state.limits = read_limits(request)
+        self._integration_count += 1
 
     def _check_debit(
-        self, entry: ledger.HoldEntry, record: ledger.LedgerRecord, plaintext: bytes | None
+        self, entry: ledger.DebitEntry, record: ledger.LedgerRecord, plaintext: bytes | None
     ) -> None:
-        earlier_position = self._debit_positions.setdefault(entry.run_id, record.position)
-        require_condition(
-            earlier_position == record.position,
-            f"run {entry.run_id} already has a debit, at position {earlier_position}",
-        )
+        if earlier := self._debits.get(entry.run_id):
+            raise ViolationError(
+                f"run {entry.run_id} already has a debit, at position {earlier.position}"
+            )
+        require_condition(entry.options == ledger.DebitOptions(), "the debit has unknown options")
         state = self._request_states[entry.request_id, entry.dataset]
         state.debit_count += 1
-        if record.is_recovered:
-            # In release 0.1, a revocation made after the restore hid the approval.
-            is_decided = state.is_approved or state.block_position
-            require_condition(is_decided, f"no earlier entry approves request {entry.request_id}")
-            require_condition(plaintext is None, "a recovered debit has no values")
-            self.counts["recovered"] += 1
-        else:
+        budget = self._get_budget(entry.dataset, entry.year)
+        # A repeated debit passed its checks in another history.
+        if not record.is_recovered:
             self._check_permission(entry, state)
-        if state.limits is None:
-            state.unchecked_debits.append(entry)
-        else:
-            _check_limits(entry, state.limits, state.debit_count)
-            if plaintext is not None:
-                value_count = len(read_values(plaintext, entry.commitment))
-                require_condition(
-                    value_count == state.limits.value_count,
-                    f"{value_count} values were released, not {state.limits.value_count}",
-                )
-        self._charge_budget(entry, record)
-        has_values = plaintext is not None
-        self.held_debits[entry.run_id] = _HeldDebit(entry, record.is_recovered, has_values)
+            self._check_charge(entry, state, budget)
+        if plaintext is not None:
+            value_count = len(read_values(plaintext, entry.commitment))
+            expected = state.limits.value_count if state.limits else value_count
+            require_condition(
+                value_count == expected, f"{value_count} values were released, not {expected}"
+            )
+        is_adopted = any(record.position in positions for positions in self._adopted_ranges)
+        flags = (plaintext is not None, record.is_recovered or is_adopted)
+        debit = _Debit(record.position, replace(entry, parameters={}), *flags)
+        self._debits[entry.run_id] = debit
+        self._budgets[entry.dataset, entry.year] = replace(
+            budget, debit_count=budget.debit_count + 1
+        )
+        self._add_to_totals(debit, 1)
+        if not record.is_recovered:
+            self._check_totals(entry)
 
-    def _check_permission(self, entry: ledger.HoldEntry, state: _RequestState) -> None:
+    def _check_permission(self, entry: ledger.DebitEntry, state: _RequestState) -> None:
         request = f"request {entry.request_id}"
         require_condition(state.limits, f"no earlier entry integrates {request}")
         require_condition(
             not state.block_position,
             f"{request} was rejected or revoked at position {state.block_position}",
         )
+        require_condition(
+            state.approval_position > self._loss_position,
+            f"{request} was not approved again after the loss at position {self._loss_position}",
+        )
+        confirmed_year = self._confirmed_years.get(entry.dataset, -1)
+        require_condition(
+            not (self._loss_position and self._find_budget(entry.dataset, self._loss_year))
+            or confirmed_year >= min(self._year, self._loss_year),
+            f"the budget was not confirmed after the loss at position {self._loss_position}",
+        )
         require_condition(entry.year == self._year, f"{entry.year} was not the open year")
         require_condition(
-            (entry.dataset, entry.snapshot_id) in self._snapshots,
-            f"snapshot {entry.snapshot_id} was never published as {entry.dataset}",
+            (entry.dataset, entry.publication_id) in self._publications,
+            f"snapshot {entry.publication_id} was never published as {entry.dataset}",
         )
 
-    def _charge_budget(self, entry: ledger.HoldEntry, record: ledger.LedgerRecord) -> None:
-        budget = self._find_budget(entry.dataset, entry.year)
-        if budget is None:
-            raise ViolationError(f"{entry.dataset} had no budget in {entry.year}")
-        policy = budget.policy
-        if record.is_recovered and self._is_upgraded:
-            policy = _find_policy_of_debit(policy, entry)
-        cost = compute_cost(policy, entry.epsilon)
-        if isinstance(entry, ledger.ZcdpHoldEntry):
-            # A recovered debit may precede the integration that has its components.
-            if limits := self._request_states[entry.request_id, entry.dataset].limits:
-                cost = compute_cost(policy, entry.epsilon, limits.squared_shares)
-            else:
-                cost = min(cost, entry.cost)
-        require_condition(entry.cost == cost, f"the cost is {entry.cost}, and should be {cost}")
-        charge, expected = (
-            charges.derive_charge(budget, entry),
-            charges.compute_charge(budget, cost),
-        )
+    def _check_charge(
+        self, entry: ledger.DebitEntry, state: _RequestState, budget: BudgetStatus
+    ) -> None:
+        assert state.limits
+        check_limits(entry, state.limits, state.debit_count)
+        cost = compute_cost(budget.policy, entry.epsilon, state.limits.squared_shares)
+        expected = charges.compute_charge(budget, cost)
         require_condition(
-            record.is_recovered or charges.read_charge(entry) == expected,
-            f"the charge is {charge.epsilon}, and should be {expected.epsilon}",
+            (entry.charge, entry.rho) == expected,
+            f"the charge is {entry.charge} with rho {entry.rho}, and should be {expected.epsilon} "
+            f"with rho {expected.rho}",
         )
-        self._charges.pop(entry.run_id, None)
-        if charge != charges.read_charge(entry):
-            self._charges[entry.run_id] = charge
-        self._convertible_debits.pop(entry.run_id, None)
-        if charges.needs_conversion(budget.policy, entry):
-            self._convertible_debits[entry.run_id] = (entry, "held")
-        self._count_debit(entry, 1)
-        self._adjust_totals(entry, "held", spent=1, held=1)
-        if limit := self._find_exceeded_limit(entry, record.is_recovered):
-            # The policy may have changed since the restore, and older receipts carry no refunds.
-            require_condition(record.is_recovered, f"the debit exceeds the {limit}")
-            self._excess_positions.setdefault(limit, record.position)
 
-    def _find_exceeded_limit(self, entry: ledger.HoldEntry, is_recovered: bool) -> str | None:
-        budget = self.budgets[entry.dataset, entry.year]
-        policy = budget.policy
-        if not charges.is_within_budget(budget if is_recovered else charges.add_reserve(budget)):
-            return f"budget of {entry.dataset}"
+    def _check_totals(self, entry: ledger.DebitEntry) -> None:
+        budget = self._budgets[entry.dataset, entry.year]
+        is_within = charges.is_within_budget(charges.add_reserve(budget))
+        require_condition(is_within, f"the debit exceeds the budget of {entry.dataset}")
         for scope, key, cap in (
-            ("request", entry.request_id, policy.request_cap),
-            ("researcher", entry.researcher, policy.get_researcher_cap(entry.researcher)),
+            ("request", entry.request_id, budget.policy.request_cap),
+            ("researcher", entry.researcher, budget.policy.get_researcher_cap(entry.researcher)),
         ):
-            spent = self._spending[entry.dataset, entry.year, scope, key]
-            if cap is not None and spent > charges.convert_limit(budget, cap):
-                return f"{scope} cap"
-        allowance = charges.compute_allowance(budget)
-        # A recovery holds all of its debits at once, although they had settled one by one.
-        is_new_escrow = entry.is_escrow and not is_recovered
-        if is_new_escrow and budget.escrow_held + budget.escrow_voided > allowance:
-            return "escrow allowance"
-        return None
+            is_within = cap is None or self._spending[entry.dataset, entry.year, scope, key] <= cap
+            require_condition(is_within, f"the debit exceeds the {scope} cap")
 
-    def _count_debit(self, entry: ledger.HoldEntry, increment: int) -> None:
-        budget = self._find_budget(entry.dataset, entry.year)
-        assert budget
-        debit_count = budget.debit_count + increment
-        self.budgets[entry.dataset, entry.year] = replace(budget, debit_count=debit_count)
-
-    def _adjust_totals(self, entry: ledger.HoldEntry, state: str, **multiples: int) -> None:
-        """Add multiples of a debit's charge to the totals spent, held and voided."""
-        key = (entry.dataset, entry.year)
-        charge = self._charges.get(entry.run_id) or charges.read_charge(entry)
-        self.budgets[key] = charges.add_charge(
-            self.budgets[key], charge, entry.is_escrow, **multiples
+    def _add_to_totals(self, debit: _Debit, sign: int) -> None:
+        """Add sign times the charge of debit to each total that its state counts in."""
+        entry, key = debit.entry, (debit.entry.dataset, debit.entry.year)
+        self._budgets[key] = charges.add_charge(
+            self._budgets[key],
+            charges.Charge(entry.charge, entry.rho),
+            spent=sign * (debit.state in ("held", "settled")),
+            held=sign * (debit.state == "held"),
+            reserved=sign * (debit.state == "reserved"),
         )
-        self._add_spending(entry, multiples.get("spent", 0) * charge.epsilon)
-        if entry.run_id in self._convertible_debits:
-            self._convertible_debits[entry.run_id] = (entry, state)
+        amount = sign * entry.charge * (debit.state != "refunded")
+        self._spending[*key, "request", entry.request_id] += amount
+        self._spending[*key, "researcher", entry.researcher] += amount
 
-    def _add_spending(self, entry: ledger.HoldEntry, amount: int) -> None:
-        self._spending[entry.dataset, entry.year, "request", entry.request_id] += amount
-        self._spending[entry.dataset, entry.year, "researcher", entry.researcher] += amount
-
-    def _check_settlement(self, entry: ledger.SettlementEntry) -> None:
-        for run_id in entry.settled:
-            debit = self._pop_held_debit(run_id)
-            if not debit.has_values and not debit.entry.is_escrow:
-                self._erased_strict_debits[run_id] = debit
-            elif not debit.has_values and not debit.is_recovered:
-                raise MissingValuesError(run_id, self._debit_positions[run_id])
-            self._adjust_totals(debit.entry, "settled", held=-1)
-            self.counts["release"] += debit.has_values
-        for run_id in entry.voided:
-            debit = self._pop_held_debit(run_id)
-            require_condition(not debit.has_values, f"run {run_id} is refunded, but has values")
-            self._adjust_totals(debit.entry, "voided", spent=-1, held=-1, voided=1)
-            self.counts["voided"] += 1
-            if debit.entry.is_escrow:
-                self._voided_escrow_debits[run_id] = debit.entry
-
-    def _check_unsent_envelope(self, run_id: str) -> None:
-        if entry := self._voided_escrow_debits.pop(run_id, None):
-            self._adjust_totals(entry, "voided", voided=-1)
-        elif debit := self._erased_strict_debits.pop(run_id, None):
-            self._adjust_totals(debit.entry, "voided", spent=-1)
-            self.counts["voided"] += 1
-        else:
-            raise ViolationError(f"run {run_id} is listed as unsent, but has no refused envelope")
-
-    def _check_supersession(self, run_id: str) -> None:
-        require_condition(run_id in self.held_debits, f"run {run_id} has no held debit")
-        debit = self._superseded_debits[run_id] = self.held_debits[run_id].entry
-        self._check_settlement(ledger.SettlementEntry([], [run_id]))
-        self._request_states[debit.request_id, debit.dataset].debit_count -= 1
-        self._count_debit(debit, -1 if self._is_upgraded else 0)
-        del self._debit_positions[run_id]
-
-    def _check_replacement(self, record: ledger.LedgerRecord) -> None:
-        """Only the accountant of the recovered debit may lie between it and the supersession."""
-        entry = record.entry
-        if record.is_recovered and isinstance(entry, ledger.PolicyEntry):
-            return
-        run_id, superseded = self._superseded_debits.popitem()
-        require_condition(
-            record.is_recovered
-            and isinstance(entry, ledger.HoldEntry)
-            and entry.run_id == run_id
-            and not entry.has_equal_charge(superseded),
-            "no recovered debit with another commitment, cost or year follows the supersession of "
-            f"run {run_id}",
-        )
-
-    def _pop_held_debit(self, run_id: str) -> _HeldDebit:
-        require_condition(run_id in self.held_debits, f"run {run_id} has no held debit")
-        return self.held_debits.pop(run_id)
-
-    def _check_recovery(self, entry: ledger.RecoveryEntry) -> None:
-        signer = self._verifier.verify("receipt", entry.receipt)
-        require_condition(signer.group == self._hospital, f"the receipt is of {signer.group}")
-        for encoded_record in decode(entry.receipt.payload, ledger.ReceiptDocument).records:
-            reported = decode(encoded_record, ledger.LedgerRecord).entry
-            if isinstance(reported, ledger.HoldEntry):
-                require_condition(
-                    reported.run_id in self._debit_positions,
-                    f"the receipt has a debit of run {reported.run_id} that was not recovered",
-                )
-        if positions := self._recovered_positions:
-            self._notes.append(
-                f"{len(positions):,} entries from position {positions[0]} to {positions[-1]} were "
-                "recovered from receipts after a restore. Their debits have no values."
-            )
-        self._recovered_positions = []
-
-
-def _find_policy_of_debit(policy: ledger.Policy, entry: ledger.HoldEntry) -> ledger.Policy:
-    """A recovered debit may stem from a backup whose accountant the lost history replaced."""
-    if isinstance(entry, ledger.ZcdpHoldEntry):
-        return replace(policy, accountant="zcdp", zcdp_move=entry.zcdp_move or UNSET)
-    is_basic = entry.cost == entry.epsilon
-    return replace(policy.clear_move(), accountant="basic") if is_basic else policy
-
-
-def _check_limits(entry: ledger.HoldEntry, limits: _RunLimits, debit_count: int) -> None:
-    run = f"run {entry.run_id}"
-    require_condition(
-        entry.researcher in limits.researchers,
-        f"{entry.researcher}, who submitted {run}, is not an author or a collaborator",
-    )
-    require_condition(0 < entry.epsilon <= limits.epsilon, f"{run} exceeds the approved epsilon")
-    require_condition(debit_count <= limits.max_runs, f"{run} exceeds the approved max_runs")
-    decode_parameters(limits.parameters, entry.parameters)
+    def _check_verdict(self, run_id: str, state: str) -> None:
+        debit, previous_states = self._debits.get(run_id), _PREVIOUS_STATES[state]
+        if not debit or debit.state not in previous_states:
+            raise ViolationError(f"run {run_id} has no {' or '.join(previous_states)} debit")
+        if state == "settled" and not (debit.has_values or debit.may_lack_values):
+            raise MissingValuesError(run_id, debit.position)
+        is_disclosed = state == "refunded" and debit.has_values
+        require_condition(not is_disclosed, f"run {run_id} is refunded, but has values")
+        self._add_to_totals(debit, -1)
+        debit.state = state
+        self._add_to_totals(debit, 1)

@@ -156,7 +156,7 @@ def list_debits(
 @click.option(
     "--escrow-allowance",
     metavar="EPSILON",
-    help='Runs beyond it are released strictly. "default" is a quarter of the budget.',
+    help='The most epsilon in flight to the hub. "default" is a twentieth of the budget.',
 )
 @click.option("--request-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')
 @click.option("--researcher-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')
@@ -196,6 +196,32 @@ def set_policy(
         else:
             status = client.get_budget(name)
     print_record(status.get_displayed_fields(), output_format)
+
+
+@command.command("confirm-budget")
+@profile_option
+@dataset_argument
+@click.option(
+    "--remaining", metavar="EPSILON", required=True, help="At most what the ledger shows."
+)
+@format_option
+def confirm_budget(
+    profile: Path, name: str | None, remaining: str, output_format: OutputFormat
+) -> None:
+    """State what remains of a budget, after both the hospital and the hub lost records."""
+    with connect(profile) as client, show_progress("Calling the hospital"):
+        status = client.confirm_budget(resolve_dataset_name(client, name), remaining)
+    print_record(status.get_displayed_fields(), output_format)
+
+
+@command.command("open-year")
+@profile_option
+@click.argument("year", type=int)
+def open_year(profile: Path, year: int) -> None:
+    """Open the budget year that the clocks show, after a long downtime."""
+    with connect(profile) as client, show_progress("Calling the hospital"):
+        client.open_year(year)
+    click.echo(f"Opened the budget year {year}.")
 
 
 def resolve_dataset_name(client: Client, name: str | None) -> str:

@@ -14,10 +14,10 @@ from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.statistic import check_count
 from riverbend.privacy.accountant import Accountant
 from riverbend.protocol import owner_calls
+from riverbend.protocol.budgets import NAMED_CAP_PREFIX
 from riverbend.protocol.documents import DecisionDocument, DecisionKind, RequestDocument, get_owner
 from riverbend.protocol.encoding import MAX_REASON_LENGTH, encode
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE, ReturnRequest
-from riverbend.protocol.ledger import NAMED_CAP_PREFIX
 from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
@@ -293,6 +293,19 @@ class DataOwnerClient(BaseClient):
             lambda nonce: owner_calls.SetPolicy(nonce, dataset, changes, expected_version),
         )
         return models.build_budget(status)
+
+    async def confirm_budget(self, dataset: str, remaining: Epsilon) -> models.Budget:
+        """State what remains of a budget that needs_confirmation. The rest counts as reserved."""
+        units = parse_epsilon(remaining, "remaining", allow_zero=True)
+        status = await make_change(
+            self.call_hospital, lambda nonce: owner_calls.ConfirmBudget(nonce, dataset, units)
+        )
+        return models.build_budget(status)
+
+    async def open_year(self, year: int) -> None:
+        """Open the current budget year, which a long downtime keeps from opening by itself."""
+        _check_year(year)
+        await make_change(self.call_hospital, lambda nonce: owner_calls.OpenYear(nonce, year))
 
     async def list_debits(
         self,

@@ -17,13 +17,12 @@ from riverbend.privacy.accountant import (
     Accountant,
     compute_cap,
     compute_cost,
-    is_allowance_low,
     sum_squared_shares,
 )
 from riverbend.protocol import hub_calls, owner_calls
+from riverbend.protocol.budgets import BudgetStatus, Policy, ZcdpMove
 from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
 from riverbend.protocol.envelope import read_omitted_count, read_values
-from riverbend.protocol.ledger import Policy, ZcdpMove
 from riverbend.views.blocks import Code, Fields, Section
 from riverbend.views.formatting import Table
 from riverbend.views.lists import tabulate_records
@@ -210,10 +209,11 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     # Voided, but not available again, because the refused envelopes may have left.
     reserved: Decimal = Decimal(0)
     remaining: Decimal
+    # The escrow window: the most epsilon in envelopes that are on their way.
     escrow_allowance: Decimal
-    # Held in escrow, or voided from it.
+    # held plus reserved.
     escrow_used: Decimal
-    # reserved is at least half of an explicit allowance, or else a twentieth of limit.
+    # reserved is at least a twentieth of limit.
     is_escrow_low: bool
     request_cap: Decimal | None
     researcher_cap: Decimal | None
@@ -227,6 +227,10 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     policy_version: str = ""
     # Under zCDP, the rho that further runs may take.
     remaining_rho: Decimal | None = None
+    # False if a restore of the hospital could still undo a debit or policy that this shows.
+    is_confirmed: bool = True
+    # True if runs are declined until a data owner calls confirm_budget.
+    needs_confirmation: bool = False
 
     def compute_charge(
         self, epsilon: Decimal, run_count: int = 1, release: ReleaseSpec | None = None
@@ -292,16 +296,10 @@ def _sum_shares(release: ReleaseSpec | None) -> Fraction | int:
     return sum_squared_shares(release) if release else 1
 
 
-def convert_cost(status: hub_calls.BudgetStatus, cost: int) -> Decimal:
-    """Return one of a budget's amounts as epsilon."""
-    return to_decimal(charges.convert_amount(status, cost))
-
-
-def build_budget(status: hub_calls.BudgetStatus) -> Budget:
+def build_budget(status: BudgetStatus) -> Budget:
     """Convert a budget's units."""
     policy = status.policy
-    limit, spent = to_decimal(policy.budget), convert_cost(status, status.spent)
-    voided_epsilon = charges.convert_amount(status, status.escrow_voided)
+    limit, spent = to_decimal(policy.budget), to_decimal(status.spent)
     total, remaining_rho = charges.add_reserve(status), None
     reserved = to_decimal(total.spent - status.spent)
     if policy.accountant == "zcdp":
@@ -312,12 +310,12 @@ def build_budget(status: hub_calls.BudgetStatus) -> Budget:
         accountant=policy.accountant,
         limit=limit,
         spent=spent,
-        held=convert_cost(status, status.held),
+        held=to_decimal(status.held),
         reserved=reserved,
         remaining=max(limit - spent - reserved, Decimal(0)),
-        escrow_allowance=to_decimal(policy.get_escrow_allowance()),
-        escrow_used=convert_cost(status, status.escrow_held + status.escrow_voided),
-        is_escrow_low=is_allowance_low(policy.get_escrow_window(), voided_epsilon),
+        escrow_allowance=to_decimal(policy.get_escrow_window()),
+        escrow_used=to_decimal(status.held + status.reserved),
+        is_escrow_low=charges.is_reserve_high(status),
         request_cap=None if policy.request_cap is None else to_decimal(policy.request_cap),
         researcher_cap=None if policy.researcher_cap is None else to_decimal(policy.researcher_cap),
         spent_at_move=to_decimal(policy.zcdp_move.spent) if policy.zcdp_move else None,
@@ -326,6 +324,8 @@ def build_budget(status: hub_calls.BudgetStatus) -> Budget:
         named_caps={name: to_decimal(cap) for name, cap in (policy.named_caps or {}).items()},
         policy_version=status.policy_version,
         remaining_rho=remaining_rho,
+        is_confirmed=status.is_confirmed,
+        needs_confirmation=status.needs_confirmation,
     )
 
 
@@ -349,7 +349,7 @@ def build_dataset(status: hub_calls.DatasetStatus) -> Dataset:
 
 
 class Debit(msgspec.Struct, frozen=True, kw_only=True):
-    """One debit. partial is None unless it is settled for good, and for a recovered debit."""
+    """One debit. partial is None unless the hub has accepted it, and if a restore lost it."""
 
     position: int
     run_id: str
@@ -359,11 +359,14 @@ class Debit(msgspec.Struct, frozen=True, kw_only=True):
     year: int
     epsilon: Decimal
     state: owner_calls.DebitState
-    is_escrow: bool
     recorded_at: datetime.datetime
     partial: list[int] | None
     # Sent with partial since 0.3: the patients whom engine errors left out, plus noise.
     noised_omitted_count: int | None = None
+    # False if a restore of the hospital could still undo the debit, or its refund.
+    is_confirmed: bool = True
+    # Every envelope now travels with its claim.
+    is_escrow: bool = True
 
 
 def build_debit(row: owner_calls.DebitRow) -> Debit:
@@ -378,7 +381,7 @@ def build_debit(row: owner_calls.DebitRow) -> Debit:
         year=hold.year,
         epsilon=to_decimal(hold.epsilon),
         state=row.state,
-        is_escrow=hold.is_escrow,
+        is_confirmed=row.is_confirmed,
         recorded_at=convert_time(row.recorded_at),
         partial=read_values(row.plaintext, hold.commitment) if row.plaintext else None,
         noised_omitted_count=read_omitted_count(row.plaintext) if row.plaintext else None,
@@ -405,7 +408,7 @@ class Spending(msgspec.Struct, frozen=True, kw_only=True):
 def build_spending(rows: owner_calls.SpendingRows) -> Spending:
     """Convert the units of each total."""
     totals = {
-        name: {key: convert_cost(rows.budget, cost) for key, cost in getattr(rows, name).items()}
+        name: {key: to_decimal(cost) for key, cost in getattr(rows, name).items()}
         for name in ("by_day", "by_researcher", "by_request")
     }
     return Spending(budget=build_budget(rows.budget), debit_count=rows.budget.debit_count, **totals)

@@ -2,20 +2,22 @@
 
 import asyncio
 import contextlib
+import os
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from riverbend.consensus.replica import Replica
 from riverbend.model.request_file import validate_draft
 from riverbend.model.statistic import RESUBMIT_ADVICE, STATISTIC_VERSION
-from riverbend.node.base import get_unix_milliseconds, record_command
+from riverbend.node.base import commit_command, get_unix_milliseconds
 from riverbend.node.service import Service
-from riverbend.owner.state import commands
+from riverbend.owner.state import commands, listings
 from riverbend.owner.state.machine import OwnerState
+from riverbend.owner.state.recovery import UNCONFIRMED_MESSAGE
 from riverbend.protocol import owner_calls
+from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import (
     DecisionDocument,
     RequestDocument,
@@ -23,8 +25,7 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.hub_calls import BudgetStatus
-from riverbend.protocol.ledger import ChangeStartEntry, DataOwnerEntry
+from riverbend.protocol.ledger import DataOwnerEntry
 from riverbend.system.errors import (
     NeedsRevisionError,
     NotFoundError,
@@ -39,7 +40,8 @@ _MAX_RETURNABLE_REQUEST_BYTES = 2 * 2**20
 _STAFF_ROLES: list[Role] = ["data_owner", "operator"]
 _REPORT_WAIT_SECONDS = 3.0
 _SETTLEMENT_WAIT_SECONDS = 0.45
-_UNKNOWN_NAME_WAIT_SECONDS = 0.5
+# A read waits this long for the receipt of what it shows.
+_RECEIPT_WAIT_SECONDS = 1.0
 _DatasetRead = owner_calls.GetBudget | owner_calls.GetSpending | owner_calls.ListDebits
 
 
@@ -64,6 +66,8 @@ class OwnerApi:
         register = service.register
         register(owner_calls.Decide, ["data_owner"], self._decide_request)
         register(owner_calls.SetPolicy, ["data_owner"], self._set_policy)
+        register(owner_calls.ConfirmBudget, ["data_owner"], self._confirm_budget)
+        register(owner_calls.OpenYear, ["data_owner"], self._open_year)
         register(owner_calls.StartChange, _STAFF_ROLES, self._start_change)
         register(owner_calls.GetBudget, _STAFF_ROLES, self._read_dataset)
         register(owner_calls.ListBudgets, _STAFF_ROLES, self._list_budgets)
@@ -86,32 +90,20 @@ class OwnerApi:
             return self._list_own_datasets(caller, dataset)
 
     @contextlib.asynccontextmanager
-    async def _confirm_refusal(self, is_write: bool = False) -> AsyncIterator[None]:
-        """Raise the block's refusal only if its ledger had every acknowledged change.
-
-        The block must follow a read barrier or commit a command, so that the epoch is current.
-        """
-        recovered_id = self._state.restoration.get_recovered_id()
+    async def _confirm_refusal(self) -> AsyncIterator[None]:
+        """Raise the block's refusal only if its ledger had every acknowledged change."""
+        is_confirmed = self._state.ledger.is_confirmed
         try:
             yield
         except RiverbendError as error:
-            # A stale nonce makes the client start again, which must not depend on the hub.
-            is_stale = str(error) == owner_calls.STALE_CHANGE_MESSAGE
-            if is_stale or isinstance(error, UnavailableError):
+            if is_confirmed:
                 raise
-            failure = (
-                f"most replicas were rebooted or restored, so a refusal ({error}) may be out of "
-                "date; repeat the call once the ledger is compared with the hub's receipts"
-            )
-            await self._wait_until(self._is_ledger_confirmed, failure)
-            if self._state.restoration.get_recovered_id() != recovered_id:
-                raise UnavailableError(failure) from None
-            if is_write and recovered_id:
-                raise type(error)(f"{error}{owner_calls.RECOVERY_SUFFIX}") from None
-            raise
+            raise UnavailableError(f"{UNCONFIRMED_MESSAGE}; it refuses with: {error}") from None
 
-    def _is_ledger_confirmed(self) -> bool:
-        return self._state.restoration.confirmed_epoch >= self._replica.epoch
+    async def _begin_ledger_read(self, caller: Identity, dataset: str | None = None) -> list[str]:
+        """Do as _begin_read, once the ledger is known to have every acknowledged change."""
+        await self.wait_for_confirmed_ledger()
+        return self._list_own_datasets(caller, dataset)
 
     def _list_own_datasets(self, caller: Identity, dataset: str | None = None) -> list[str]:
         self._state.check_certificate(caller)
@@ -143,30 +135,43 @@ class OwnerApi:
                 "a debit is still held",
                 _SETTLEMENT_WAIT_SECONDS,
             )
+        if not state.ledger.is_confirmed:
+            raise UnavailableError(UNCONFIRMED_MESSAGE)
 
-    async def _wait_for_current_budgets(self) -> None:
+    async def wait_for_confirmed_ledger(self) -> None:
+        """Return once the state is current, and has every acknowledged change."""
+        await self._replica.read_barrier()
+        await self._wait_until(lambda: self._state.ledger.is_confirmed, UNCONFIRMED_MESSAGE)
+
+    async def _wait_for_receipt(self, position: int, failure: str, seconds: float) -> None:
+        """Raise UnavailableError unless the hub has the record that is at position now."""
+        state, record_hash = self._state, self._state.ledger.find_record_hash(position)
         await self._wait_until(
-            lambda: self._state.restoration.are_budgets_current(self._replica.epoch),
-            "most replicas were rebooted or restored, so the debits may be out of date until "
-            "they are compared with the hub's receipts",
+            lambda: state.ledger.receipted_position >= position, failure, seconds
         )
+        if state.ledger.find_record_hash(position) != record_hash:
+            raise UnavailableError(UNCONFIRMED_MESSAGE)
 
-    async def _wait_for_confirmed_ledger(self, seconds: float = _REPORT_WAIT_SECONDS) -> None:
-        """Return once the ledger is known to have every acknowledged change."""
-        await self._wait_until(
-            self._is_ledger_confirmed,
-            "most replicas were rebooted or restored, so the list of data owners may be out of "
-            "date until it is compared with the hub's receipts",
-            seconds,
-        )
+    async def _confirm_read(self, position: int) -> bool:
+        """Tell whether no restore can undo the records up to position, after a short wait."""
+        with contextlib.suppress(UnavailableError):
+            await self._wait_for_receipt(position, "no receipt", _RECEIPT_WAIT_SECONDS)
+            return True
+        return False
 
-    async def wait_for_receipt(self, nonce: bytes) -> None:
-        """Return once no restore can undo a committed change."""
-        await self._wait_until(
-            lambda: self._state.reported_position >= self._state.changes.find_position(nonce),
+    async def commit_change(self, command: commands.Change) -> int | None:
+        """Return a change's position once no restore can undo it, or None if it was overtaken."""
+        await self.wait_for_confirmed_ledger()
+        if not await commit_command(self._replica, command):
+            return None
+        failure = (
             "the change is in force, but the hub has no receipt of it yet, so a restore "
-            "could undo it; repeat it when the hub is reachable",
+            "could undo it; repeat it when the hub is reachable"
         )
+        if not (position := self._state.changes.find_position(command.nonce)):
+            raise UnavailableError(UNCONFIRMED_MESSAGE)
+        await self._wait_for_receipt(position, failure, _REPORT_WAIT_SECONDS)
+        return position
 
     def _is_returnable(self, request: Signed | None, request_id: str) -> bool:
         """Return whether request is the authentic document. No fault in it may stop a decision."""
@@ -203,74 +208,78 @@ class OwnerApi:
         if decision.kind == "approve" and call.request:
             await self._check_statistic_version(caller, decision, call.request)
         request = call.request if self._is_returnable(call.request, decision.request_id) else None
-        fields = (caller.name, caller.public_key, call.decision, call.attempt_id)
-        async with self._confirm_refusal(is_write=True):
-            position = await record_command(
-                self._replica, commands.Decide, *fields, caller.serial_number, caller.group, request
-            )
-        await self._wait_until(
-            lambda: self._state.reported_position >= position,
-            "the hospital has committed the decision, and the hub has not yet answered",
-        )
-        if not self._state.ledger.is_reported(position):
-            raise UnavailableError("a recovery has annulled the approval; repeat it")
+        fields = (caller, call.attempt_id, call.decision, request)
+        command = commands.Decide(get_unix_milliseconds(), *fields)
+        # An unconfirmed ledger keeps a rejection or revocation, but gives it no position yet.
+        while not (position := await commit_command(self._replica, command)):
+            await self.wait_for_confirmed_ledger()
+        failure = "the hospital has committed the decision, and the hub has not yet answered"
+        await self._wait_for_receipt(position, failure, _REPORT_WAIT_SECONDS)
 
-    async def _start_change(self, caller: Identity, call: owner_calls.StartChange) -> object:
-        await self._begin_read(caller)
-        if not self._state.ledger.is_upgraded:
-            await record_command(self._replica, commands.UpgradeRules)
-        entry = ChangeStartEntry(caller.name, call.salt)
-        return await record_command(self._replica, commands.StartChange, entry, self._replica.epoch)
+    async def _start_change(self, caller: Identity, _call: owner_calls.StartChange) -> bytes:
+        await self._begin_ledger_read(caller)
+        ledger = self._state.ledger
+        return owner_calls.build_nonce(ledger.position, ledger.record_hash, os.urandom(16))
 
-    async def _set_policy(self, caller: Identity, call: owner_calls.SetPolicy) -> BudgetStatus:
-        check_own_dataset(caller, call.dataset)
-        if call.expected_version:
-            # Before a recovery, the backup's policy could match although a later one was in force.
-            await self._replica.read_barrier()
-            await self._wait_for_current_budgets()
-        fields = (call.nonce, caller.name, caller.public_key, call.dataset, call.changes)
-        async with self._confirm_refusal(is_write=True):
-            await record_command(
-                self._replica,
-                commands.SetPolicy,
-                *fields,
-                allows_move=True,
-                expected_version=call.expected_version,
-                serial_number=caller.serial_number,
-                group=caller.group,
-            )
-        await self.wait_for_receipt(call.nonce)
-        await self._wait_for_current_budgets()
-        return self._get_budget(call.dataset)
+    async def _set_policy(self, caller: Identity, call: owner_calls.SetPolicy) -> object:
+        fields = (caller, call.nonce, call.dataset, call.changes, call.expected_version)
+        return await self._change_budget(commands.SetPolicy(get_unix_milliseconds(), *fields))
+
+    async def _confirm_budget(self, caller: Identity, call: owner_calls.ConfirmBudget) -> object:
+        fields = (caller, call.nonce, call.dataset, call.remaining)
+        return await self._change_budget(commands.ConfirmBudget(get_unix_milliseconds(), *fields))
+
+    async def _change_budget(
+        self, command: commands.SetPolicy | commands.ConfirmBudget
+    ) -> BudgetStatus | None:
+        check_own_dataset(command.caller, command.dataset)
+        if not await self.commit_change(command):
+            return None
+        return (await self._confirm_budgets([self._get_budget(command.dataset)]))[0]
+
+    async def _open_year(self, caller: Identity, call: owner_calls.OpenYear) -> bool:
+        fields = (get_unix_milliseconds(), caller, call.nonce, call.year)
+        return await self.commit_change(commands.OpenYearManually(*fields))
 
     def _get_budget(self, dataset: str, year: int | None = None) -> BudgetStatus:
         budget = self._state.budgets.get_budget(dataset, year)
         if budget.year != self._state.budgets.year:
             return budget
-        return replace(budget, policy_version=self._state.changes.compute_policy_version(dataset))
+        return replace(
+            budget,
+            policy_version=self._state.changes.compute_policy_version(dataset),
+            needs_confirmation=self._state.budgets.needs_confirmation(dataset),
+        )
+
+    async def _confirm_budgets(self, budgets: list[BudgetStatus]) -> list[BudgetStatus]:
+        """Set is_confirmed in budgets, which were read without an await since."""
+        positions = [self._state.budgets.get_last_position(item.dataset) for item in budgets]
+        if await self._confirm_read(max(positions, default=0)):
+            return budgets
+        receipted_position = min(self._state.ledger.receipted_position, max(positions) - 1)
+        items = zip(budgets, positions, strict=True)
+        return [replace(item, is_confirmed=key <= receipted_position) for item, key in items]
 
     async def _read_dataset(self, caller: Identity, call: _DatasetRead) -> object:
         check_own_dataset(caller, call.dataset)
-        await self._begin_read(caller, call.dataset)
-        async with self._confirm_refusal():
-            if call.dataset not in self._list_own_datasets(caller, call.dataset):
-                raise NotFoundError(f"{caller.group} has no dataset {call.dataset!r}")
-        await self._wait_for_current_budgets()
+        if call.dataset not in await self._begin_ledger_read(caller, call.dataset):
+            raise NotFoundError(f"{caller.group} has no dataset {call.dataset!r}")
         await self._wait_for_verdicts()
-        # A recovery may have removed the caller meanwhile.
-        self._list_own_datasets(caller, call.dataset)
         if isinstance(call, owner_calls.ListDebits):
-            return self._state.debits.list_debits(call)
-        budgets, scopes = self._state.budgets, ("day", "researcher", "request")
+            rows = list(listings.iterate_debits(self._state, call))
+            position = max((position for _, position in rows), default=0)
+            if not await self._confirm_read(position):
+                position = min(self._state.ledger.receipted_position, position - 1)
+            return [replace(row, is_confirmed=key <= position) for row, key in rows]
         budget = self._get_budget(call.dataset, call.year)
-        if isinstance(call, owner_calls.GetBudget):
-            return budget
-        return owner_calls.SpendingRows(budget, *(budgets.list_spending(budget, s) for s in scopes))
+        scopes = ("day", "researcher", "request") * isinstance(call, owner_calls.GetSpending)
+        totals = [self._state.budgets.list_spending(budget, scope) for scope in scopes]
+        (budget,) = await self._confirm_budgets([budget])
+        return owner_calls.SpendingRows(budget, *totals) if totals else budget
 
     async def _list_budgets(self, caller: Identity, _call: object) -> list[BudgetStatus]:
-        await self._begin_read(caller)
-        await self._wait_for_current_budgets()
-        return list(map(self._get_budget, self._list_own_datasets(caller)))
+        datasets = await self._begin_ledger_read(caller)
+        return await self._confirm_budgets(list(map(self._get_budget, datasets)))
 
     async def _list_request_datasets(
         self, caller: Identity, call: owner_calls.ListRequestDatasets
@@ -287,7 +296,9 @@ class OwnerApi:
                 raise PermissionDeniedError(
                     f"{caller.name} is not a data owner of {call.dataset!r}"
                 )
-        return self._state.governance.read_decisions(call.request_id, call.dataset)
+        state, key = self._state, (call.request_id, call.dataset)
+        decisions = state.governance.read_decisions(*key)
+        return replace(decisions, block=decisions.block or state.recovery.find_deferred_block(*key))
 
     async def _get_integrated_request(
         self, caller: Identity, call: owner_calls.GetIntegratedRequest
@@ -299,29 +310,28 @@ class OwnerApi:
 
     async def _read_ledger(self, caller: Identity, call: object) -> object:
         """The chain covers all of the hospital's datasets, so its reader must too."""
-        await self._begin_read(caller)
-        await self._wait_for_confirmed_ledger()
+        await self._begin_ledger_read(caller)
         await self._wait_for_verdicts()
         for dataset in self._state.governance.list_dataset_names():
             self._list_own_datasets(caller, dataset)
         if isinstance(call, owner_calls.ReadLedger):
-            return self._state.debits.read_ledger(call.first_position, call.last_position)
+            return list(
+                listings.iterate_ledger(self._state, call.first_position, call.last_position)
+            )
         head = owner_calls.LedgerHeadDocument(
             position=self._state.ledger.position,
             record_hash=self._state.ledger.record_hash,
             signed_at=get_unix_milliseconds(),
-            withheld_run_ids=self._state.debits.list_withheld_run_ids() or UNSET,
+            chain=listings.summarize_chain(self._state),
         )
         return self._credentials.sign("audit", encode(head))
 
     async def _list_data_owners(self, caller: Identity, _call: object) -> object:
-        await self._begin_read(caller)
-        await self._wait_for_confirmed_ledger()
-        self._list_own_datasets(caller)
+        await self._begin_ledger_read(caller)
         entries = self._state.governance.list_data_owners()
         return [owner_calls.DataOwner(entry.name, entry.datasets) for entry in entries]
 
-    async def _add_data_owner(self, caller: Identity, call: owner_calls.AddDataOwner) -> None:
+    async def _add_data_owner(self, caller: Identity, call: owner_calls.AddDataOwner) -> object:
         member = self._credentials.verifier.identify(call.certificate)
         if (member.role, member.group) != ("data_owner", caller.group):
             raise PermissionDeniedError(
@@ -331,20 +341,19 @@ class OwnerApi:
         for dataset in call.datasets:
             check_own_dataset(caller, dataset)
         entry = DataOwnerEntry(caller.name, member.name, member.public_key, call.datasets)
-        await self._set_data_owner(caller, call.nonce, entry)
+        return await self._set_data_owner(caller, call.nonce, entry)
 
-    async def _remove_data_owner(self, caller: Identity, call: owner_calls.RemoveDataOwner) -> None:
-        await self._replica.read_barrier()
-        # Until the ledger is confirmed, a recovery may still list her.
-        with contextlib.suppress(UnavailableError):
-            if call.name not in self._state.governance.data_owners:
-                await self._wait_for_confirmed_ledger(_UNKNOWN_NAME_WAIT_SECONDS)
-            if call.name not in self._state.governance.data_owners:
-                raise NotFoundError(f"{caller.group} lists no data owner {call.name!r}")
+    async def _remove_data_owner(
+        self, caller: Identity, call: owner_calls.RemoveDataOwner
+    ) -> object:
+        await self.wait_for_confirmed_ledger()
+        if call.name not in self._state.governance.data_owners:
+            raise NotFoundError(f"{caller.group} lists no data owner {call.name!r}")
         entry = DataOwnerEntry(caller.name, call.name, b"", ())
-        await self._set_data_owner(caller, call.nonce, entry)
+        return await self._set_data_owner(caller, call.nonce, entry)
 
-    async def _set_data_owner(self, caller: Identity, nonce: bytes, entry: DataOwnerEntry) -> None:
-        fields = (nonce, entry, caller.serial_number, caller.public_key, caller.group)
-        await record_command(self._replica, commands.SetDataOwner, *fields)
-        await self.wait_for_receipt(nonce)
+    async def _set_data_owner(
+        self, caller: Identity, nonce: bytes, entry: DataOwnerEntry
+    ) -> object:
+        command = commands.SetDataOwner(get_unix_milliseconds(), caller, nonce, entry)
+        return await self.commit_change(command)

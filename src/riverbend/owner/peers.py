@@ -58,8 +58,6 @@ class Peers:
     on_status: Callable[[], None] = lambda: None
     # Tells whether two hub replicas answer this replica.
     reaches_hub: Callable[[], bool] = lambda: True
-    # Returns this replica's PeerStatus.unsent_positions.
-    list_own_unsent_positions: Callable[[], tuple[int, ...]] = tuple
     _peers: dict[str, Peer] = field(default_factory=dict)
 
     def list_peers(self) -> list[Peer]:
@@ -99,12 +97,6 @@ class Peers:
     async def refresh_statuses(self) -> None:
         """Ask every peer for its status."""
         await asyncio.gather(*map(self._refresh_status, self.list_peers()))
-
-    async def fetch_unsent_positions(self) -> set[int]:
-        """Return the strict debits whose envelope is unsent, by this replica or a running peer."""
-        await self.refresh_statuses()
-        statuses = (peer.status for peer in self.list_peers() if peer.status)
-        return set(self.list_own_unsent_positions()).union(*(s.unsent_positions for s in statuses))
 
     async def watch_peers(self, list_snapshot_ids: Callable[[], set[str]]) -> None:
         """Keep the statuses current, until cancelled."""

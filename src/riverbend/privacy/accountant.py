@@ -21,7 +21,7 @@ import msgspec
 
 from riverbend.model.release import ReleaseSpec
 from riverbend.privacy.sensitivity import compute_epsilon_shares
-from riverbend.protocol.ledger import Policy, ZcdpMove
+from riverbend.protocol.budgets import Policy, ZcdpMove
 
 Accountant = Literal["basic", "zcdp"]
 
@@ -85,11 +85,6 @@ def convert_to_epsilon(policy: Policy, cost: int) -> int:
     if policy.accountant == "basic":
         return cost
     return -(-cost * policy.budget // max(compute_cap(policy), 1))
-
-
-def is_allowance_low(allowance: int, voided: int) -> bool:
-    """Tell whether voided debits have used up at least half of an escrow allowance."""
-    return 0 < allowance <= 2 * voided
 
 
 @functools.lru_cache(maxsize=64)

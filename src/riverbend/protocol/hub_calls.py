@@ -10,10 +10,10 @@ from typing import Annotated, Literal
 import msgspec
 
 from riverbend.model.schema import Schema
+from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.calls import Call
 from riverbend.protocol.closures import FinalRunState, RunRecord
 from riverbend.protocol.encoding import Count, Name, Signed
-from riverbend.protocol.ledger import Policy
 from riverbend.protocol.network_records import NetworkRecords
 from riverbend.system.errors import NotFoundError, PermissionDeniedError
 
@@ -25,8 +25,6 @@ MAX_RUN_WAIT_SECONDS = 4.0
 DEFAULT_PULL_WAIT_SECONDS = 0.3
 
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
-# A sum of Counts. It is stored only within an encoded struct.
-Total = Annotated[int, msgspec.Meta(ge=0)]
 RequestState = Literal["pending", "integrated", "rejected", "withdrawn"]
 # "unknown" is the state of a hospital that has not reported since the hub may have lost decisions.
 DecisionState = Literal["pending", "approved", "rejected", "revoked", "unknown"]
@@ -114,34 +112,6 @@ class RunRow(msgspec.Struct, frozen=True, array_like=True):
     state: RunState
     admitted_at: int
     run: bytes
-
-
-class PrivacyLoss(msgspec.Struct, frozen=True, array_like=True):
-    """The epsilon of a year's basic debits, and the rho of its zcdp debits."""
-
-    epsilon: Total = 0
-    rho: Total = 0
-    # The same for the voided debits whose envelopes may have left.
-    voided_epsilon: Total = 0
-    voided_rho: Total = 0
-
-
-class BudgetStatus(msgspec.Struct, frozen=True, array_like=True):
-    """A dataset's budget in one year. The amounts are charges; see privacy/charges.py."""
-
-    dataset: Name
-    year: Count
-    policy: Policy
-    # spent includes held.
-    spent: Total = 0
-    held: Total = 0
-    escrow_held: Total = 0
-    escrow_voided: Total = 0
-    debit_count: Count = 0
-    # Differs after each change of the policy. It is set only in a hospital's replies to its users.
-    policy_version: str = ""
-    # None in releases 0.1 and 0.2, whose amounts are in the accountant's cost units.
-    privacy_loss: PrivacyLoss | None = None
 
 
 class DatasetStatus(msgspec.Struct, frozen=True, array_like=True):

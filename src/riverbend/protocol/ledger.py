@@ -1,106 +1,37 @@
-"""The entries of an owner's permanent, hash-chained ledger, and the receipts that quote them."""
+"""The entries of an owner's permanent, hash-chained ledger, and the receipts that carry them.
+
+The hub stores every record from the start of the chain, so no entry may depend on a patient.
+"""
 
 import hashlib
-from collections.abc import Mapping
 from typing import Literal
 
 import msgspec
 
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import EncodedParameters
+from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.documents import Document
 from riverbend.protocol.encoding import Count, Name, Signed
-from riverbend.system.errors import InvalidRequestError
 
 GENESIS_HASH = bytes(32)
-DEFAULT_BUDGET = 10 * 10**9
-NAMED_CAP_PREFIX = "named_caps."
-
-
-class ZcdpMove(msgspec.Struct, frozen=True):
-    """The epsilon that was spent, and that remained, when a year with debits moved to zCDP."""
-
-    spent: Count
-    remaining: Count
-    # The part of spent that awaited the hub's verdict, and so may be refunded.
-    held: Count = 0
-
-
-class Policy(msgspec.Struct, frozen=True):
-    """A dataset's limits for one year, as epsilon in units of 1e-9."""
-
-    budget: Count = DEFAULT_BUDGET
-    accountant: Literal["basic", "zcdp"] = "basic"
-    # None is a quarter of the budget.
-    escrow_allowance: Count | None = None
-    # The most that one request, or one researcher, may spend. None is no cap.
-    request_cap: Count | None = None
-    researcher_cap: Count | None = None
-    # By researcher, in place of researcher_cap. UNSET is not encoded, so the hash of a record
-    # from before this field stays the same.
-    named_caps: dict[Name, Count] | msgspec.UnsetType = msgspec.UNSET
-    # Set by the hospital, not by a change, and only for the year of the move.
-    zcdp_move: ZcdpMove | msgspec.UnsetType = msgspec.UNSET
-
-    def clear_move(self) -> "Policy":
-        """Return the policy that a later year continues."""
-        return msgspec.structs.replace(self, zcdp_move=msgspec.UNSET)
-
-    def list_fields(self) -> tuple[str, ...]:
-        """Return the names that get_field has a value for."""
-        names = [name for name in self.__struct_fields__ if name not in ("named_caps", "zcdp_move")]
-        return (*names, *(NAMED_CAP_PREFIX + name for name in self.named_caps or ()))
-
-    def get_researcher_cap(self, researcher: str) -> int | None:
-        """Return the cap that applies to researcher."""
-        return (self.named_caps or {}).get(researcher, self.researcher_cap)
-
-    def get_field(self, name: str) -> object:
-        """Return the value of a field, or of one named cap, by its name in apply_changes."""
-        if name.startswith(NAMED_CAP_PREFIX):
-            return (self.named_caps or {}).get(name.removeprefix(NAMED_CAP_PREFIX))
-        return getattr(self, name)
-
-    def apply_changes(self, changes: Mapping[str, object]) -> "Policy":
-        """Return the policy with some fields replaced. NAMED_CAP_PREFIX + NAME is one named cap."""
-        fields = msgspec.structs.asdict(self)
-        caps = dict(fields.pop("named_caps") or {})
-        del fields["zcdp_move"]
-        for name, value in changes.items():
-            if name.startswith(NAMED_CAP_PREFIX):
-                caps[name.removeprefix(NAMED_CAP_PREFIX)] = value
-            elif name == "named_caps" and isinstance(value, dict | msgspec.UnsetType):
-                caps = dict(value or {})
-            elif name in self.list_fields():
-                fields[name] = value
-            else:
-                raise InvalidRequestError(f"a policy has no field {name!r}")
-        if caps := {name: caps[name] for name in sorted(caps) if caps[name] is not None}:
-            fields["named_caps"] = caps
-        try:
-            policy = msgspec.convert(fields, Policy)
-        except msgspec.ValidationError as error:
-            raise InvalidRequestError(f"invalid policy: {error}") from None
-        return msgspec.structs.replace(policy, zcdp_move=self.zcdp_move)
-
-    def get_escrow_allowance(self) -> int:
-        """Return the allowance with its default resolved."""
-        return self.budget // 4 if self.escrow_allowance is None else self.escrow_allowance
-
-    def get_escrow_window(self) -> int:
-        """Return how much a leader holds in escrow at a time. In 0.1 and 0.2, the allowance."""
-        return self.budget // 10 if self.escrow_allowance is None else self.escrow_allowance
+VetoCause = Literal["withdrawn", "rejected"]
 
 
 class _Entry(msgspec.Struct, frozen=True, tag=True, array_like=True):
-    pass
+    """Record hashes cover the names of the subclasses, and the order of their fields."""
 
 
-class ChangeStartEntry(_Entry, frozen=True):
-    """author started a change of a policy, a data owner or a dataset. salt is random."""
+class LeaderEntry(_Entry, frozen=True):
+    """A leader opened a session with the hub.
 
-    author: Name
-    salt: bytes
+    session_id is random, so a disk with an entry that this history discarded never extends the
+    hub's copy.
+    """
+
+    session_id: bytes
+    # Whether the ledger was unconfirmed, after a reboot or restore of most replicas.
+    follows_epoch: bool
 
 
 class DataOwnerEntry(_Entry, frozen=True):
@@ -113,39 +44,14 @@ class DataOwnerEntry(_Entry, frozen=True):
     datasets: tuple[Name, ...]
 
 
-class DatasetEntry(_Entry, frozen=True):
-    """An operator published a snapshot of a dataset."""
-
-    operator: Name
-    dataset: Name
-    snapshot_id: Name
-    schema: Schema
-
-    def compute_publication_id(self) -> str:
-        """Return the name by which debits refer to this entry. It is independent of the rows."""
-        return "unsalted"
-
-
-class SaltedDatasetEntry(DatasetEntry, frozen=True):
-    """The form of every new DatasetEntry. salt is random, and in no receipt.
-
-    Without it, the next record's previous_hash would let the hub test a guess of snapshot_id.
-    """
-
-    salt: bytes
-
-    def compute_publication_id(self) -> str:
-        return hashlib.sha256(b"riverbend/2/publication\0" + self.salt).hexdigest()[:16]
-
-
 class PublicationEntry(_Entry, frozen=True):
-    """The SaltedDatasetEntry before it, as receipts carry it; see owner/state/publications.py."""
+    """An operator published a snapshot of a dataset. publication_id is random."""
 
     operator: Name
     dataset: Name
     publication_id: Name
     schema: Schema
-    # Of the snapshot id and the salt.
+    # Of the snapshot id; see owner/state/publications.py.
     ciphertext: bytes
 
 
@@ -166,11 +72,31 @@ class YearEntry(_Entry, frozen=True):
     year: Count
 
 
+class ManualYearEntry(YearEntry, frozen=True):
+    """A data owner opened a budget year."""
+
+    author: Name
+
+
+class ClockEntry(_Entry, frozen=True):
+    """Monotonic clocks show that the Unix time in milliseconds is at least elapsed_until."""
+
+    elapsed_until: Count
+
+
 class DecisionEntry(_Entry, frozen=True):
     """A data owner's signed DecisionDocument."""
 
     data_owner: Name
     decision: Signed
+
+
+class VetoEntry(_Entry, frozen=True):
+    """An undecided dataset votes against a request, because the hub has a cancellation of it."""
+
+    request_id: Name
+    dataset: Name
+    cause: VetoCause
 
 
 class IntegrationEntry(_Entry, frozen=True):
@@ -180,8 +106,17 @@ class IntegrationEntry(_Entry, frozen=True):
     endorsements: list[Signed]
 
 
-class HoldEntry(_Entry, frozen=True):
-    """A debit. commitment is the salted hash that the signed partial also carries."""
+class DebitOptions(msgspec.Struct, frozen=True, omit_defaults=True):
+    """No debit sets these yet. Defaults are not encoded, so a further field changes no hash."""
+
+    # The debits whose values this one reuses or takes over. Its charge may then be 0.
+    reused_run_ids: tuple[Name, ...] = ()
+    # The noise inputs of a debit that precedes its value, and so has an empty commitment.
+    inputs_id: str = ""
+
+
+class DebitEntry(_Entry, frozen=True):
+    """A held debit. commitment is the salted hash that the signed partial also carries."""
 
     run_id: Name
     request_id: Name
@@ -190,175 +125,87 @@ class HoldEntry(_Entry, frozen=True):
     parameters: EncodedParameters
     year: Count
     epsilon: Count
-    cost: Count
-    is_escrow: bool
-    # The publication id of the DatasetEntry. Records of release 0.1 have the snapshot's own id.
-    snapshot_id: Name
-    commitment: bytes
-
-    def has_equal_charge(self, other: "HoldEntry") -> bool:
-        """Tell whether both debits charge the same cost to the same year, for the same value."""
-        return (self.commitment, self.year, self.cost) == (other.commitment, other.year, other.cost)
-
-
-class ZcdpHoldEntry(HoldEntry, frozen=True):
-    """A debit whose cost is the sum of the squares of its components' epsilons."""
-
-    zcdp_move: ZcdpMove | None
-
-
-class ChargedZcdpHoldEntry(ZcdpHoldEntry, frozen=True):
-    """The form of every new zcdp debit. charge is the epsilon that it took from the budget."""
-
+    # The fields of its Charge; see privacy/charges.py.
     charge: Count
+    rho: Count
+    publication_id: Name
+    # As in PartialDocument. Empty if an earlier release did not keep it.
+    run_digest: bytes
+    commitment: bytes
+    options: DebitOptions = DebitOptions()
 
 
-class SettlementEntry(_Entry, frozen=True):
-    """The run ids of the debits that the hub accepted and refused.
+class VerdictEntry(_Entry, frozen=True):
+    """The run ids of the debits that enter each state, in the order of the fields."""
 
-    Receipts omit one that only accepts escrow debits, since a recovered debit is charged anyway.
+    settled: list[Name] = []
+    reserved: list[Name] = []
+    refunded: list[Name] = []
+
+
+class LossEntry(_Entry, frozen=True):
+    """Both copies of the ledger may have lost records, which can be of any year up to year.
+
+    Every approval so far must be renewed, and the budgets of those years must be confirmed.
     """
 
-    settled: list[Name]
-    voided: list[Name]
+    year: Count
+    # The hash of the first record of each other chain that the hub knows of this hospital.
+    origins: list[bytes] = []
 
 
-RequestOutcome = Literal["integrated", "rejected", "withdrawn"]
+class BudgetConfirmationEntry(_Entry, frozen=True):
+    """A data owner stated what remains of the open year's budget. The rest is reserved."""
 
-
-class OutcomeEntry(_Entry, frozen=True):
-    """The hub decided a request, excluded owners from a run, or removed or admitted a hospital.
-
-    A restored hub learns it back from here.
-    """
-
-    # The id of a request or an expired run. Otherwise "RUN/HOSPITAL" for the exclusion of one
-    # hospital, and "HOSPITAL/NUMBER" for a removal or admission.
-    subject_id: Name
-    outcome: Literal[
-        RequestOutcome,
-        "expired",
-        "owner_excluded",
-        "owner_not_upgraded",
-        "owner_lost",
-        "owner_restored",
-        "hospital_removed",
-        "hospital_admitted",
-    ]
-    # The excluded owners that were offered the run. Only their debits are voided.
-    # For a rejected or withdrawn request: the recording hospital, if the hub lacked its decision.
-    excluded_owners: tuple[Name, ...] = ()
-
-
-class DeclineEntry(_Entry, frozen=True):
-    """The hospital gives a run no partial. A restored hub learns that back from here."""
-
-    run_id: Name
-    reason: Name
-
-
-class SupersessionEntry(_Entry, frozen=True):
-    """The held debit of run_id is void, because a receipt has another. That debit follows."""
-
-    run_id: Name
-
-
-class UnsentEntry(_Entry, frozen=True):
-    """The hub refused these runs, and the only process that could send their envelopes never did.
-
-    An escrow debit stops reserving its charge, and a settled strict one is voided.
-    """
-
-    run_ids: list[Name]
-
-
-class EarlierRunsEntry(_Entry, frozen=True):
-    """These runs were open after a possible restore, and are noised only under inputs_ids."""
-
-    run_ids: list[Name]
-    inputs_ids: list[Name]
-
-
-class EarlierDebitsEntry(_Entry, frozen=True):
-    """What the receipts of releases 0.1 and 0.2 omit about debits. A recovery applies it."""
-
-    # Run ids, as in SettlementEntry and UnsentEntry. settled has only strict debits.
-    settled: list[Name]
-    voided: list[Name]
-    unsent: list[Name]
-    # The run id and the charge of each zcdp debit that is not voided.
-    charges: list[tuple[Name, Count]]
-
-
-class EarlierChangesEntry(_Entry, frozen=True):
-    """The records of the policies and listings in force that 0.1 or 0.2 recovered.
-
-    Those releases did not send them to a restored hub.
-    """
-
-    records: list[bytes]
-
-
-class AnnulmentEntry(_Entry, frozen=True):
-    """A rejection or revocation is void: its author had been removed before a restore."""
-
-    request_id: Name
+    author: Name
     dataset: Name
+    remaining: Count
 
 
-class RecoveryEntry(_Entry, frozen=True):
-    """The ledger was behind this receipt at the hub, and the records before this one restore it."""
+Change = (
+    DataOwnerEntry
+    | PublicationEntry
+    | PolicyEntry
+    | ManualYearEntry
+    | DecisionEntry
+    | BudgetConfirmationEntry
+)
 
-    receipt: Signed
+
+class ChangeEntry(_Entry, frozen=True):
+    """An entry that a user's call made. Every copy of that call has the same change_id."""
+
+    change_id: bytes
+    change: Change
 
 
-class UpgradeEntry(_Entry, frozen=True):
-    """The later records follow the rules of this state format version."""
+class CheckpointEntry(_Entry, frozen=True):
+    """The start of the chain of a ledger that an earlier release began.
 
-    version: Literal[3]
+    The records before it have that release's entry types, and are neither applied nor sent to the
+    hub. The records after it restate all that followed from them, and are marked is_recovered.
+    """
+
+
+class TotalsEntry(_Entry, frozen=True):
+    """The amounts of a budget as an earlier release counted them. It follows the stated debits."""
+
+    totals: BudgetStatus
 
 
 LedgerEntry = (
-    ChangeStartEntry
-    | DataOwnerEntry
-    | DatasetEntry
-    | SaltedDatasetEntry
-    | PublicationEntry
-    | PolicyEntry
+    Change
+    | ChangeEntry
+    | LeaderEntry
     | YearEntry
-    | DecisionEntry
+    | ClockEntry
+    | VetoEntry
     | IntegrationEntry
-    | HoldEntry
-    | ZcdpHoldEntry
-    | ChargedZcdpHoldEntry
-    | SettlementEntry
-    | OutcomeEntry
-    | DeclineEntry
-    | SupersessionEntry
-    | UnsentEntry
-    | EarlierRunsEntry
-    | EarlierDebitsEntry
-    | EarlierChangesEntry
-    | AnnulmentEntry
-    | RecoveryEntry
-    | UpgradeEntry
-)
-# Receipts carry these entries to the hub, so that a restore from a backup cannot undo them.
-REPORTED_ENTRY_TYPES = (
-    ChangeStartEntry,
-    DataOwnerEntry,
-    PublicationEntry,
-    PolicyEntry,
-    YearEntry,
-    DecisionEntry,
-    HoldEntry,
-    SettlementEntry,
-    UnsentEntry,
-    OutcomeEntry,
-    DeclineEntry,
-    EarlierRunsEntry,
-    EarlierDebitsEntry,
-    EarlierChangesEntry,
+    | DebitEntry
+    | VerdictEntry
+    | LossEntry
+    | CheckpointEntry
+    | TotalsEntry
 )
 
 
@@ -369,9 +216,17 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     position: Count
     previous_hash: bytes
     recorded_at: Count
-    # True for an entry that was copied from a receipt after a restore.
+    # True if the entry repeats one of an earlier release or a discarded history, with its time.
     is_recovered: bool
     entry: LedgerEntry
+
+    def get_content(self) -> LedgerEntry:
+        """Return the entry without its ChangeEntry, if it has one."""
+        return self.entry.change if isinstance(self.entry, ChangeEntry) else self.entry
+
+    def starts_chain(self) -> bool:
+        """Tell whether no earlier record is applied or sent to the hub."""
+        return self.position == 1 or isinstance(self.entry, CheckpointEntry)
 
 
 def compute_record_hash(encoded_record: bytes) -> bytes:
@@ -380,17 +235,15 @@ def compute_record_hash(encoded_record: bytes) -> bytes:
 
 
 class ReceiptDocument(Document, frozen=True, kw_only=True):
-    """The reported records since the previous receipt, and the position and hash of the last."""
+    """Consecutive encoded records, and the position and hash of the last.
 
-    format_version: Literal[1, 2] = 2  # type: ignore[assignment]
+    Versions 1 and 2 have only some of the records that precede a CheckpointEntry.
+    """
+
+    format_version: Literal[1, 2, 3] = 3  # type: ignore[assignment]
     position: Count
     record_hash: bytes
     records: list[bytes]
-    # The id of the last receipt that the ledger had to recover, if any.
-    recovered_id: bytes = b""
-    # The inputs id of each dataset; see owner/state/earlier_runs.py. Version 1 has none.
+    # Only versions 1 and 2 have these.
+    recovered_id: bytes | msgspec.UnsetType = msgspec.UNSET
     inputs_ids: list[Name] | msgspec.UnsetType = msgspec.UNSET
-
-    def compute_id(self) -> bytes:
-        """Return a hash that identifies everything that the ledger held at this receipt."""
-        return hashlib.sha256(self.record_hash + self.recovered_id).digest()

@@ -1,8 +1,8 @@
 """The calls that data owners and operators make to their hospital, and their replies.
 
-A nonce identifies one change, and names the ledger record with which it started. So neither a
-repeated call nor a delayed one can undo a later change. The reply to a change of a policy or a data
-owner waits until the hub has its receipt, so that no restore can undo it.
+A nonce identifies one change, and names the ledger's last record at its start. So neither a
+repeated call nor a delayed one can undo a later change. The reply to a change waits until the hub
+has its receipt, so that no restore can undo it.
 """
 
 import os
@@ -11,35 +11,29 @@ from typing import Annotated, Literal
 import msgspec
 
 from riverbend.model.schema import Schema
+from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.calls import Call
 from riverbend.protocol.documents import Document
 from riverbend.protocol.encoding import Count, Name, Signed
-from riverbend.protocol.hub_calls import BudgetStatus, PageSize
-from riverbend.protocol.ledger import ChargedZcdpHoldEntry, DecisionEntry, HoldEntry, ZcdpHoldEntry
+from riverbend.protocol.hub_calls import PageSize
+from riverbend.protocol.ledger import DebitEntry, DecisionEntry
+from riverbend.system.errors import PermissionDeniedError
 
 SNAPSHOT_CHUNK_BYTES = 2 * 2**20
 
-Nonce = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
+Nonce = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 SnapshotId = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
 FileName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_][A-Za-z0-9_.-]{0,200}\Z")]
 DebitState = Literal["held", "settled", "voided"]
 PolicyChanges = dict[str, str | Count | None]
 
-STALE_CHANGE_MESSAGE = "another change was made at the same time; repeat this one"
-# Ends the refusal of a decision or change by a ledger that has had a recovery.
-RECOVERY_SUFFIX = " (according to the recovered ledger)"
-
 
 def _is_stored_outcome(error: BaseException) -> bool:
     """Return whether every copy of a decision or change gets error.
 
-    A recovery restores the effect of a copy without its outcome, and makes its nonce stale.
     A certificate is checked before the outcome is looked up.
     """
-    message = str(error)
-    return not (
-        message.endswith((RECOVERY_SUFFIX, STALE_CHANGE_MESSAGE)) or "certificate" in message
-    )
+    return not isinstance(error, PermissionDeniedError)
 
 
 class Decide(Call[None], frozen=True):
@@ -47,7 +41,7 @@ class Decide(Call[None], frozen=True):
 
     decision: Signed
     # Every copy of the call gets the outcome of the first, also a refusal.
-    attempt_id: Nonce = msgspec.field(default_factory=lambda: os.urandom(16))
+    attempt_id: Nonce = msgspec.field(default_factory=lambda: os.urandom(32))
     # The signed RequestDocument, which the hospital returns to a hub that loses it.
     request: Signed | None = None
 
@@ -85,9 +79,9 @@ class ListBudgets(Call[list[BudgetStatus]], frozen=True):
     """Read the open year's budget of each dataset that the caller may act for."""
 
 
-def build_nonce(position: int, record_hash: bytes) -> bytes:
-    """Return the nonce of the change that starts with the ledger record at position."""
-    return position.to_bytes(8) + record_hash[:8]
+def build_nonce(position: int, record_hash: bytes, salt: bytes) -> bytes:
+    """Return the nonce of a change that starts after the record at position. salt is random."""
+    return position.to_bytes(8) + record_hash[:8] + salt[-16:]
 
 
 def get_nonce_position(nonce: bytes) -> int:
@@ -96,9 +90,11 @@ def get_nonce_position(nonce: bytes) -> int:
 
 
 class StartChange(Call[Nonce], frozen=True):
-    """Record the start of a change, and return its nonce. salt is random."""
+    """Draw the nonce of one change.
 
-    salt: Nonce
+    The reply to that change is its budget or its ledger position. It is None if another change of
+    its subject came first: no copy of it has applied or ever will, so the caller may start again.
+    """
 
 
 class GetBudget(Call[BudgetStatus], frozen=True):
@@ -108,7 +104,7 @@ class GetBudget(Call[BudgetStatus], frozen=True):
     year: Count | None = None
 
 
-class SetPolicy(Call[BudgetStatus], frozen=True):
+class SetPolicy(Call[BudgetStatus | None], frozen=True):
     """Change some fields of a dataset's Policy."""
 
     nonce: Nonce
@@ -121,14 +117,37 @@ class SetPolicy(Call[BudgetStatus], frozen=True):
         return _is_stored_outcome(error)
 
 
+class ConfirmBudget(Call[BudgetStatus | None], frozen=True):
+    """State what remains of a dataset's budget, after both copies of the ledger lost records."""
+
+    nonce: Nonce
+    dataset: Name
+    remaining: Count
+
+    def is_refusal_final(self, error: BaseException) -> bool:
+        return _is_stored_outcome(error)
+
+
+class OpenYear(Call[Count | None], frozen=True):
+    """Open a later budget year for all datasets, although monotonic clocks do not show it."""
+
+    nonce: Nonce
+    year: Count
+
+    def is_refusal_final(self, error: BaseException) -> bool:
+        return _is_stored_outcome(error)
+
+
 class DebitRow(msgspec.Struct, frozen=True, array_like=True):
     """A debit. plaintext is the salt and values of a settled partial."""
 
     position: int
     recorded_at: int
     state: DebitState
-    hold: HoldEntry | ZcdpHoldEntry | ChargedZcdpHoldEntry
+    hold: DebitEntry
     plaintext: bytes | None
+    # False if the hub lacks the receipt of the debit or of its refund.
+    is_confirmed: bool = True
 
 
 class ListDebits(Call[list[DebitRow]], frozen=True):
@@ -157,14 +176,28 @@ class GetSpending(Call[SpendingRows], frozen=True):
     year: Count | None = None
 
 
+class ChainSummary(msgspec.Struct, frozen=True):
+    """Which parts of a ledger are stored, and where they came from."""
+
+    # The first stored record that the head's hash covers. A restore can lose those of 0.1 to 0.3.
+    first_position: Count
+    # The records before it are of releases 0.1 to 0.3.
+    start_position: Count
+    # A restore could undo the later records.
+    receipted_position: Count
+    # The first and last position of each range that was copied from the hub, without its values.
+    adopted_ranges: list[tuple[Count, Count]]
+
+
 class LedgerHeadDocument(Document, frozen=True, kw_only=True):
     """A node's statement of the last position of its hospital's ledger, and that record's hash."""
 
     position: Count
     record_hash: bytes
     signed_at: Count
-    # The runs whose settled strict debit shows no values, because it may yet be refunded.
+    # Only in exports of release 0.3: the runs whose settled strict debit shows no values.
     withheld_run_ids: list[Name] | msgspec.UnsetType = msgspec.UNSET
+    chain: ChainSummary | msgspec.UnsetType = msgspec.UNSET
 
 
 class GetLedgerHead(Call[Signed], frozen=True):
@@ -189,7 +222,7 @@ class ListDataOwners(Call[list[DataOwner]], frozen=True):
     """List the hospital's data owners."""
 
 
-class AddDataOwner(Call[None], frozen=True):
+class AddDataOwner(Call[Count | None], frozen=True):
     """List the key of a DER certificate."""
 
     nonce: Nonce
@@ -200,7 +233,7 @@ class AddDataOwner(Call[None], frozen=True):
         return _is_stored_outcome(error)
 
 
-class RemoveDataOwner(Call[None], frozen=True):
+class RemoveDataOwner(Call[Count | None], frozen=True):
     """Remove a data owner. Her earlier decisions stand."""
 
     nonce: Nonce
@@ -239,8 +272,8 @@ class InstallSnapshot(Call[bool], frozen=True):
     snapshot_id: SnapshotId
 
 
-class PublishDataset(Call[None], frozen=True):
-    """Switch a dataset to a snapshot that a majority has. budget applies to a new dataset only."""
+class PublishDataset(Call[Count | None], frozen=True):
+    """Switch a dataset to a snapshot that a majority has. budget applies to the first dataset."""
 
     nonce: Nonce
     dataset: Name

@@ -152,8 +152,6 @@ class PeerStatus(msgspec.Struct, frozen=True):
     # The memory of each worker, in bytes.
     memory_shares: tuple[int, ...] = ()
     reaches_hub: bool = False
-    # The strict debits whose envelope only this replica may send, and has not sent.
-    unsent_positions: tuple[int, ...] = ()
 
 
 class GetPeerStatus(Call[PeerStatus], frozen=True):

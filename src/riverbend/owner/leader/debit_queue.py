@@ -10,48 +10,37 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import commit_command, get_unix_milliseconds
 from riverbend.node.store import Command
 from riverbend.owner.leader.delivery_time import DeliveryTimer
 from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.state import release
-from riverbend.owner.state.commands import DebitBatch, Hold, Settle, Verdict
+from riverbend.owner.state.commands import DebitBatch, Hold, Resume, Settle
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.privacy.charges import compute_window
+from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.hub_calls import BudgetStatus, Outcome
 from riverbend.system.errors import RiverbendError
 from riverbend.system.futures import discard_outcome
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 
-# A run waits this long, or half of its remaining time, for room in an explicit escrow allowance.
-_MAX_ESCROW_WAIT_SECONDS = 3.0
-# No researcher waits for the settlement of an escrow debit, so it can wait for the next hold:
+# No researcher waits for a settlement, so it can wait for the next hold:
 # for the first duration, or for the second while runs are being computed.
 _IDLE_DELAY_SECONDS, _BUSY_DELAY_SECONDS = 0.12, 0.3
 _MAX_BATCH_BYTES = 2**20
 # A hold also waits for its receipt, and for the envelopes before it.
 _LATENESS_FACTOR = 2.5
+# A power loss can reserve every held debit: one window on its way, and one that awaits receipts.
+_HELD_WINDOW_COUNT = 2
 
 
 class _QueuedHold(NamedTuple):
-    hold: Hold
+    hold: Hold | Resume
     submitted_at: float
     deadline: float
-    # From this time on, strict release is allowed.
-    strict_time: float
     result: "asyncio.Future[str]"
-
-
-def _must_wait(budget: BudgetStatus, charge: int, held_charge: int) -> bool:
-    """Without an explicit allowance, a run that exceeds the escrow window is held alone."""
-    if budget.policy.escrow_allowance is None:
-        return held_charge > 0 and held_charge + charge > compute_window(budget)
-    return release.choose_mode(replace(budget, escrow_held=held_charge), charge) == "wait"
 
 
 class DebitQueue:
@@ -69,29 +58,27 @@ class DebitQueue:
         self._commit_seconds = 0.0
         # Set by the session while a run has no result.
         self.expects_holds = False
-        # Set by the session; see Hold.
-        self.clock_year = 0
         # Set when there may be something to report.
         self.needs_report = asyncio.Event()
-        # Those that are queued or being committed, by position.
-        self.verdicts: dict[int, Verdict] = {}
-        # The outcome fences of the verdicts that have not been proposed.
-        self._fences: set[int] = set()
+        # As in Settle: the verdicts that are queued or being committed, and the queued records.
+        self.verdicts: dict[int, bool] = {}
+        self.run_records: dict[str, RunRecord] = {}
+        # The session that got them.
+        self._session_id = b""
+        self._deferred_commit: asyncio.Future[object] | None = None
         self._deferred_commands: list[Command] = []
         self._holds: list[_QueuedHold] = []
-        self._reported_position = self._last_refused_position = 0
+        self._receipted_position = self._last_refused_position = 0
         self._settlement_time = math.inf
         self._get_time = asyncio.get_running_loop().time
         self._is_due = asyncio.Event()
         self._timer = Timer(self._is_due.set)
 
     def submit_hold(
-        self, hold: Hold, submitted_at: float, deadline: float
+        self, hold: Hold | Resume, submitted_at: float, deadline: float
     ) -> "asyncio.Future[str]":
-        """Return the future of hold_debit's result. Cancelling it withdraws an unproposed hold."""
-        now, hold = self._get_time(), replace(hold, clock_year=self.clock_year)
-        strict_time = now + min(_MAX_ESCROW_WAIT_SECONDS, (deadline - now) / 2)
-        self._holds.append(_QueuedHold(hold, submitted_at, deadline, strict_time, asyncio.Future()))
+        """Return the future of its result. Cancelling it withdraws an unproposed hold."""
+        self._holds.append(_QueuedHold(hold, submitted_at, deadline, asyncio.Future()))
         self._is_due.set()
         return self._holds[-1].result
 
@@ -102,14 +89,21 @@ class DebitQueue:
             self._is_due.set()
         self.needs_report.set()
 
-    def add_verdicts(
-        self, verdicts: list[Verdict], position: int, fence: int, is_urgent: bool
-    ) -> None:
-        """Queue the reply to a report that was sent under fence, with receipts up to position."""
-        self.verdicts |= {verdict[0]: verdict for verdict in verdicts}
-        self._fences.add(fence)
-        self._reported_position = max(self._reported_position, position)
+    def start_session(self, session_id: bytes) -> None:
+        """Drop the replies to an earlier session, whose positions may be of another history."""
+        self._session_id, self._receipted_position = session_id, 0
+        self.verdicts, self.run_records = {}, {}
+
+    def add_verdicts(self, verdicts: dict[int, bool], position: int, is_urgent: bool) -> None:
+        """Queue the reply to a report with receipts up to position."""
+        self.verdicts |= verdicts
+        self._receipted_position = max(self._receipted_position, position)
         self._schedule_settlement(is_urgent)
+
+    def add_run_records(self, records: dict[str, RunRecord]) -> None:
+        """Let the hub's records of some runs share the next commit."""
+        self.run_records |= records
+        self._schedule_settlement()
 
     def _schedule_settlement(self, is_urgent: bool = False) -> None:
         delay_seconds = _BUSY_DELAY_SECONDS if self.expects_holds else _IDLE_DELAY_SECONDS
@@ -122,18 +116,18 @@ class DebitQueue:
         self._deferred_commands.append(command)
         self._schedule_settlement()
 
-    def propose_deferred_commands(self) -> None:
+    def _propose_deferred_commands(self) -> None:
         """Put the deferred commands ahead of whatever is proposed next."""
         for command in self._deferred_commands:
-            self._replica.propose(encode(command)).add_done_callback(discard_outcome)
+            self._deferred_commit = self._replica.propose(encode(command))
+            self._deferred_commit.add_done_callback(discard_outcome)
         self._deferred_commands.clear()
 
-    def list_unsent_positions(self) -> tuple[int, ...]:
-        """Return the strict debits whose envelope this replica knows not to have left."""
-        debits = (
-            debit for debit in self._state.debits.outbox.values() if not debit.entry.is_escrow
-        )
-        return tuple(debit.position for debit in debits if not self.sender.may_have_left(debit))
+    async def commit_deferred_commands(self) -> None:
+        """Return once the deferred commands so far have their outcome."""
+        self._propose_deferred_commands()
+        if self._deferred_commit and not self._deferred_commit.done():
+            await asyncio.shield(self._deferred_commit)
 
     def check_refusals(self) -> None:
         """Answer for the envelopes of this process whose refusal another leader has committed."""
@@ -149,7 +143,7 @@ class DebitQueue:
             self._timer.cancel()
             holds = self._take_holds() if self._holds and self.can_report() else []
             if holds or self._get_time() + TIMER_RESOLUTION_SECONDS >= self._settlement_time:
-                self.propose_deferred_commands()
+                self._propose_deferred_commands()
                 started_at = self._get_time()
                 await self._commit_batch(self._take_verdicts(), holds)
                 self._commit_seconds = self._get_time() - started_at
@@ -168,28 +162,29 @@ class DebitQueue:
         self._holds, taken, full_datasets, byte_count = [], [], set[str](), 0
         for queued in holds:
             terms = queued.hold.terms
-            budget = state.budgets.get_budget(terms.dataset)
-            strict_time = math.inf if budget.policy.escrow_allowance is None else queued.strict_time
-            allows_strict = now >= strict_time
-            if byte_count < _MAX_BATCH_BYTES and (
-                allows_strict or terms.dataset not in full_datasets
-            ):
+            # Only a new debit adds to what one fault can reserve.
+            is_free = isinstance(queued.hold, Resume)
+            is_taken = byte_count < _MAX_BATCH_BYTES and (
+                is_free or terms.dataset not in full_datasets
+            )
+            if is_taken and not is_free:
+                budget, held = state.budgets.get_budget(terms.dataset), held_charges[terms.dataset]
                 charge = state.release.compute_charge(budget, terms).epsilon
-                must_wait = _must_wait(budget, charge, held_charges[terms.dataset])
-                if allows_strict:
-                    queued = queued._replace(hold=replace(queued.hold, allows_strict=True))
-                if allows_strict or not must_wait or state.release.find_obstacle(terms):
-                    held_charges[terms.dataset] += charge
-                    byte_count += len(encode(queued.hold))
-                    taken.append(queued)
-                    continue
-            full_datasets.add(terms.dataset)
-            self._holds.append(queued)
-            self._timer.schedule_at(strict_time)
+                # A run that exceeds the window is held alone.
+                fits = not held or held + charge <= _HELD_WINDOW_COUNT * compute_window(budget)
+                is_taken = fits or bool(state.release.find_obstacle(terms))
+                held_charges[terms.dataset] += charge * fits
+            if is_taken:
+                byte_count += len(encode(queued.hold))
+                taken.append(queued)
+            else:
+                full_datasets.add(terms.dataset)
+                self._holds.append(queued)
         return taken
 
     def _may_be_late(self, queued: _QueuedHold, held_byte_count: int) -> bool:
-        byte_count = held_byte_count + len(queued.hold.candidate.partial)
+        candidate = queued.hold.candidate
+        byte_count = held_byte_count + (len(candidate.partial) if candidate else 0)
         seconds = self._commit_seconds + self.delivery_timer.estimate_seconds(byte_count)
         return self._get_time() + _LATENESS_FACTOR * seconds > queued.deadline
 
@@ -197,33 +192,35 @@ class DebitQueue:
         """Return what fills each dataset's escrow window after the verdicts of the next batch."""
         held_charges = collections.Counter[str]()
         for position, debit in self._state.debits.outbox.items():
-            entry, verdict = debit.entry, self.verdicts.get(position)
-            if entry.is_escrow and (verdict is None or verdict[1] == Outcome.OPEN):
-                policy = self._state.budgets.get_budget(entry.dataset).policy
-                # A verdict can take as long as another hospital is absent.
-                if policy.escrow_allowance is not None or self.is_deliverable(debit):
-                    held_charges[entry.dataset] += debit.charge.epsilon
+            if (
+                debit.state == "held"
+                and position not in self.verdicts
+                and self.is_deliverable(debit)
+            ):
+                held_charges[debit.entry.dataset] += debit.entry.charge
         return held_charges
 
     def _take_verdicts(self) -> Settle:
         """Return the queued verdicts, and which refused envelopes have left this replica."""
         self._settlement_time = math.inf
-        debits, verdicts = self._state.debits, [*self.verdicts.values()]
+        debits, session_id = self._state.debits, self._state.session_id
+        # A deposed leader still answers for its envelopes.
+        is_current = session_id == self._session_id
+        verdicts, records = ([*self.verdicts.items()], self.run_records) if is_current else ([], {})
         senders = debits.refused_senders | {
             position: debits.outbox[position].sender
-            for position, outcome, _ in verdicts
-            if outcome == Outcome.REFUSED and position in debits.outbox
+            for position, is_accepted in verdicts
+            if not is_accepted and position in debits.outbox
         }
-        unsent = self.sender.withhold_envelopes(senders)
-        fence, self._fences = min(self._fences, default=0), set()
-        sent = [item for item in self.sender.list_sent(senders) if debits.is_strict(item[0])]
-        fields = (verdicts, self._reported_position, unsent, fence, sent, self.sender.id)
-        return Settle(get_unix_milliseconds(), *fields)
+        unsent, self.run_records = self.sender.withhold_envelopes(senders), {}
+        position = self._receipted_position if is_current else 0
+        return Settle(get_unix_milliseconds(), session_id, verdicts, position, unsent, records)
 
     async def _commit_batch(self, settle: Settle, holds: list[_QueuedHold]) -> None:
-        is_ahead = settle.reported_position > self._state.reported_position
-        has_envelopes = settle.unsent_envelopes or settle.sent_envelopes
-        if not (holds or settle.outcomes or has_envelopes or is_ahead):
+        is_ahead = settle.receipted_position > self._state.ledger.receipted_position
+        if not (
+            holds or settle.verdicts or settle.unsent_envelopes or settle.run_records or is_ahead
+        ):
             return
         try:
             batch = DebitBatch(settle, [queued.hold for queued in holds])
@@ -232,11 +229,9 @@ class DebitQueue:
             # The runs try again, and the next report asks for the verdicts again.
             results = [release.NOT_READY] * len(holds)
             self._schedule_settlement()
-        for position, _, _ in settle.outcomes:
-            del self.verdicts[position]
+        for position, _ in settle.verdicts:
+            self.verdicts.pop(position, None)
         self.sender.forget_finished(self._state.debits)
         for queued, result in zip(holds, results, strict=True):
-            if result == release.ESCROW_FULL:
-                self._holds.append(queued)
-            elif not queued.result.done():
+            if not queued.result.done():
                 queued.result.set_result(result)

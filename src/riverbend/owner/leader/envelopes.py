@@ -36,13 +36,12 @@ class Sender:
 
     def may_send(self, debit: Debit) -> bool:
         """Tell whether the log allows this process to send a debit's envelope."""
-        is_allowed = debit.sender in (self.id, ANY_SENDER)
-        return is_allowed and debit.position not in self._withheld_positions
+        is_withheld = debit.position in self._withheld_positions
+        return debit.sender == ANY_SENDER or (debit.sender == self.id and not is_withheld)
 
     def may_have_left(self, debit: Debit) -> bool:
         """Tell whether this or another process may have sent a debit's envelope."""
-        # Only the hub can tell whether it has lost the receipt of a recovered debit's settlement.
-        return debit.is_recovered or not self._is_unsent(debit.position, debit.sender)
+        return not self._is_unsent(debit.position, debit.sender)
 
     def record_sent(self, positions: list[int]) -> None:
         """Note envelopes before they are passed to a connection."""
@@ -57,11 +56,10 @@ class Sender:
         self._withheld_positions.update(position for position, _ in unsent)
         return unsent
 
-    def list_sent(self, senders: dict[int, bytes]) -> list[tuple[int, bytes]]:
-        """Return the (position, sender) items that this replica answers for, and counts as sent."""
-        known_ids = {self.id, *self._predecessors}
-        items = (item for item in senders.items() if item[1] in known_ids)
-        return [item for item in items if not self._is_unsent(*item)]
+    def is_refundable(self, debit: Debit) -> bool:
+        """Tell whether this or another process may yet show that a debit's envelope never left."""
+        is_known = debit.sender in (ANY_SENDER, self.id, *self._predecessors)
+        return not (is_known and self.may_have_left(debit))
 
     def forget_finished(self, debits: Debits) -> None:
         """Drop the positions about which the log can no longer ask."""

@@ -2,8 +2,11 @@
 
 import asyncio
 import math
+from collections.abc import Iterable, Iterator
+from typing import TypeVar
 
 from riverbend.protocol.calls import Call, Reply
+from riverbend.protocol.encoding import encode
 from riverbend.system.retries import retry_while_unavailable
 from riverbend.transport.group import GroupClient
 
@@ -11,6 +14,20 @@ CALL_TIMEOUT_SECONDS = 10.0
 # An answer of the hub is evidence for this long after the hub can have written it.
 FRESHNESS_SECONDS = 1.0
 _PURGE_INTERVAL_SECONDS = 10.0
+_BATCH_BYTES = 2**18
+_Item = TypeVar("_Item")
+
+
+def split_into_batches(items: Iterable[_Item]) -> Iterator[list[_Item]]:
+    """Yield items in batches for one call or command, which end once they have _BATCH_BYTES."""
+    batch, byte_count = [], 0
+    for item in items:
+        batch.append(item)
+        if (byte_count := byte_count + len(encode(item))) >= _BATCH_BYTES:
+            yield batch
+            batch, byte_count = [], 0
+    if batch:
+        yield batch
 
 
 class HubLink:

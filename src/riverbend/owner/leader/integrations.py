@@ -13,7 +13,7 @@ from riverbend.owner.state.commands import Integrate
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.hub_calls import GetIntegration
-from riverbend.protocol.ledger import IntegrationEntry, OutcomeEntry
+from riverbend.protocol.ledger import IntegrationEntry
 from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
 
 _logger = logging.getLogger(__name__)
@@ -40,9 +40,9 @@ class Integrator:
             self._tasks[key].add_done_callback(lambda _: self._tasks.pop(key))
         return await asyncio.shield(self._tasks[key])
 
-    async def prefetch_integrations(self, outcomes: list[OutcomeEntry]) -> None:
+    async def prefetch_integrations(self, request_ids: list[str]) -> None:
         """Integrate requests ahead of their first run, one at a time, while no run waits."""
-        for request_id in (entry.subject_id for entry in outcomes if entry.outcome == "integrated"):
+        for request_id in request_ids:
             async with self._prefetch_lock:
                 await self._compute.wait_until_idle()
                 for dataset in list(self._state.governance.datasets):

@@ -11,7 +11,6 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from riverbend.owner.leader.hub_link import HubLink
-from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.hub_calls import PullWork, Work
 from riverbend.system.retries import retry_while_unavailable
 
@@ -27,14 +26,15 @@ _IDLE_SECONDS = 1.0
 
 @dataclass
 class PullStream:
-    """Passes each run and outcome to _handle_work once, in the hub's order."""
+    """Passes each run and integration to _handle_work once, in the hub's order."""
 
-    _state: OwnerState
     _link: HubLink
     _session: int
+    # The highest NetworkRecords.version that the session has received.
+    _records_version: int
     # It also gets the earliest time at which the hub can have written the reply.
     _handle_work: Callable[[Work, float], Awaitable[None]]
-    _run_sequence = _outcome_sequence = _pull_count = 0
+    _run_sequence = _integration_sequence = _pull_count = 0
     # True if a reply was lost, so that the hub must go back to the cursor.
     _needs_rewind = True
     _round_trip_seconds = math.inf
@@ -67,8 +67,8 @@ class PullStream:
     async def _send_pull(self, wait_seconds: float) -> tuple[float, Work]:
         pull = PullWork(
             run_sequence=self._run_sequence,
-            outcome_sequence=self._outcome_sequence,
-            revocation_number=self._state.store.revocations.number,
+            integration_sequence=self._integration_sequence,
+            records_version=self._records_version,
             wait_seconds=wait_seconds,
             session=self._session,
             is_pipelined=self._pull_count > 1 and not self._needs_rewind,
@@ -79,9 +79,14 @@ class PullStream:
     def _advance_cursors(self, work: Work) -> Work:
         """Return the part of work that no earlier reply had."""
         runs = [run for run in work.runs if run.sequence > self._run_sequence]
-        outcomes = work.outcomes if work.last_outcome_sequence > self._outcome_sequence else []
-        self._outcome_sequence = max(self._outcome_sequence, work.last_outcome_sequence)
+        integrations = [item for item in work.integrations if item[0] > self._integration_sequence]
+        if integrations:
+            self._integration_sequence = max(integrations)[0]
+        if work.network_records and work.network_records.version > self._records_version:
+            self._records_version = work.network_records.version
+        else:
+            work = replace(work, network_records=None)
         if runs:
             self._run_sequence, self._last_run_time = runs[-1].sequence, self._link.get_time()
             self.start_pulls()
-        return replace(work, runs=runs, outcomes=outcomes)
+        return replace(work, runs=runs, integrations=integrations)

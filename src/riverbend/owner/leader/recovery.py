@@ -1,63 +1,122 @@
-"""Recovery of a ledger that is behind its receipts, as after a restore of every disk."""
+"""The start of each session: comparing the ledger with the hub's copy, and merging them.
+
+owner/state/recovery.py has the rules.
+"""
 
 import logging
+import os
+import time
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
 from riverbend.consensus.replica import Replica
-from riverbend.node.base import record_command
-from riverbend.owner.leader.hub_link import HubLink
-from riverbend.owner.state.commands import (
-    ConfirmLedger,
-    FinishRecovery,
-    RecoverRecords,
-    UndoRevokedChanges,
-)
-from riverbend.owner.state.restoration import Restoration
+from riverbend.node.base import commit_command, record_command
+from riverbend.node.store import StoreRevocations
+from riverbend.owner.leader.hub_link import HubLink, split_into_batches
+from riverbend.owner.leader.years import get_utc_year
+from riverbend.owner.state import commands, recovery
+from riverbend.owner.state.machine import OwnerState
+from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.hub_calls import ListReceipts, Session
-from riverbend.protocol.ledger import EarlierRunsEntry, ReceiptDocument
+from riverbend.protocol.ledger import LedgerRecord, LossEntry, ReceiptDocument, compute_record_hash
+from riverbend.protocol.network_records import NetworkRecords
 from riverbend.system.errors import PermissionDeniedError
 from riverbend.transport.identity import Credentials
 
 _logger = logging.getLogger(__name__)
-_BATCH_BYTES = 2**18
 
 
 @dataclass
-class Recovery:
-    """The first step of each session. No hold is made before it has finished."""
+class LedgerSync:
+    """No run is served and no receipt is sent before start_session has returned."""
 
-    _restoration: Restoration
+    _state: OwnerState
     _replica: Replica
     _link: HubLink
     _credentials: Credentials
 
-    async def confirm_ledger(self, session: Session, epoch: int) -> tuple[int, list[str]]:
-        """Restore whatever the hub's receipts hold and the ledger lacks.
+    async def start_session(self, session: hub_calls.Session, session_id: bytes) -> int:
+        """Give each side what it lacks, except receipts. Return the position that those follow."""
+        copies, hub_records = await self._compare_copies(session)
+        records = self._state.read_network_records()
+        call = hub_calls.ExchangeNetworkRecords(session.number, records, copies.lacks_receipts())
+        # The revocation list comes first, since it decides whose blocks are repeated.
+        await self.store_network_records(await self._link.call_hub(call))
+        position = await self._merge_copies(copies, hub_records)
+        loss, origins = None, self.list_lost_origins()
+        if origins or recovery.is_double_loss(copies):
+            _logger.error("both copies of the ledger may have lost records", extra=copies._asdict())
+            loss = LossEntry(max(self._state.budgets.year, get_utc_year(time.time()), 1), origins)
+        await record_command(self._replica, commands.StartSession, session_id, os.urandom(32), loss)
+        while self._state.recovery.has_discarded_records():
+            await commit_command(self._replica, commands.RepeatRecords(session_id))
+        if not recovery.is_hub_current(copies):
+            # A hub that was upgraded with this ledger has all that the checkpoint restates.
+            is_whole = copies.hub_state == "rebooted" and not copies.lacks_receipts()
+            restated_position = self._state.ledger.values.get("restated_position", 0)
+            await self._return_records(max(position, restated_position * is_whole))
+        return position
 
-        Return the position after which reporting resumes, and the latest receipt's inputs ids.
-        """
-        position: int | None = 0
-        inputs_ids: list[str] = []
-        if session.receipt:
-            receipt = self._read_receipt(session.receipt)
-            position = self._restoration.find_resume_position(receipt)
-            inputs_ids = receipt.inputs_ids or []
-        if position is None:
-            position = await self._recover_records(session, epoch)
-        if epoch > self._restoration.confirmed_epoch:
-            if self._restoration.list_revoked_positions(position):
-                await record_command(self._replica, UndoRevokedChanges, position)
-            open_runs = EarlierRunsEntry(session.open_run_ids, inputs_ids)
-            await record_command(self._replica, ConfirmLedger, epoch, open_runs, position)
-        return position, inputs_ids
+    async def store_network_records(self, records: NetworkRecords) -> None:
+        """Commit the hub's records, and put their revocation list in force."""
+        if records.revocation_list not in (b"", self._state.store.revocations.encoded):
+            revocations = self._credentials.verifier.load_revocation_list(records.revocation_list)
+            await commit_command(self._replica, StoreRevocations(revocations))
+        if records != self._state.read_network_records():
+            await commit_command(self._replica, commands.StoreNetworkRecords(records))
 
-    async def confirm_without_session(self, epoch: int) -> None:
-        """Do the same for a removed hospital, which has no open runs but can read its receipts."""
-        page = await self._link.call_hub(ListReceipts(2**62))
-        sequence, receipt = page[0] if page else (0, None)
-        await self._replica.read_barrier()
-        await self.confirm_ledger(Session(0, receipt, sequence), epoch)
+    def list_lost_origins(self) -> list[bytes]:
+        """Return the hospital's other chains that the roster has, and no LossEntry names."""
+        ledger, roster = self._state.ledger, self._state.read_network_records().roster
+        return [
+            origin
+            for origin in roster.get(self._credentials.identity.group, ())
+            if origin not in (b"", ledger.find_origin())
+            and f"origin/{origin.hex()}" not in ledger.values
+        ]
+
+    async def _compare_copies(
+        self, session: hub_calls.Session
+    ) -> tuple[recovery.Copies, list[bytes]]:
+        """Also return the records of the hub's copy that follow the common ones."""
+        ledger, hub_state = self._state.ledger, session.copy_state
+        head = session.receipt and self._read_receipt(session.receipt)
+        hub_position = common_position = 0
+        records: list[bytes] = []
+        if head and (chain := await self._fetch_chain(head, session.receipt_sequence)):
+            hub_position, (common_position, records) = head.position, chain
+        elif head and (head.format_version == 3 or ledger.start_position == 1):
+            # The receipts are no whole chain, and no checkpoint of this ledger restates them.
+            hub_state = "lost"
+        own = (ledger.copy_state, ledger.position, ledger.receipted_position)
+        return recovery.Copies(*own, hub_state, hub_position, common_position), records
+
+    async def _fetch_chain(
+        self, head: ReceiptDocument, sequence: int
+    ) -> tuple[int, list[bytes]] | None:
+        """Return the last common position and the hub's records after it, unless some are lost."""
+        ledger, records, expected_hash = self._state.ledger, list[bytes](), head.record_hash
+        if head.format_version == 3 and ledger.has_record(head.position, expected_hash):
+            return head.position, []
+        async for encoded in self._iterate_records_backward(sequence):
+            # The hub also keeps the receipts of the histories that a sync has overwritten.
+            if compute_record_hash(encoded) == expected_hash:
+                records.append(encoded)
+                record = decode(encoded, LedgerRecord)
+                if record.starts_chain():
+                    return 0, records[::-1]
+                if ledger.has_record(record.position - 1, expected_hash := record.previous_hash):
+                    return record.position - 1, records[::-1]
+        return None
+
+    async def _iterate_records_backward(self, sequence: int) -> AsyncIterator[bytes]:
+        while page := await self._link.call_hub(hub_calls.ListReceipts(sequence)):
+            for _, signed in page:
+                if (receipt := self._read_receipt(signed)).format_version < 3:
+                    return
+                for record in reversed(receipt.records):
+                    yield record
+            sequence = max(page[-1][0] - 1, 0)
 
     def _read_receipt(self, signed: Signed) -> ReceiptDocument:
         signer = self._credentials.verifier.verify("receipt", signed)
@@ -65,29 +124,29 @@ class Recovery:
             raise PermissionDeniedError("the hub sent another hospital's receipt")
         return decode(signed.payload, ReceiptDocument)
 
-    async def _recover_records(self, session: Session, epoch: int) -> int:
-        assert session.receipt
-        _logger.warning("the ledger is behind the hub's latest receipt; recovering")
-        records, position = await self._fetch_missing_records(session.receipt_sequence)
-        record_count = len(records)
-        while records:
-            batch, byte_count = [], 0
-            while records and byte_count <= _BATCH_BYTES:
-                batch.append(records.pop())
-                byte_count += len(batch[-1])
-            await record_command(self._replica, RecoverRecords, batch, True, position)
-        await record_command(self._replica, FinishRecovery, session.receipt, position, epoch)
-        _logger.warning("recovered the ledger", extra={"record_count": record_count})
-        return position
+    async def _merge_copies(self, copies: recovery.Copies, hub_records: list[bytes]) -> int:
+        """Return the last position that both copies then have."""
+        state, is_double_loss = self._state, recovery.is_double_loss(copies)
+        should_adopt = recovery.should_adopt(copies)
+        for batch in split_into_batches(hub_records):
+            if should_adopt:
+                command = commands.AdoptRecords(state.ledger.record_hash, batch, is_double_loss)
+                await commit_command(self._replica, command)
+            elif is_double_loss:
+                await commit_command(self._replica, commands.DiscardRecords(batch))
+        # An earlier leader may have left this unfinished too.
+        while state.recovery.is_replaying():
+            await commit_command(self._replica, commands.AdoptRecords(state.ledger.record_hash, []))
+        if should_adopt:
+            _logger.warning("recovered the ledger", extra={"record_count": len(hub_records)})
+        return copies.hub_position if should_adopt else copies.common_position
 
-    async def _fetch_missing_records(self, sequence: int) -> tuple[list[bytes], int]:
-        """Return the records of the unknown receipts, newest first, and the position before."""
-        records: list[bytes] = []
-        while page := await self._link.call_hub(ListReceipts(sequence)):
-            for _, signed in page:
-                receipt = self._read_receipt(signed)
-                if (position := self._restoration.find_resume_position(receipt)) is not None:
-                    return records, position
-                records += reversed(receipt.records)
-            sequence = max(page[-1][0] - 1, 0)
-        return records, 0
+    async def _return_records(self, position: int) -> None:
+        """These precede the receipts after position, so any later copy shows what it may lack."""
+        state = self._state
+        for requests in split_into_batches(state.kept_requests.iterate_requests(position)):
+            await self._link.call_hub(hub_calls.ReturnRecords(requests=requests))
+        positions = state.debits.run_records.list_changed_positions(position)
+        records = map(state.release.build_run_record, map(state.debits.read_debit, positions))
+        for runs in split_into_batches(filter(None, records)):
+            await self._link.call_hub(hub_calls.ReturnRecords(runs=runs))

@@ -3,23 +3,23 @@
 import asyncio
 import collections
 import contextlib
+import math
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.delivery_time import DeliveryTimer
-from riverbend.owner.leader.hub_link import CALL_TIMEOUT_SECONDS, FRESHNESS_SECONDS, HubLink
+from riverbend.owner.leader.hub_link import CALL_TIMEOUT_SECONDS, HubLink
 from riverbend.owner.leader.receipts import ReceiptBuilder
-from riverbend.owner.state.commands import Verdict
-from riverbend.owner.state.debits import ANY_SENDER, Debit
+from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
-from riverbend.owner.state.release import build_claim
 from riverbend.privacy.charges import compute_window
 from riverbend.protocol.hub_calls import Answer, Outcome, Report
 from riverbend.system.errors import UnavailableError
+from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 
-_MAX_PARTIAL_BYTES = 2 * 2**20
+_MAX_PARTIAL_BYTES, _MAX_CLAIM_COUNT = 2 * 2**20, 4096
 # A debit without a verdict is asked about again after this long, unless its envelope can be sent.
 _QUERY_INTERVAL_SECONDS = 0.25
 # A report's first attempt repeats its envelopes for this long. Then their runs are checked again.
@@ -28,7 +28,10 @@ _ENVELOPE_TIMEOUT_SECONDS = 2.0
 # takes longer than this shows an overloaded hub, for which fewer and larger reports are cheaper.
 _OVERLOAD_SECONDS = 0.15
 _RETRY_SECONDS = 0.05
-_NO_POSITION = 2**63
+# Settlements wait this long for a receipt that has other records too.
+_RECEIPT_DELAY_SECONDS = 1.0
+# A refund is final, so an interrupted run's client first gets this long to resume it.
+_RESUMPTION_GRACE_SECONDS = 10.0
 
 
 @dataclass
@@ -40,30 +43,41 @@ class ReportStream:
     _session: int
     _queue: DebitQueue
     _receipts: ReceiptBuilder
-    # By debit position. Until its task ends, a debit without a partial does not decline its run.
-    _recomputations: dict[int, asyncio.Task[None]] = field(default_factory=dict)
+    # That of the committed NetworkRecords, and the last that a report has carried.
+    records_version: int = 0
+    _reported_version: int = 0
+    _declines: list[Answer] = field(default_factory=list)
     # The debits of the outstanding reports.
     _claimed_positions: set[int] = field(default_factory=set)
-    # The debits that any report has claimed, or None after the first complete report.
-    _told_positions: set[int] | None = field(default_factory=set)
     _query_times: dict[int, float] = field(default_factory=dict)
-    # For each settled strict debit, the position of a receipt that covers its settlement.
-    _settlement_positions: dict[int, int] = field(default_factory=dict)
+    # When the hub first called the run of each refundable debit interrupted.
+    _interruption_times: dict[int, float] = field(default_factory=dict)
     # Whether an attempt has failed, for the number of each outstanding report.
     _has_failed: dict[int, bool] = field(default_factory=dict)
     # By the same numbers. Set if the previous report was sent or answered since the last attempt.
     _retry_events: dict[int, asyncio.Event] = field(default_factory=dict)
     _number = _extra_window_size = 0
-    # The charges of the escrow envelopes in outstanding reports, by dataset.
+    # The charges of the first envelopes in outstanding reports, by dataset.
     _sent_charges: collections.Counter[str] = field(default_factory=collections.Counter)
     _timer: DeliveryTimer = field(default_factory=DeliveryTimer)
-    # Whether the hub has confirmed a report that left no record and no debit untold.
-    is_complete = False
+    # From this time on, no receipt is deferred.
+    _receipt_time = -math.inf
+    _has_sent_ledger = False
+    # Set once the hub has confirmed a report that left no record untold.
+    is_complete: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def __post_init__(self) -> None:
+        # The hub has every record up to this position.
+        self.receipted_position = self._receipts.position
+
+    def add_decline(self, run_id: str, reason: str) -> None:
+        """Tell the hub in the next report that a run gets no partial."""
+        self._declines.append(Answer(run_id, reason))
+        self._queue.needs_report.set()
 
     async def send_reports(self) -> None:
         """Send whatever is new, until cancelled."""
-        # The hub has every reported record up to this position.
-        self._receipted_position = self._receipts.position
+        self._receipt_timer = Timer(self._queue.needs_report.set)
         self._queue.can_report = lambda: self._has_capacity() and self._link.is_hub_fresh()
         self._queue.is_deliverable, self._queue.delivery_timer = self._is_deliverable, self._timer
         while True:
@@ -78,36 +92,47 @@ class ReportStream:
 
     def _start_report(self) -> bool:
         """Start delivering the next report, unless it would be empty."""
-        receipts = self._receipts
-        report = receipts.build_report(self._session, self._number + 1)
+        receipts, now = self._receipts, self._link.get_time()
+        may_defer = self._has_sent_ledger and now + TIMER_RESOLUTION_SECONDS < self._receipt_time
+        report = receipts.build_report(self._session, self._number + 1, may_defer)
+        if receipts.is_behind():
+            self._receipt_time = min(self._receipt_time, now + _RECEIPT_DELAY_SECONDS)
+            self._receipt_timer.schedule_at(max(self._receipt_time, now))
+        else:
+            self._receipt_time = math.inf
+            if not self._has_sent_ledger:
+                self._has_sent_ledger = True
+                origin = self._state.ledger.find_origin()
+                report = replace(report, is_complete=True, ledger_origin=origin)
         claims, charges = self._build_claims()
-        if self._told_positions is not None:
-            self._told_positions.update(claims)
-            is_told = self._told_positions.issuperset(self._state.debits.outbox)
-            if is_told and not receipts.is_truncated:
-                report, self._told_positions = replace(report, is_complete=True), None
-        contents = (report.receipt, report.schemas, report.budgets, report.verdicts, claims)
-        if self._number and not report.is_complete and not any(contents):
+        report = replace(report, answers=self._declines, records_version=self.records_version)
+        contents = (report.receipt, report.schemas, report.budgets, report.answers, claims)
+        if (
+            not (any(contents) or report.is_complete)
+            and self.records_version == self._reported_version
+        ):
             return False
+        self._declines, self._reported_version = [], self.records_version
         self._number, self._has_failed[report.number] = report.number, False
         is_awaited = receipts.is_awaited or report.number == 1
         self._add_padding(claims)
-        self._link.tasks.create_task(self._deliver_report(report, claims, charges, is_awaited))
+        delivery = self._deliver_report(report, receipts.position, claims, charges, is_awaited)
+        self._link.tasks.create_task(delivery)
         return True
 
     def _build_claims(self) -> tuple[dict[int, Answer], collections.Counter[str]]:
         """Return the claims of the next report, and what they add to _sent_charges."""
         claims: dict[int, Answer] = {}
-        full_datasets: set[str] = set()
+        full_datasets, release = set[str](), self._state.release
         byte_count, now, earlier_charges = 0, self._link.get_time(), self._sent_charges.copy()
         for position, debit in self._state.debits.outbox.items():
-            if position > self._receipts.position or byte_count >= _MAX_PARTIAL_BYTES:
+            if byte_count >= _MAX_PARTIAL_BYTES or len(claims) >= _MAX_CLAIM_COUNT:
                 break
-            if position in self._claimed_positions or position in self._queue.verdicts:
+            is_pending = position in self._claimed_positions or position in self._queue.verdicts
+            if is_pending or position > self._receipts.position:
                 continue
-            task = self._recomputations.get(position)
-            is_recomputing = bool(task and not task.done())
-            may_send = self._is_receipted(debit) and self._may_send(debit) and not is_recomputing
+            claim = release.build_claim(debit, self.receipted_position, self._queue.sender.id)
+            may_send = bool(claim.partial) and self._may_send(debit)
             if may_send and self._risks_reserve(debit):
                 earlier_byte_count = self._timer.outstanding_byte_count + byte_count
                 if not self._is_deliverable(debit, earlier_byte_count):
@@ -116,35 +141,25 @@ class ReportStream:
                 if debit.entry.dataset in full_datasets or not self._fits_in_window(debit):
                     full_datasets.add(debit.entry.dataset)
                     continue
-                self._sent_charges[debit.entry.dataset] += debit.charge.epsilon
+                self._sent_charges[debit.entry.dataset] += debit.entry.charge
             if may_send or now >= self._query_times.get(position, now):
                 self._query_times.pop(position, None)
-                may_have_left = self._queue.sender.may_have_left(debit)
-                claims[position] = build_claim(debit, may_send, may_have_left, is_recomputing)
+                is_withheld = claim.partial and not may_send
+                claims[position] = Answer(claim.run_id) if is_withheld else claim
                 byte_count += len(claims[position].partial)
         self._claimed_positions.update(claims)
         self._timer.outstanding_byte_count += byte_count
         return claims, self._sent_charges - earlier_charges
 
-    def _is_receipted(self, debit: Debit) -> bool:
-        """Tell whether a recovery would find the debit and, if it is strict, its settlement."""
-        position = debit.position
-        if not debit.entry.is_escrow:
-            # A strict debit that is recovered as held can be voided, and then reserves nothing.
-            if debit.is_settled and not self._receipts.is_truncated:
-                self._settlement_positions.setdefault(position, self._receipts.position)
-            position = self._settlement_positions.get(position, _NO_POSITION)
-        return position <= self._receipted_position
-
     def _risks_reserve(self, debit: Debit) -> bool:
         """Tell whether sending the envelope is what would make a refusal reserve its charge."""
-        return debit.entry.is_escrow and not self._queue.sender.may_have_left(debit)
+        return not self._queue.sender.may_have_left(debit)
 
     def _fits_in_window(self, debit: Debit) -> bool:
-        """One pause or partition delays at most half of the escrow window, or one envelope."""
+        """One pause or partition delays at most the escrow window, or one envelope."""
         sent_charge = self._sent_charges[debit.entry.dataset]
         window = compute_window(self._state.budgets.get_budget(debit.entry.dataset))
-        return not sent_charge or 2 * (sent_charge + debit.charge.epsilon) <= window
+        return not sent_charge or sent_charge + debit.entry.charge <= window
 
     def _is_deliverable(self, debit: Debit, earlier_byte_count: int = 0) -> bool:
         """Tell whether the run is open, and would be when an envelope first sent now arrives."""
@@ -158,7 +173,8 @@ class ReportStream:
         """Give one query the length of its envelope, if only the estimated time withholds that."""
         for position in claims if self._timer.may_send_padding(self._link.get_time()) else ():
             debit = self._state.debits.outbox[position]
-            is_open_query = claims[position].is_query and self._link.is_run_open(debit.entry.run_id)
+            is_query = not (claims[position].partial or claims[position].decline_reason)
+            is_open_query = is_query and self._link.is_run_open(debit.entry.run_id)
             if is_open_query and not self._is_deliverable(debit):
                 claims[position] = replace(claims[position], padding=bytes(len(debit.partial)))
                 self._timer.outstanding_byte_count += len(debit.partial)
@@ -167,31 +183,31 @@ class ReportStream:
     async def _deliver_report(
         self,
         report: Report,
+        last_position: int,
         claims: dict[int, Answer],
         charges: collections.Counter[str],
         is_urgent: bool,
     ) -> None:
         """Repeat a report until the hub answers, and queue its verdicts for their commit."""
-        fence = self._state.outcome_fence
         outcomes = await self._measure_report(report, claims)
         del self._has_failed[report.number], self._retry_events[report.number]
         self._allow_retry(report.number + 1)
         self._sent_charges -= charges
-        self.is_complete |= report.is_complete
-        # A committed reported_position beyond the hub's receipts shows that it has lost history.
-        is_urgent |= max(claims, default=0) > self._receipted_position
-        self._receipted_position = max(self._receipted_position, report.receipt_position)
+        if report.is_complete:
+            self.is_complete.set()
+        # A committed receipted_position beyond the hub's copy shows that the hub has lost history.
+        is_urgent |= max(claims, default=0) > self.receipted_position
+        self.receipted_position = max(self.receipted_position, last_position)
         self._claimed_positions.difference_update(claims)
-        verdicts: list[Verdict] = []
+        verdicts: dict[int, bool] = {}
         for (position, claim), outcome in zip(claims.items(), outcomes, strict=False):
             debit = self._state.debits.outbox.get(position)
-            if debit and (verdict := self._interpret_outcome(debit, outcome)):
-                is_last_message = bool(claim.partial or claim.decline_reason or claim.is_query)
-                verdicts.append((position, verdict, is_last_message))
-                if verdict != Outcome.OPEN:
-                    self._settlement_positions.pop(position, None)
-                is_urgent |= verdict != Outcome.ACCEPTED or not claim.partial
-        self._queue.add_verdicts(verdicts, report.receipt_position, fence, is_urgent)
+            if debit and self._is_verdict(debit, outcome):
+                verdicts[position] = outcome == Outcome.ACCEPTED
+                is_urgent |= not (verdicts[position] and claim.partial)
+            elif debit:
+                self._query_times[position] = self._link.get_time() + _QUERY_INTERVAL_SECONDS
+        self._queue.add_verdicts(verdicts, last_position, is_urgent)
         self._queue.resume_work()
 
     async def _measure_report(self, report: Report, claims: dict[int, Answer]) -> list[Outcome]:
@@ -237,11 +253,8 @@ class ReportStream:
                 if debit and self._may_send(debit):
                     sent_positions.append(position)
                 else:
-                    claim = Answer(claim.run_id, is_query=True)
-                may_have_left = debit is None or sender.may_have_left(debit)
-                claims[position] = replace(claim, may_have_left=may_have_left)
+                    claims[position] = Answer(claim.run_id)
         sender.record_sent(sent_positions)
-        # A decline precedes its run's debit in the ledger, and so in every history of the hub.
         call = replace(report, answers=[*report.answers, *claims.values()])
         timeout_seconds = _ENVELOPE_TIMEOUT_SECONDS if sent_positions else CALL_TIMEOUT_SECONDS
         sent_at = self._link.get_time()
@@ -256,20 +269,16 @@ class ReportStream:
         self._extra_window_size = 0 if is_overloaded else self._link.window_size - 1
         return outcomes[len(report.answers) :]
 
-    def _interpret_outcome(self, debit: Debit, outcome: Outcome) -> Outcome | None:
-        """Return the verdict to commit, or None if the debit is only to be claimed again."""
-        awaits_envelope = not debit.entry.is_escrow and outcome in (Outcome.OPEN, Outcome.ACCEPTED)
-        if outcome == Outcome.UNDELIVERED:
-            outcome, awaits_envelope = Outcome.OPEN, True
-        if awaits_envelope and self._link.is_hub_fresh():
-            # The delivery of an accepted claim has no deadline.
-            self._link.expiry_times[debit.entry.run_id] = self._link.get_time() + FRESHNESS_SECONDS
-        if outcome == Outcome.UNDECIDED:
-            self._link.expiry_times.pop(debit.entry.run_id, None)
-        # An OPEN verdict is committed only to take over another process's envelope.
-        is_own = debit.sender in (self._queue.sender.id, ANY_SENDER)
-        awaits_partial = outcome == Outcome.OPEN and not debit.partial
-        if outcome == Outcome.UNDECIDED or (outcome == Outcome.OPEN and is_own) or awaits_partial:
-            self._query_times[debit.position] = self._link.get_time() + _QUERY_INTERVAL_SECONDS
-            return None
-        return outcome
+    def _is_verdict(self, debit: Debit, outcome: Outcome) -> bool:
+        """Tell whether to commit outcome. Otherwise the debit is claimed again."""
+        now = self._link.get_time()
+        interrupted_at = self._interruption_times.pop(debit.position, now)
+        if outcome != Outcome.INTERRUPTED:
+            return outcome != Outcome.OPEN
+        # This session has been offered the run, so the reply precedes its resumption.
+        if debit.entry.run_id in self._link.expiry_times:
+            return False
+        is_recent = now < interrupted_at + _RESUMPTION_GRACE_SECONDS
+        if is_recent and self._queue.sender.is_refundable(debit):
+            self._interruption_times[debit.position] = interrupted_at
+        return debit.position not in self._interruption_times

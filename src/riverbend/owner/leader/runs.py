@@ -1,10 +1,10 @@
 """Taking each pulled run to a hold or a decline before its deadline."""
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
@@ -14,12 +14,12 @@ from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.integrations import Integrator
 from riverbend.owner.state import release
-from riverbend.owner.state.commands import Candidate, Hold, RunTerms
-from riverbend.owner.state.earlier_runs import compute_inputs_id
+from riverbend.owner.state.commands import Candidate, Hold, Resume, RunTerms
+from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
-from riverbend.protocol.documents import RunDocument, get_owner
+from riverbend.protocol.documents import RunDocument, extract_signed_part, get_owner
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.hub_calls import OpenRun
+from riverbend.protocol.hub_calls import RESTORED_REASON, OpenRun
 from riverbend.system.errors import (
     InvalidRequestError,
     NeedsRevisionError,
@@ -27,6 +27,7 @@ from riverbend.system.errors import (
     UnavailableError,
 )
 from riverbend.system.retries import retry_while_unavailable
+from riverbend.transport.identity import Credentials
 
 _logger = logging.getLogger(__name__)
 _RETRY_SECONDS = 0.1
@@ -38,6 +39,7 @@ _ENVELOPE_MARGIN_SECONDS = 0.05
 RUN_RESULTS = (
     release.HELD,
     release.NOT_INTEGRATED,
+    *("budget_unconfirmed", "needs_approval"),
     *("already_answered", "budget_exhausted", "deadline", "failed", "invalid_run", "max_runs"),
     *("needs_revision", "request_cap", "researcher_cap", "restored", "revoked", "unknown_dataset"),
 )
@@ -48,11 +50,20 @@ _REASONS: dict[type, str] = {
 }
 
 
+class _Offer(NamedTuple):
+    signed: Signed
+    run: RunDocument
+    terms: RunTerms
+    # The last times for the hold and for the envelope.
+    deadline: float
+    expiry_time: float
+
+
 @dataclass
 class RunServer:
     """One task per run. Its checks only save work: the state machine's are the ones that count."""
 
-    _hospital: str
+    _credentials: Credentials
     _state: OwnerState
     _link: HubLink
     _compute: ComputeDriver
@@ -72,87 +83,81 @@ class RunServer:
             return
         run_id, deadline = run.compute_id(), answered_at + open_run.remaining_seconds
         margin_seconds = min(_ENVELOPE_MARGIN_SECONDS, open_run.remaining_seconds / 20)
-        self._link.expiry_times[run_id] = deadline - margin_seconds
+        expiry_time = deadline - margin_seconds
         deadline -= min(_HOLD_MARGIN_SECONDS, run.deadline_milliseconds / 10_000)
-        datasets = [dataset for dataset in run.datasets if get_owner(dataset) == self._hospital]
+        hospital = self._credentials.identity.group
+        datasets = [dataset for dataset in run.datasets if get_owner(dataset) == hospital]
         if len(datasets) == 1 and run_id not in self._run_ids and deadline > self._link.get_time():
             self._run_ids.add(run_id)
             self._queue.expects_holds = True
-            terms = RunTerms(
-                run_id, run.request_id, datasets[0], run.researcher, run.epsilon, is_itemized=True
-            )
-            self._link.tasks.create_task(self._serve_run(open_run, run, terms, deadline))
+            terms = RunTerms(run_id, run.request_id, datasets[0], run.researcher, run.epsilon)
+            offer = _Offer(open_run.run, run, terms, deadline, expiry_time)
+            self._link.tasks.create_task(self._serve_run(offer))
 
-    async def recompute_partial(
-        self, signed: Signed, dataset: str, timeout_seconds: float
-    ) -> Candidate | None:
-        """Compute a run that already has its debit, or return None if that is not possible."""
-        run, governance = decode(signed.payload, RunDocument), self._state.governance
-        key, deadline = (run.request_id, dataset), self._link.get_time() + timeout_seconds
-
-        async def try_computation() -> Candidate | None:
-            if governance.requests[key].block_position or dataset not in governance.datasets:
-                return None
-            is_integrated = await self._integrator.integrate_request(*key, run.researcher)
-            if is_integrated is None:
-                raise UnavailableError(f"the integration of {run.request_id} was interrupted")
-            snapshot_id = governance.datasets[dataset].snapshot_id
-            task = tasks.ComputePartials(dataset, snapshot_id, [signed], self._state.noise_secret)
-            return (
-                await self._compute.compute_partial(task, run, deadline) if is_integrated else None
-            )
-
-        with contextlib.suppress(TimeoutError, RiverbendError):
-            async with asyncio.timeout_at(deadline):
-                return await retry_while_unavailable(try_computation, _RETRY_SECONDS)
-        return None
-
-    async def _serve_run(
-        self, open_run: OpenRun, run: RunDocument, terms: RunTerms, deadline: float
-    ) -> None:
+    async def _serve_run(self, offer: _Offer) -> None:
+        terms = offer.terms
         try:
-            async with asyncio.timeout_at(deadline):
-                result = await retry_while_unavailable(
-                    lambda: self._try_run(open_run, run, terms, deadline), _RETRY_SECONDS
-                )
+            async with asyncio.timeout_at(offer.deadline):
+                result = await retry_while_unavailable(lambda: self._try_run(offer), _RETRY_SECONDS)
         except TimeoutError:
             result = "deadline"
         except RiverbendError as error:
             _logger.warning("refused a run", extra={"run_id": terms.run_id, "reason": str(error)})
             result = _REASONS.get(type(error), "invalid_run")
+        # Until now, the run's id may have had the debit of another question.
+        if result == release.HELD:
+            self._link.expiry_times[terms.run_id] = offer.expiry_time
+            self._queue.needs_report.set()
         self._run_ids.remove(terms.run_id)
         self._queue.expects_holds = bool(self._run_ids)
         self._on_result(terms.run_id, result)
 
-    async def _try_run(
-        self, open_run: OpenRun, run: RunDocument, terms: RunTerms, deadline: float
-    ) -> str:
+    async def _try_run(self, offer: _Offer) -> str:
         """Return HELD or a reason to decline. Raise UnavailableError to be called again."""
-        state, dataset, secret = self._state, terms.dataset, self._state.noise_secret
-        entry = state.governance.datasets.get(dataset)
-        if entry is None:
-            return "unknown_dataset"
-        result = state.release.find_obstacle(terms)
-        if result == release.NOT_INTEGRATED:
-            arguments = (run.request_id, dataset, run.researcher)
-            if await self._integrator.integrate_request(*arguments) is None:
-                raise UnavailableError(f"the integration of {run.request_id} was interrupted")
-            result = state.release.find_obstacle(terms)
-        if result is None:
-            task = tasks.ComputePartials(dataset, entry.snapshot_id, [open_run.run], secret)
-            candidate = await self._compute.compute_partial(task, run, deadline)
-            publication_id = entry.compute_publication_id()
-            inputs_id = compute_inputs_id(secret, candidate.engine_version, dataset, publication_id)
-            fields = (get_unix_milliseconds(), terms, run.parameters, publication_id, candidate)
-            hold = Hold(
-                *fields,
-                sender=self._queue.sender.id,
-                inputs_id=inputs_id,
-                run=open_run.run,
-                exclusions=open_run.exclusions,
-            )
-            submitted_at = deadline - run.deadline_milliseconds / 1000
-            result = await self._queue.submit_hold(hold, submitted_at, deadline)
+        debit = self._state.debits.find_debit(offer.terms.run_id)
+        result = await (self._prepare_resume(offer, debit) if debit else self._prepare_hold(offer))
+        if not isinstance(result, str):
+            submitted_at = offer.deadline - offer.run.deadline_milliseconds / 1000
+            result = await self._queue.submit_hold(result, submitted_at, offer.deadline)
         if result == release.NOT_READY:
-            raise UnavailableError(f"run {terms.run_id} cannot be debited yet")
+            raise UnavailableError(f"run {offer.terms.run_id} cannot be debited yet")
         return result
+
+    async def _prepare_hold(self, offer: _Offer) -> Hold | str:
+        """Return the command for a run without a debit, or the obstacle to it."""
+        state, terms = self._state, offer.terms
+        obstacle = state.release.find_obstacle(terms)
+        if obstacle == release.NOT_INTEGRATED:
+            if terms.dataset not in state.governance.datasets:
+                return "unknown_dataset"
+            arguments = (terms.request_id, terms.dataset, terms.researcher)
+            if await self._integrator.integrate_request(*arguments) is None:
+                raise UnavailableError(f"the integration of {terms.request_id} was interrupted")
+            obstacle = state.release.find_obstacle(terms)
+        if obstacle:
+            return obstacle
+        self._link.expiry_times[terms.run_id] = offer.expiry_time
+        publication_id = state.governance.datasets[terms.dataset].publication_id
+        fields = (terms, offer.signed, offer.run.parameters, publication_id)
+        candidate = await self._compute_candidate(offer)
+        return Hold(get_unix_milliseconds(), *fields, candidate, self._queue.sender.id)
+
+    async def _prepare_resume(self, offer: _Offer, debit: Debit) -> Resume | str:
+        """Return the command for a run that has debit, or the obstacle to it."""
+        state, terms, candidate = self._state, offer.terms, None
+        if obstacle := state.release.find_resumption_obstacle(debit, offer.signed):
+            return obstacle
+        signer = self._credentials.verifier.verify("run", extract_signed_part(offer.signed))
+        if state.release.needs_recomputation(debit):
+            request = state.governance.requests[terms.request_id, terms.dataset]
+            if terms.dataset not in state.governance.datasets or not request.integration_position:
+                return RESTORED_REASON
+            # Noise repeats, so unchanged rows give the debited value again.
+            candidate = await self._compute_candidate(offer)
+        return Resume(terms, offer.signed, signer, self._queue.sender.id, candidate)
+
+    async def _compute_candidate(self, offer: _Offer) -> Candidate:
+        state, dataset = self._state, offer.terms.dataset
+        snapshot_id = state.governance.datasets[dataset].snapshot_id
+        task = tasks.ComputePartials(dataset, snapshot_id, [offer.signed], state.noise_secret)
+        return await self._compute.compute_partial(task, offer.run, offer.deadline)

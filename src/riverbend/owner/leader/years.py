@@ -1,7 +1,19 @@
-"""When a budget year opens: once the hub's clock and most of the hospital's agree."""
+"""When a budget year opens: once the hub's clock, most of the hospital's and its uptime agree."""
 
 import datetime
-import statistics
+
+
+class UptimeClock:
+    """Continues the ledger's last ClockEntry on this process's monotonic clock."""
+
+    def __init__(self) -> None:
+        self._committed_milliseconds, self._observed_at = 0, 0.0
+
+    def read_milliseconds(self, committed_milliseconds: int, monotonic_time: float) -> int:
+        """Return a lower bound of the Unix time. Followers call it too, as they may lead next."""
+        if committed_milliseconds != self._committed_milliseconds:
+            self._committed_milliseconds, self._observed_at = committed_milliseconds, monotonic_time
+        return committed_milliseconds + int(1000 * (monotonic_time - self._observed_at))
 
 
 def choose_next_year(
@@ -16,12 +28,6 @@ def choose_next_year(
     is_agreed = (lambda other: other >= year) if open_year else year.__eq__
     vote_count = sum(is_agreed(get_utc_year(clock)) for clock in replica_clocks)
     return year if vote_count > replica_count // 2 else None
-
-
-def get_clock_year(hub_clock: float, replica_clocks: list[float]) -> int:
-    """Return the last year that hub_clock and most of replica_clocks have reached, at least 1."""
-    replica_year = statistics.median_low(map(get_utc_year, replica_clocks))
-    return max(min(get_utc_year(hub_clock), replica_year), 1)
 
 
 def get_utc_year(unix_time: float) -> int:

@@ -1,5 +1,6 @@
 """Budgets by dataset and year: their policy, and what has been spent against them."""
 
+import calendar
 import datetime
 import functools
 from collections.abc import Mapping
@@ -10,29 +11,13 @@ from riverbend.model.epsilon import format_epsilon, validate_epsilon
 from riverbend.node.store import Store
 from riverbend.owner.state.ledger import Ledger
 from riverbend.privacy import accountant, charges
-from riverbend.privacy.accountant import compute_cap
-from riverbend.protocol.hub_calls import BudgetStatus, PrivacyLoss
-from riverbend.protocol.ledger import HoldEntry, Policy, PolicyEntry, YearEntry
+from riverbend.protocol import ledger as entries
+from riverbend.protocol.budgets import BudgetStatus
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 
-TABLES = """
-CREATE TABLE budgets (
-    dataset TEXT, year INTEGER, budget BLOB, PRIMARY KEY (dataset, year)
-) WITHOUT ROWID;
-CREATE TABLE spending (
-    dataset TEXT, year INTEGER, scope TEXT, key TEXT, cost INTEGER,
-    PRIMARY KEY (dataset, year, scope, key)
-) WITHOUT ROWID;
-"""
 MAX_NAMED_CAP_COUNT = 200
-# This keeps escrow_voided within a Count.
-_MAX_FORFEITED_COST = 2**61
-
-
-def _get_forfeiture_key(budget: BudgetStatus) -> str:
-    """Name the setting with the part of escrow_voided that no debit explains, in its units."""
-    units = f"{budget.policy.accountant}/{bool(budget.policy.zcdp_move)}"
-    return f"forfeited/{budget.dataset}/{budget.year}/{units}"
+# Monotonic clocks miss the time in which no replica runs.
+MAX_DOWNTIME_MILLISECONDS = 7 * 86_400_000
 
 
 @functools.lru_cache(maxsize=16)
@@ -40,25 +25,93 @@ def _format_day(unix_day: int) -> str:
     return (datetime.date(1970, 1, 1) + datetime.timedelta(min(unix_day, 10**6))).isoformat()
 
 
+def get_year_start(year: int) -> int:
+    """Return the Unix time in milliseconds at which year begins."""
+    return calendar.timegm((min(max(year, 1970), datetime.MAXYEAR), 1, 1, 0, 0, 0)) * 1000
+
+
 class Budgets:
-    """year is the open budget year, or 0 before the first has opened."""
+    """The methods that build an entry check it, and apply_record puts it in force unchecked."""
 
     def __init__(self, store: Store, ledger: Ledger) -> None:
         self._store = store
-        self._ledger = ledger
-        self.year = store.get_setting("year")
+        self._values = ledger.values
         # By dataset and year.
         self.statuses = store.open_table("budgets", BudgetStatus)
         # Charges by dataset, year, scope ("day", "request" or "researcher") and the key in it.
         # The scopes "reserved_request" and "reserved_researcher" have the reserves; see charges.py.
         self.spending = store.open_table("spending", int, is_lazy=True)
 
-    def open_year(self, year: int) -> None:
-        """Open year if it is the first or the next."""
-        if self.year == 0 or year == self.year + 1:
-            self.year = year
-            self._store.set_setting("year", year)
-            self._ledger.append_entry(YearEntry(year))
+    @property
+    def year(self) -> int:
+        """The open budget year, or 0 before the first has opened."""
+        return self._values.get("year", 0)
+
+    @property
+    def elapsed_until(self) -> int:
+        """The Unix time in milliseconds that monotonic clocks have counted to."""
+        return self._values.get("elapsed_until", 0)
+
+    def apply_record(self, record: entries.LedgerRecord, entry: entries.LedgerEntry) -> None:
+        """Apply entry, the content of record, if it concerns budgets."""
+        values = self._values
+        match entry:
+            case entries.YearEntry():
+                # A wall clock that is wrong by a year must not also advance the next opening.
+                is_counted = self.year and not isinstance(entry, entries.ManualYearEntry)
+                start, end = get_year_start(entry.year), get_year_start(entry.year + 1)
+                time = self.elapsed_until if is_counted else min(record.recorded_at, end)
+                values.update(year=entry.year, elapsed_until=max(time, start))
+                values["year_position"] = record.position
+            case entries.ClockEntry():
+                values["elapsed_until"] = entry.elapsed_until
+            case entries.PolicyEntry():
+                budget = self.find_budget(entry.dataset, entry.year)
+                budget = budget or BudgetStatus(entry.dataset, entry.year, entry.policy)
+                self.store_budget(replace(budget, policy=entry.policy))
+                self.mark_changed(entry.dataset, record.position)
+            case entries.TotalsEntry():
+                self.store_budget(entry.totals)
+                values["restated_position"] = record.position
+            case entries.LossEntry():
+                loss_year = max(entry.year, values.get("loss_year", 0))
+                values.update(loss_position=record.position, loss_year=loss_year)
+                values.update({f"origin/{origin.hex()}": 1 for origin in entry.origins})
+                for name in [name for name in values if name.startswith("confirmed_year/")]:
+                    del values[name]
+            case entries.BudgetConfirmationEntry():
+                budget = self.get_budget(entry.dataset)
+                self.store_budget(charges.reduce_remaining(budget, entry.remaining))
+                values[f"confirmed_year/{entry.dataset}"] = self.year
+                self.mark_changed(entry.dataset, record.position)
+
+    def store_budget(self, budget: BudgetStatus) -> None:
+        """Replace the budget of its dataset and year."""
+        self.statuses[budget.dataset, budget.year] = budget
+
+    def mark_changed(self, dataset: str, position: int) -> None:
+        """Note that the record at position changes the policy, spending or reserve of dataset."""
+        self._values[f"budget_position/{dataset}"] = position
+
+    def get_last_position(self, dataset: str) -> int:
+        """Return the position whose receipt makes the budget of dataset survive any restore."""
+        position = self._values.get(f"budget_position/{dataset}", 0)
+        return max(position, self._values.get("year_position", 0))
+
+    def may_open_year(self, year: int) -> bool:
+        """Tell whether year may open without a data owner. Wall clocks alone renew no budget."""
+        has_elapsed = self.elapsed_until + MAX_DOWNTIME_MILLISECONDS >= get_year_start(year)
+        return year > self.year and (self.year == 0 or (year == self.year + 1 and has_elapsed))
+
+    def needs_confirmation(self, dataset: str) -> bool:
+        """Tell whether lost records may have spent or limited the open year's budget of dataset.
+
+        A statement about a year before that of the loss says nothing about the later ones.
+        """
+        loss_year = self._values.get("loss_year", 0)
+        if not loss_year or not self.find_budget(dataset, loss_year):
+            return False
+        return self._values.get(f"confirmed_year/{dataset}", -1) < min(self.year, loss_year)
 
     def find_budget(self, dataset: str, year: int) -> BudgetStatus | None:
         """Return a dataset's budget. A year without a row continues the previous policy."""
@@ -66,12 +119,8 @@ class Budgets:
             return budget
         if years := [other for name, other in self.statuses if name == dataset and other < year]:
             policy = self.statuses[dataset, max(years)].policy
-            return self._create_budget(dataset, year, policy.clear_move())
+            return BudgetStatus(dataset, year, policy.clear_move())
         return None
-
-    def _create_budget(self, dataset: str, year: int, policy: Policy) -> BudgetStatus:
-        loss = PrivacyLoss() if self._ledger.is_upgraded else None
-        return BudgetStatus(dataset, year, policy, privacy_loss=loss)
 
     def get_budget(self, dataset: str, year: int | None = None) -> BudgetStatus:
         """Return a dataset's budget in year, by default the open one."""
@@ -80,25 +129,10 @@ class Budgets:
             raise NotFoundError(f"dataset {dataset!r} has no budget in {year or self.year}")
         return budget
 
-    def record_policy(self, entry: PolicyEntry) -> int:
-        """Put a policy in force without the checks of change_policy, and return its position."""
-        budget = self.find_budget(entry.dataset, entry.year)
-        budget = budget or self._create_budget(entry.dataset, entry.year, entry.policy)
-        cost = budget.escrow_voided
-        has_new_units = not budget.privacy_loss and not budget.debit_count
-        if entry.policy.accountant != budget.policy.accountant and has_new_units:
-            # Only a recovery voids escrow before the first debit. Its share of the budget stays.
-            old_cap = compute_cap(Policy(accountant=budget.policy.accountant))
-            new_cap = compute_cap(Policy(accountant=entry.policy.accountant))
-            cost = min(-(-cost * new_cap // old_cap), _MAX_FORFEITED_COST)
-        budget = replace(budget, policy=entry.policy, escrow_voided=cost)
-        self.statuses[entry.dataset, entry.year] = budget
-        return self._ledger.append_entry(entry)
-
-    def change_policy(
-        self, author: str, dataset: str, changes: Mapping[str, object], allows_move: bool
-    ) -> None:
-        """Change the named fields of a dataset's policy."""
+    def build_policy_entry(
+        self, author: str, dataset: str, changes: Mapping[str, object]
+    ) -> entries.PolicyEntry:
+        """Return the entry that changes the named fields of a dataset's policy."""
         budget = self.get_budget(dataset)
         policy = budget.policy.apply_changes(changes)
         if len(policy.named_caps or ()) > MAX_NAMED_CAP_COUNT:
@@ -107,65 +141,38 @@ class Budgets:
             if isinstance(value, int):
                 validate_epsilon(value, name, allow_zero=True)
         if policy.accountant != budget.policy.accountant and budget.debit_count:
-            if policy.accountant == "basic" or not allows_move:
+            if policy.accountant == "basic":
                 raise ConflictError(f"the accountant is fixed for {budget.year}, which has a debit")
             policy = accountant.move_to_zcdp(policy, budget.spent, budget.held)
-            if compute_cap(policy) == budget.spent:
+            if accountant.compute_cap(policy) == budget.spent:
                 raise ConflictError("too little of the budget remains to move to zcdp")
         is_return = (budget.policy.accountant, policy.accountant) == ("zcdp", "basic")
-        if is_return and budget.privacy_loss and budget.escrow_voided:
-            # The reserve may have the rho of a superseded debit.
+        if is_return and budget.privacy_loss.voided_rho:
             raise ConflictError(
                 f"the accountant is fixed for {budget.year}, since a restore may have lost a debit"
             )
         if not charges.is_within_budget(replace(budget, policy=policy)):
-            spent = charges.convert_amount(budget, budget.spent)
+            spent = budget.spent
             remark = "; under zcdp, its rho is less than the debits'" * (spent <= policy.budget)
             raise ConflictError(
                 f"budget {format_epsilon(policy.budget)} is below what is already spent, "
                 f"{format_epsilon(spent)} of {format_epsilon(budget.policy.budget)}{remark}"
             )
-        self.record_policy(PolicyEntry(author, dataset, self.year, policy, tuple(sorted(changes))))
+        return entries.PolicyEntry(author, dataset, self.year, policy, tuple(sorted(changes)))
 
-    def repeat_change(self, entry: PolicyEntry) -> int:
-        """Apply entry's changed fields unchecked, and return the new position, or 0 if none do."""
-        budget = self.get_budget(entry.dataset)
-        changes = {name: entry.policy.get_field(name) for name in entry.changed_fields}
-        if budget.debit_count:
-            changes.pop("accountant", None)
-        policy = budget.policy.apply_changes(changes)
-        entry = PolicyEntry(entry.author, entry.dataset, self.year, policy, tuple(changes))
-        return self.record_policy(entry) if changes else 0
-
-    def forfeit_escrow(self, dataset: str, policy: Policy) -> None:
-        """Count the whole allowance of policy as voided, as recoveries did in 0.1 and 0.2."""
-        if self._ledger.is_upgraded:
-            return
-        budget = self.get_budget(dataset)
-        # Debits in flight cannot have exceeded the budget, whatever the allowance.
-        allowance = min(policy.get_escrow_window(), policy.budget)
-        policy = replace(
-            budget.policy, budget=policy.budget, escrow_allowance=policy.escrow_allowance
-        )
-        cost = charges.convert_limit(replace(budget, policy=policy), allowance)
-        cost = max(budget.escrow_voided, min(cost, _MAX_FORFEITED_COST))
-        self._add_forfeited_cost(budget, cost - budget.escrow_voided)
-
-    def reduce_forfeiture(self, hold: HoldEntry, charge: int) -> None:
-        """Stop counting a recovered debit as forfeited, now that it counts as voided."""
-        if self._ledger.is_upgraded:
-            return
-        budget = self.get_budget(hold.dataset, hold.year)
-        forfeited_cost = self._store.get_setting(_get_forfeiture_key(budget))
-        self._add_forfeited_cost(budget, -min(charge, forfeited_cost, budget.escrow_voided))
-
-    def _add_forfeited_cost(self, budget: BudgetStatus, cost: int) -> None:
-        budget = replace(budget, escrow_voided=budget.escrow_voided + cost)
-        self.statuses[budget.dataset, budget.year] = budget
-        # Commands of release 0.1, which confirmed no epoch, must replay as they first applied.
-        if self._store.get_setting("confirmed_epoch"):
-            key = _get_forfeiture_key(budget)
-            self._store.set_setting(key, self._store.get_setting(key) + cost)
+    def build_confirmation(
+        self, author: str, dataset: str, remaining: int
+    ) -> entries.BudgetConfirmationEntry:
+        """Return the entry that states what remains of a dataset's budget."""
+        limit = charges.compute_remaining(self.get_budget(dataset))
+        if not self.needs_confirmation(dataset):
+            raise ConflictError(f"the budget of {dataset} needs no confirmation")
+        if remaining > limit:
+            raise ConflictError(
+                f"remaining must be at most the {format_epsilon(limit)} that the ledger shows, "
+                f"got {format_epsilon(remaining)}"
+            )
+        return entries.BudgetConfirmationEntry(author, dataset, remaining)
 
     def list_spending(self, budget: BudgetStatus, scope: str) -> dict[str, int]:
         """Return the amount spent of a budget, by "day", "request" or "researcher"."""
@@ -173,15 +180,26 @@ class Budgets:
         query = "SELECT key, cost FROM spending WHERE (dataset, year, scope) = (?, ?, ?) AND cost"
         return dict(self._store.execute(query, (budget.dataset, budget.year, scope)))
 
-    def add_reserve(self, hold: HoldEntry, charge: int) -> None:
-        """Add charge to what is reserved of the caps of a debit's request and researcher."""
-        for scope, name in (("request", hold.request_id), ("researcher", hold.researcher)):
-            key = (hold.dataset, hold.year, f"reserved_{scope}", name)
-            # A refund may follow a void by release 0.2, which reserved nothing of a cap.
-            self.spending[key] = max(self.spending[key] + charge, 0)
+    def count_debit(self, debit: entries.DebitEntry) -> None:
+        """Count a new debit in its budget."""
+        budget = self.get_budget(debit.dataset, debit.year)
+        self.store_budget(replace(budget, debit_count=budget.debit_count + 1))
 
-    def add_spending(self, hold: HoldEntry, held_at: int, cost: int) -> None:
-        """Add cost to the totals of a debit's day, request and researcher."""
-        self.spending[hold.dataset, hold.year, "day", _format_day(held_at // 86_400_000)] += cost
-        self.spending[hold.dataset, hold.year, "request", hold.request_id] += cost
-        self.spending[hold.dataset, hold.year, "researcher", hold.researcher] += cost
+    def add_charge(
+        self, debit: entries.DebitEntry, held_at: int, spent: int, held: int, reserved: int
+    ) -> None:
+        """Add multiples of a debit's charge to its budget, day, request and researcher."""
+        budget = self.get_budget(debit.dataset, debit.year)
+        charge = charges.Charge(debit.charge, debit.rho)
+        self.store_budget(
+            charges.add_charge(budget, charge, spent=spent, held=held, reserved=reserved)
+        )
+        for scope, key, multiple in (
+            ("day", _format_day(held_at // 86_400_000), spent),
+            ("request", debit.request_id, spent),
+            ("researcher", debit.researcher, spent),
+            ("reserved_request", debit.request_id, reserved),
+            ("reserved_researcher", debit.researcher, reserved),
+        ):
+            if multiple:
+                self.spending[debit.dataset, debit.year, scope, key] += multiple * debit.charge

@@ -1,140 +1,138 @@
-"""Changes of policies, data owners and datasets. None applies twice, or over a later one.
+"""Decisions and changes by users. None applies twice, and no change applies over a later one.
 
-A change starts with a ledger record, whose position and hash are its nonce. It applies only in a
-ledger that has this record, and only if its subject has not changed since.
+The record of a call carries its id, so every history that has its effect also knows the call.
+The nonce of a change names the ledger's last record at its start.
 """
 
+import contextlib
 import hashlib
-import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from riverbend.node.store import Store
 from riverbend.owner.state import commands
-from riverbend.owner.state.budgets import Budgets
+from riverbend.owner.state.budgets import Budgets, get_year_start
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
-from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.ledger import DataOwnerEntry, DatasetEntry, PolicyEntry, PublicationEntry
-from riverbend.protocol.owner_calls import STALE_CHANGE_MESSAGE, build_nonce, get_nonce_position
-from riverbend.system.errors import ConflictError, RiverbendError
-from riverbend.transport.identity import Identity
-
-# position is that of the record which carries the change to the hub, unless it was refused.
-TABLES = """
-CREATE TABLE nonces (nonce BLOB PRIMARY KEY, position INTEGER, refusal TEXT) WITHOUT ROWID;
-"""
+from riverbend.owner.state.publications import encrypt_publication
+from riverbend.protocol import ledger as entries
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.owner_calls import build_nonce, get_nonce_position
+from riverbend.system import errors
+from riverbend.system.errors import ConflictError
 
 
-def get_subject(
-    change: DataOwnerEntry | DatasetEntry | PublicationEntry | PolicyEntry | commands.SetPolicy,
-) -> str:
+def compute_decision_id(command: commands.Decide) -> bytes:
+    """Return the change_id of a decision."""
+    fields = (command.nonce, command.caller.public_key, command.decision.payload)
+    return hashlib.sha256(encode(fields)).digest()
+
+
+def _get_subject(change: entries.Change | commands.Change) -> str:
     """Return a name for what changes, which is equal for changes that undo each other."""
-    if isinstance(change, DataOwnerEntry):
-        return f"data_owner/{change.name}"
-    is_import = isinstance(change, DatasetEntry | PublicationEntry)
-    return f"{'snapshot' if is_import else 'policy'}/{change.dataset}"
-
-
-def build_caller(command: commands.Change | commands.Decide) -> Identity:
-    """Return what command states of its caller's certificate."""
-    certificate = (command.group, command.public_key, command.serial_number, math.inf)
-    if isinstance(command, commands.SetPolicy | commands.Decide):
-        return Identity(command.data_owner, "data_owner", *certificate)
-    return Identity(command.entry.operator, "operator", *certificate)
+    match change:
+        case commands.SetDataOwner(entry=item) | (entries.DataOwnerEntry() as item):
+            return f"data_owner/{item.name}"
+        case commands.PublishDataset():
+            return f"snapshot/{change.publication.dataset}"
+        case entries.PublicationEntry():
+            return f"snapshot/{change.dataset}"
+        case commands.OpenYearManually() | entries.ManualYearEntry():
+            return "year"
+        case entries.DecisionEntry():
+            return "decision"
+    return f"policy/{change.dataset}"
 
 
 @dataclass
 class Changes:
-    """The outcome of every change, by nonce."""
+    """The outcome of every call, by its id."""
 
     _store: Store
     _ledger: Ledger
     _governance: Governance
     _budgets: Budgets
 
-    def __post_init__(self) -> None:
-        self._store.execute(
-            "CREATE TABLE IF NOT EXISTS certificates"
-            " (nonce BLOB PRIMARY KEY, caller BLOB) WITHOUT ROWID"
-        )
-        self._store.execute("CREATE INDEX IF NOT EXISTS nonces_by_position ON nonces (position)")
+    def apply_record(self, record: entries.LedgerRecord) -> None:
+        """Apply record, if it concerns calls."""
+        match entry := record.entry:
+            case entries.ChangeEntry():
+                row = (entry.change_id, record.position)
+                self._store.execute("REPLACE INTO changes VALUES (?, ?)", row)
+                self._ledger.values[f"changed_at/{_get_subject(entry.change)}"] = record.position
+            case entries.LeaderEntry(follows_epoch=True):
+                self._ledger.values["epoch_position"] = record.position
 
-    def save_caller(self, nonce: bytes, command: commands.Change | commands.Decide) -> None:
-        """Note the certificate that made a change or a decision."""
-        # Commands of 0.1 and 0.2 name none, and only some replicas replay them under this release.
-        if command.serial_number:
-            row = (nonce, encode(build_caller(command)))
-            self._store.execute("REPLACE INTO certificates VALUES (?, ?)", row)
+    def find_position(self, change_id: bytes) -> int:
+        """Return the position of the record of a call, or 0 if it has none."""
+        return self._store.fetch_value("SELECT position FROM changes WHERE id = ?", change_id) or 0
 
-    def list_revoked_positions(self, after_position: int) -> set[int]:
-        """Return the positions of the later changes and decisions of revoked certificates."""
-        query = "SELECT position, caller FROM nonces JOIN certificates USING (nonce)"
-        rows = self._store.execute(f"{query} WHERE position > ?", (after_position,))
-        is_revoked = self._store.revocations.is_revoked
-        return {position for position, caller in rows if is_revoked(decode(caller, Identity))}
+    def apply_decision(self, command: commands.Decide) -> int:
+        """Apply Decide once, and return the position of the entry that expresses the decision."""
+        change_id = compute_decision_id(command)
+        if position := self.find_position(change_id):
+            return position
+        entry = entries.DecisionEntry(command.caller.name, command.decision)
+        with self._keep_refusal(change_id):
+            if position := self._governance.check_decision(entry, command.caller.public_key):
+                return position
+        self.save_caller(command)
+        return self._ledger.append_entry(entries.ChangeEntry(change_id, entry))
 
-    def start_change(self, command: commands.StartChange) -> bytes:
-        """Apply StartChange, and return the nonce."""
-        position = self._ledger.append_entry(command.entry)
-        if command.epoch > self._store.get_setting("change_epoch"):
-            self._store.set_setting("change_epoch", command.epoch)
-            self._store.set_setting("change_epoch_position", position)
-        return build_nonce(position, self._ledger.record_hash)
+    def save_caller(self, command: commands.Decide) -> None:
+        """Note the certificate that made a decision, which a recovery checks again."""
+        row = (compute_decision_id(command), encode(command.caller))
+        self._store.execute("INSERT OR IGNORE INTO attempts VALUES (?, ?, NULL)", row)
 
-    def has_started_in_epoch(self, nonce: bytes, epoch: int) -> bool:
-        """Tell whether a change started after the reboot or restore that began epoch."""
-        position = self._store.get_setting("change_epoch_position")
-        is_current = self._store.get_setting("change_epoch") >= epoch
-        return is_current and get_nonce_position(nonce) >= position
+    def apply_change(self, command: commands.Change) -> int:
+        """Apply a change once. Return its position, or 0 if another change has overtaken it."""
+        if position := self.find_position(command.nonce):
+            return position
+        with self._keep_refusal(command.nonce):
+            if self.precedes_epoch(command.nonce):
+                raise ConflictError(
+                    "most replicas were rebooted or restored during this change, and it is not "
+                    "in force; review the current state before you make it again"
+                )
+            if self.is_overtaken(command):
+                return 0
+            entry = self._build_entry(command)
+        return self._ledger.append_entry(entries.ChangeEntry(command.nonce, entry))
 
-    def apply_change(self, command: commands.Change) -> None:
-        """Apply a change once. A refusal is final too, so that a delayed copy cannot apply."""
-        if self.find_position(command.nonce):
-            return
-        subject = get_subject(command if isinstance(command, commands.SetPolicy) else command.entry)
+    def precedes_epoch(self, nonce: bytes) -> bool:
+        """A lost history may have applied and shown such a change, or refused it."""
+        position = min(get_nonce_position(nonce), self._ledger.position)
+        has_start = nonce == build_nonce(position, self._ledger.find_record_hash(position), nonce)
+        return not has_start or position < self._ledger.values.get("epoch_position", 0)
+
+    def is_overtaken(self, command: commands.Change) -> bool:
+        """A delayed change would undo a later one of its subject."""
+        return get_nonce_position(command.nonce) < self._get_change_position(_get_subject(command))
+
+    def check_refusal(self, change_id: bytes) -> None:
+        """Raise the refusal that an earlier copy of a call got, if any."""
+        query = "SELECT refusal FROM attempts WHERE id = ?"
+        if refusal := self._store.fetch_value(query, change_id):
+            error_type, _, message = refusal.partition(": ")
+            raise getattr(errors, error_type)(message)
+
+    @contextlib.contextmanager
+    def _keep_refusal(self, change_id: bytes) -> Iterator[None]:
+        """A refusal is final, although a delayed copy of the call might pass the checks."""
+        self.check_refusal(change_id)
         try:
-            if self._is_stale(command.nonce, subject):
-                raise ConflictError(STALE_CHANGE_MESSAGE)
-            self._make_change(command)
-        except RiverbendError as error:
-            self.save_outcome(command.nonce, 0, str(error))
+            yield
+        except errors.RiverbendError as error:
+            row = (change_id, f"{type(error).__name__}: {error}")
+            self._store.execute("REPLACE INTO attempts VALUES (?, NULL, ?)", row)
             raise
-        self.mark_changed(subject)
-        self.save_caller(command.nonce, command)
-        self.save_outcome(command.nonce, self._ledger.position)
 
-    def find_position(self, nonce: bytes) -> int:
-        """Return the position of a change, or 0 if it is new. Raise its refusal if it has one."""
-        position, refusal = self.find_outcome(nonce)
-        if refusal:
-            raise ConflictError(refusal)
-        return position
-
-    def find_outcome(self, nonce: bytes) -> tuple[int, str | None]:
-        """Return the position and the refusal that save_outcome was given, or 0 and None."""
-        query = "SELECT position, refusal FROM nonces WHERE nonce = ?"
-        return self._store.execute(query, (nonce,)).fetchone() or (0, None)
-
-    def find_nonce(self, position: int) -> bytes:
-        """Return the nonce of the change whose record is at position, or no bytes."""
-        query = "SELECT nonce FROM nonces WHERE position = ?"
-        return self._store.fetch_value(query, position) or b""
-
-    def mark_changed(self, subject: str) -> None:
-        """Make every change of subject that has started so far stale."""
-        self._store.set_setting(f"changed_at/{subject}", self._ledger.position)
-
-    def get_change_position(self, subject: str) -> int:
-        """Return the position of the last change of subject, or 0."""
-        return self._store.get_setting(f"changed_at/{subject}")
-
-    def save_outcome(self, nonce: bytes, position: int, refusal: str | None = None) -> None:
-        """Note where a change is recorded or, with position 0, why it was refused or undone."""
-        self._store.execute("REPLACE INTO nonces VALUES (?, ?, ?)", (nonce, position, refusal))
+    def _get_change_position(self, subject: str) -> int:
+        return self._ledger.values.get(f"changed_at/{subject}", 0)
 
     def compute_policy_version(self, dataset: str) -> str:
         """Return a text that differs after each change of a policy, also to its earlier values."""
-        position = self.get_change_position(f"policy/{dataset}")
+        position = self._get_change_position(f"policy/{dataset}")
         policy = self._budgets.get_budget(dataset).policy.clear_move()
         fields = (self._ledger.find_record_hash(position), policy)
         return hashlib.sha256(encode(fields)).hexdigest()[:16]
@@ -150,19 +148,30 @@ class Changes:
                 "was not made; review the policy that is in force"
             )
 
-    def _is_stale(self, nonce: bytes, subject: str) -> bool:
-        position = min(get_nonce_position(nonce), self._ledger.position)
-        has_start = nonce == build_nonce(position, self._ledger.find_record_hash(position))
-        return not has_start or position < self.get_change_position(subject)
-
-    def _make_change(self, command: commands.Change) -> None:
+    def _build_entry(self, command: commands.Change) -> entries.Change:
+        governance, budgets, caller = self._governance, self._budgets, command.caller
         match command:
             case commands.SetDataOwner():
-                self._governance.set_data_owner(command.entry)
+                return command.entry
             case commands.PublishDataset():
-                self._governance.publish_dataset(command.entry, command.budget)
+                governance.add_first_policy(command.publication, command.budget)
+                return encrypt_publication(command.publication, governance.read_noise_secret())
             case commands.SetPolicy():
-                name, dataset = command.data_owner, command.dataset
-                self._governance.check_data_owner(name, command.public_key, dataset)
+                governance.check_data_owner(caller.name, caller.public_key, command.dataset)
                 self._check_policy_version(command)
-                self._budgets.change_policy(name, dataset, command.changes, command.allows_move)
+                return budgets.build_policy_entry(caller.name, command.dataset, command.changes)
+            case commands.ConfirmBudget():
+                governance.check_data_owner(caller.name, caller.public_key, command.dataset)
+                return budgets.build_confirmation(caller.name, command.dataset, command.remaining)
+        # A year renews the budget of every dataset.
+        for dataset in [None, *governance.list_dataset_names()]:
+            governance.check_data_owner(caller.name, caller.public_key, dataset)
+        if (
+            not get_year_start(command.year)
+            <= command.recorded_at
+            < get_year_start(command.year + 1)
+        ):
+            raise ConflictError(f"the hospital's clock is not in {command.year}")
+        if command.year <= budgets.year:
+            raise ConflictError(f"the budget year {budgets.year} is open already")
+        return entries.ManualYearEntry(command.year, caller.name)

@@ -1,7 +1,6 @@
 """The commands in an owner's log. The proposing replica has checked the caller and signatures.
 
-recorded_at is the proposer's wall clock in Unix milliseconds, for the ledger. serial_number,
-public_key and group are of the caller's certificate, whose revocation the proposer may not know.
+recorded_at is the proposer's wall clock in Unix milliseconds, for the ledger.
 """
 
 from typing import Annotated
@@ -10,9 +9,12 @@ import msgspec
 
 from riverbend.model.statistic import EncodedParameters
 from riverbend.node.store import Command, StoreRevocations
+from riverbend.owner.state.publications import Publication
 from riverbend.protocol import ledger
+from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import Count, Name, Signed
-from riverbend.protocol.hub_calls import Exclusions, Outcome, ReturnedPartial
+from riverbend.protocol.hub_calls import ReturnedRequest
+from riverbend.protocol.network_records import NetworkRecords
 from riverbend.protocol.owner_calls import Nonce, PolicyChanges
 from riverbend.transport.identity import Identity
 
@@ -25,79 +27,86 @@ class RecordedCommand(Command, frozen=True):
     recorded_at: Count
 
 
-class PrepareSession(Command, frozen=True):
-    """Fence the RecordOutcomes of earlier sessions, and adopt noise_secret unless there is one."""
+class StartSession(RecordedCommand, frozen=True):
+    """Append a LeaderEntry, which fences the commands of earlier sessions."""
 
-    # Random. All of the hospital's noise derives from it.
+    # Both are random. All of the hospital's noise derives from the first noise_secret.
+    session_id: Annotated[bytes, msgspec.Meta(min_length=1)]
     noise_secret: NoiseSecret
+    loss: ledger.LossEntry | None = None
 
 
-class UpgradeRules(RecordedCommand, frozen=True):
-    """End the rules of releases 0.1 and 0.2, by which all earlier commands replay."""
+class StoreNetworkRecords(Command, frozen=True):
+    """Replace the copy that this hospital keeps for the hub."""
+
+    records: NetworkRecords
 
 
-class StartChange(RecordedCommand, frozen=True):
-    """Record the start of a Change, and return its nonce."""
+class CallCommand(RecordedCommand, frozen=True):
+    """A user's call. The proposer may not know that the certificate of caller is revoked."""
 
-    entry: ledger.ChangeStartEntry
-    # The proposer's consensus epoch. 0 in the log entries of releases 0.1 and 0.2.
-    epoch: Count = 0
+    caller: Identity
+    nonce: Nonce
 
 
-class SetDataOwner(RecordedCommand, frozen=True):
+class SetDataOwner(CallCommand, frozen=True):
     """List or remove a data owner."""
 
-    nonce: Nonce
     entry: ledger.DataOwnerEntry
-    serial_number: str = ""
-    public_key: bytes = b""
-    group: str = ""
 
 
-class PublishDataset(RecordedCommand, frozen=True):
-    """Point a dataset at a snapshot. budget applies if the dataset is new."""
+class PublishDataset(CallCommand, frozen=True):
+    """Point a dataset at a snapshot. budget applies if it is the hospital's first dataset."""
 
-    nonce: Nonce
-    entry: ledger.DatasetEntry | ledger.SaltedDatasetEntry
+    publication: Publication
     budget: Count
-    serial_number: str = ""
-    public_key: bytes = b""
-    group: str = ""
 
 
-class SetPolicy(RecordedCommand, frozen=True):
+class SetPolicy(CallCommand, frozen=True):
     """Change some fields of a dataset's policy, for the open year and later ones."""
 
-    nonce: Nonce
-    data_owner: Name
-    public_key: bytes
     dataset: Name
     changes: PolicyChanges
-    # False in the log entries of release 0.1, which refused a move to zCDP in a year with debits.
-    allows_move: bool = False
     expected_version: Name | None = None
-    serial_number: str = ""
-    group: str = ""
 
 
-class OpenYear(RecordedCommand, frozen=True):
-    """Open the first budget year, or the next."""
+class ConfirmBudget(CallCommand, frozen=True):
+    """State what remains of a dataset's budget after a LossEntry."""
+
+    dataset: Name
+    remaining: Count
+
+
+class OpenYearManually(CallCommand, frozen=True):
+    """Open a later budget year on a data owner's word."""
 
     year: Count
 
 
-class Decide(RecordedCommand, frozen=True):
-    """Record a DecisionDocument that data_owner signed with public_key."""
+class Decide(CallCommand, frozen=True):
+    """Record a DecisionDocument that caller signed. nonce is the call's attempt_id."""
 
-    data_owner: Name
-    public_key: bytes
     decision: Signed
-    # Empty in the log entries of releases 0.1 and 0.2, which stored no outcome.
-    attempt_id: bytes = b""
-    serial_number: str = ""
-    group: str = ""
-    # See decided_requests.py.
+    # See kept_requests.py.
     request: Signed | None = None
+
+
+class Veto(RecordedCommand, frozen=True):
+    """Append each of entries whose dataset has not voted on its request."""
+
+    entries: list[ledger.VetoEntry]
+
+
+class OpenYear(RecordedCommand, frozen=True):
+    """Open the first budget year, or the next if monotonic clocks have almost reached it."""
+
+    year: Count
+
+
+class AdvanceClock(RecordedCommand, frozen=True):
+    """Append a ClockEntry, if it is later than the last."""
+
+    elapsed_until: Count
 
 
 class Integrate(RecordedCommand, frozen=True):
@@ -115,8 +124,6 @@ class RunTerms(msgspec.Struct, frozen=True, array_like=True):
     dataset: Name
     researcher: Name
     epsilon: Count
-    # False in the log entries of release 0.1, in which a zCDP run cost as much as one component.
-    is_itemized: bool = False
 
 
 class Candidate(msgspec.Struct, frozen=True, array_like=True):
@@ -129,7 +136,7 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True):
     partial: bytes
     # That of the worker, which may differ from the leader's during an upgrade.
     engine_version: bytes = b""
-    # The whole certificate that signed the run. None in the log entries of releases 0.1 and 0.2.
+    # The whole certificate that signed the run.
     signer: Identity | None = None
 
 
@@ -137,73 +144,44 @@ class Hold(RecordedCommand, frozen=True):
     """Debit a run and store its partial, if the release rule allows."""
 
     terms: RunTerms
+    run: Signed
     parameters: EncodedParameters
-    snapshot_id: Name
+    publication_id: Name
     candidate: Candidate
-    # False waits for room in the escrow allowance instead of falling back to strict release.
-    allows_strict: bool = False
     # The only process that may send the envelope; see debits.py.
-    sender: bytes = b""
-    # See earlier_runs.py.
-    inputs_id: str = ""
-    # The last year that the hub's clock and most replicas' have reached. 0 if it is unknown.
-    clock_year: Count = 0
-    # The signed RunDocument; see released_partials.py. None in releases 0.1 and 0.2.
-    run: Signed | None = None
-    exclusions: Exclusions = ()
+    sender: bytes
 
 
-# (ledger position of the debit, outcome, False for a strict claim, whose partial follows)
-Verdict = tuple[Count, Outcome, bool]
+class Resume(Command, frozen=True):
+    """Let sender send the partial of a run that has its debit, if the release rule allows."""
+
+    terms: RunTerms
+    run: Signed
+    signer: Identity
+    sender: bytes
+    # The partial, computed again, if a restore has lost it.
+    candidate: Candidate | None = None
 
 
 class Settle(RecordedCommand, frozen=True):
-    """Record the hub's committed reply to a report."""
+    """Record the hub's committed replies, unless session_id has ended."""
 
-    outcomes: list[Verdict]
-    # The hub has committed every reported record up to this position.
-    reported_position: Count
+    session_id: bytes
+    # The position of a debit, and whether the hub has accepted its claim.
+    verdicts: list[tuple[Count, bool]] = []
+    # The hub has committed every record up to this position.
+    receipted_position: Count = 0
     # (position, sender) of each refused debit whose envelope sender has not sent, and never will.
     unsent_envelopes: list[tuple[Count, bytes]] = []
-    # outcomes are ignored once a PrepareSession has replaced it. None in release 0.1.
-    fence: Count | None = None
-    # (position, sender) of each refused strict debit whose envelope sender counts as sent.
-    sent_envelopes: list[tuple[Count, bytes]] = []
-    # The proposer. It becomes the sender of each recovered strict debit that this settles.
-    sender: bytes = b""
+    # What the hub has of debited runs, by run id.
+    run_records: dict[Name, RunRecord] = {}
 
 
 class DebitBatch(Command, frozen=True):
-    """Apply settle and then each hold, and return the results of the holds."""
+    """Apply settle and then each of holds, and return the results of those."""
 
     settle: Settle
-    holds: list[Hold]
-
-
-class RecordOutcomes(RecordedCommand, frozen=True):
-    """Append outcomes and declines, unless a PrepareSession has replaced fence."""
-
-    fence: Count
-    entries: list[ledger.OutcomeEntry | ledger.DeclineEntry]
-
-
-class RecoverRecords(RecordedCommand, frozen=True):
-    """Restore the encoded ledger records of receipts that this ledger lacks."""
-
-    records: list[bytes]
-    # False in the log entries of release 0.1, in which a newer block discarded an approval.
-    keeps_approvals: bool = False
-    # The hub's receipts cover this ledger up to here.
-    resume_position: Count = 0
-
-
-class FinishRecovery(RecordedCommand, frozen=True):
-    """Mark the hub's latest receipt as recovered. Reporting resumes after resume_position."""
-
-    receipt: Signed
-    resume_position: Count
-    # As in StartChange.
-    epoch: Count = 0
+    holds: list[Hold | Resume]
 
 
 class RaiseSlot(RecordedCommand, frozen=True):
@@ -214,63 +192,47 @@ class RaiseSlot(RecordedCommand, frozen=True):
     microseconds: Count
 
 
-class RestorePartial(Command, frozen=True):
-    """Give a recovered debit its partial again, if commitment is the receipted one."""
+class KeepRequest(Command, frozen=True):
+    """Store the hub's copy of a decided request; see kept_requests.py."""
 
+    request: ReturnedRequest
+
+
+class AdoptRecords(Command, frozen=True):
+    """Replace the ledger from the first of records on, if head_hash is that of its last record.
+
+    It applies a bounded number of records. Without records, it only continues that.
+    """
+
+    head_hash: bytes
+    records: list[bytes]
+    # See DiscardRecords.
+    keeps_debits: bool = False
+
+
+class DiscardRecords(Command, frozen=True):
+    """Keep the blocks and debits of a history that lost to this ledger, for RepeatRecords."""
+
+    records: list[bytes]
+
+
+class RepeatRecords(Command, frozen=True):
+    """Append some of the discarded records again."""
+
+    session_id: bytes
+
+
+class ConfirmLedger(Command, frozen=True):
+    """Note that the hub has a complete report of session_id, with receipts up to position."""
+
+    session_id: bytes
     position: Count
-    commitment: bytes
-    partial: Annotated[bytes, msgspec.Meta(min_length=1)]
-
-
-class KeepPartials(Command, frozen=True):
-    """Store the hub's copy of each recovered debit's partial, by position. None if it has none."""
-
-    partials: tuple[tuple[Count, ReturnedPartial | None], ...]
-
-
-class KeepRequest(RecordedCommand, frozen=True):
-    """Store the hub's copy of a decided request; see decided_requests.py."""
-
-    request: Signed
-
-
-class FinishRequestFetch(Command, frozen=True):
-    """Note that the hub was asked for the request of each decision up to position."""
-
-    position: Count
-
-
-class RepublishDatasets(RecordedCommand, frozen=True):
-    """Record the imports, refunds and charges of 0.1 and 0.2 again, for their receipts."""
-
-
-class UndoRevokedChanges(RecordedCommand, frozen=True):
-    """Undo the changes and approvals of revoked certificates that no receipt has carried."""
-
-    resume_position: Count
-
-
-class ConfirmLedger(RecordedCommand, frozen=True):
-    """Note that in a consensus epoch the ledger covers the receipts, up to resume_position."""
-
-    epoch: Count
-    open_runs: ledger.EarlierRunsEntry
-    resume_position: Count
 
 
 # The commands that a later one can undo. Their nonce keeps them from applying twice.
-Change = SetDataOwner | PublishDataset | SetPolicy
-_GovernanceCommand = StartChange | Change | OpenYear | Decide | Integrate | StoreRevocations
-_RunCommand = Hold | Settle | DebitBatch | RecordOutcomes | RaiseSlot
-_SessionCommand = PrepareSession | RecoverRecords | FinishRecovery | RestorePartial | ConfirmLedger
-OwnerCommand = (
-    _GovernanceCommand
-    | _RunCommand
-    | _SessionCommand
-    | UpgradeRules
-    | UndoRevokedChanges
-    | RepublishDatasets
-    | KeepPartials
-    | KeepRequest
-    | FinishRequestFetch
-)
+Change = SetDataOwner | PublishDataset | SetPolicy | ConfirmBudget | OpenYearManually
+RecoveryCommand = AdoptRecords | DiscardRecords | RepeatRecords | ConfirmLedger
+_GovernanceCommand = Change | Decide | Veto | Integrate | OpenYear | AdvanceClock
+_RunCommand = Hold | Resume | Settle | DebitBatch | RaiseSlot
+_SessionCommand = StartSession | StoreRevocations | StoreNetworkRecords | KeepRequest
+OwnerCommand = _GovernanceCommand | _RunCommand | _SessionCommand | RecoveryCommand

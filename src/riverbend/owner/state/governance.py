@@ -1,50 +1,25 @@
 """A hospital's data owners and datasets, its decisions on requests, and their integration."""
 
-import hmac
 from typing import NamedTuple
 
-from msgspec.structs import asdict
-
 from riverbend.node.store import Store
-from riverbend.owner.state import commands
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.ledger import Ledger
-from riverbend.owner.state.publications import decrypt_publication, encrypt_publication
+from riverbend.owner.state.publications import Publication, decrypt_publication
+from riverbend.protocol import ledger as entries
+from riverbend.protocol.budgets import Policy
 from riverbend.protocol.documents import DecisionDocument, RequestDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.ledger import (
-    AnnulmentEntry,
-    DataOwnerEntry,
-    DatasetEntry,
-    DecisionEntry,
-    HoldEntry,
-    IntegrationEntry,
-    Policy,
-    PolicyEntry,
-    PublicationEntry,
-    SaltedDatasetEntry,
-)
+from riverbend.protocol.ledger import DataOwnerEntry, DecisionEntry, IntegrationEntry
 from riverbend.protocol.owner_calls import RecordedDecisions
 from riverbend.system.errors import ConflictError, NotFoundError, PermissionDeniedError
-
-TABLES = """
-CREATE TABLE data_owners (name TEXT PRIMARY KEY, entry BLOB);
-CREATE TABLE datasets (name TEXT PRIMARY KEY, position INTEGER);
-CREATE TABLE replaced_snapshots (id TEXT PRIMARY KEY);
-CREATE TABLE requests (
-    id TEXT, dataset TEXT, approval_position INTEGER DEFAULT 0, block_position INTEGER DEFAULT 0,
-    integration_position INTEGER DEFAULT 0, epsilon INTEGER DEFAULT 0, max_runs INTEGER DEFAULT 0,
-    debit_count INTEGER DEFAULT 0, PRIMARY KEY (id, dataset)
-) WITHOUT ROWID;
-CREATE INDEX requests_by_integration ON requests (integration_position);
-"""
 
 
 class RequestRecord(NamedTuple):
     """A request on one dataset. Each position is that of a ledger entry, or 0 if there is none."""
 
     approval_position: int = 0
-    # A rejection or revocation.
+    # A rejection, revocation or veto. It is final.
     block_position: int = 0
     integration_position: int = 0
     epsilon: int = 0
@@ -53,7 +28,7 @@ class RequestRecord(NamedTuple):
 
 
 class Governance:
-    """datasets holds the current entry of each dataset."""
+    """Only apply_record changes the tables. The other methods check an entry, or read."""
 
     def __init__(self, store: Store, ledger: Ledger, budgets: Budgets) -> None:
         self._store = store
@@ -63,17 +38,55 @@ class Governance:
         self.data_owners = store.open_table("data_owners", DataOwnerEntry)
         # By request id and dataset.
         self.requests = store.open_table("requests", RequestRecord, is_lazy=True)
-        store.execute(
-            "CREATE TABLE IF NOT EXISTS outdated_datasets"
-            " (name TEXT PRIMARY KEY, publication_id TEXT) WITHOUT ROWID"
-        )
-        # The datasets whose rows a lost history replaced by a snapshot whose id is unknown.
-        self.outdated_datasets = store.open_table("outdated_datasets", str)
-        self.datasets: dict[str, DatasetEntry] = {}
-        for (position,) in store.execute("SELECT position FROM datasets ORDER BY name").fetchall():
-            entry = ledger.read_entry(position)
-            assert isinstance(entry, DatasetEntry)
-            self.datasets[entry.dataset] = entry
+        # The current import of each dataset.
+        self.publications = store.open_table("publications", entries.PublicationEntry)
+        # Those of publications whose snapshot id the noise secret decrypts.
+        self.datasets: dict[str, Publication] = {}
+        for entry in self.publications.values():
+            self._load_dataset(entry)
+
+    def _load_dataset(self, entry: entries.PublicationEntry) -> None:
+        if publication := decrypt_publication(entry, self.read_noise_secret()):
+            self.datasets[entry.dataset] = publication
+
+    def apply_record(self, record: entries.LedgerRecord, entry: entries.LedgerEntry) -> None:
+        """Apply entry, the content of record, if it concerns governance."""
+        match entry:
+            case DataOwnerEntry():
+                self.data_owners[entry.name] = entry
+            case entries.PublicationEntry():
+                self.retire_snapshot(entry.dataset)
+                self.publications[entry.dataset] = entry
+                self._load_dataset(entry)
+            case DecisionEntry():
+                decision = decode(entry.decision.payload, DecisionDocument)
+                column = "approval_position" if decision.kind == "approve" else "block_position"
+                key = (decision.request_id, decision.dataset)
+                self._update_request(key, **{column: record.position})
+            case entries.VetoEntry():
+                key = (entry.request_id, entry.dataset)
+                self._update_request(key, block_position=record.position)
+            case IntegrationEntry():
+                draft = decode(entry.request.payload, RequestDocument).draft
+                request_id = compute_request_id(entry.request.payload)
+                for key in ((request_id, dataset) for dataset in draft.datasets):
+                    if self.requests[key].approval_position:
+                        self._update_request(key, epsilon=draft.epsilon, max_runs=draft.max_runs)
+                        self._update_request(key, integration_position=record.position)
+
+    def retire_snapshot(self, dataset: str) -> None:
+        """Remove dataset from datasets, and let its rows be deleted unless they are published."""
+        if previous := self.datasets.pop(dataset, None):
+            query = "INSERT OR IGNORE INTO replaced_snapshots VALUES (?)"
+            self._store.execute(query, (previous.snapshot_id,))
+
+    def count_debit(self, debit: entries.DebitEntry) -> None:
+        """Count a new debit toward its request's max_runs."""
+        key = (debit.request_id, debit.dataset)
+        self._update_request(key, debit_count=self.requests[key].debit_count + 1)
+
+    def _update_request(self, key: tuple[str, str], **fields: int) -> None:
+        self.requests[key] = self.requests[key]._replace(**fields)
 
     def list_dataset_names(self) -> list[str]:
         """Return the datasets that have a budget, which a recovery can restore without rows."""
@@ -81,8 +94,7 @@ class Governance:
 
     def needs_import(self, dataset: str) -> bool:
         """Tell whether a recovery could not bring back the latest import of a dataset."""
-        is_lost = dataset not in self.datasets and dataset in self.list_dataset_names()
-        return is_lost or dataset in self.outdated_datasets
+        return dataset not in self.datasets and dataset in self.list_dataset_names()
 
     def list_data_owners(self) -> list[DataOwnerEntry]:
         """Return the listed data owners."""
@@ -97,66 +109,17 @@ class Governance:
             raise PermissionDeniedError(f"{name} is not a data owner of {dataset}")
         return entry
 
-    def set_data_owner(self, entry: DataOwnerEntry) -> int:
-        """List or remove a data owner, and return the entry's position."""
-        self.data_owners[entry.name] = entry
-        return self._ledger.append_entry(entry)
+    def add_first_policy(self, publication: Publication, budget: int) -> None:
+        """Give a new dataset its policy. An existing budget stays as it is."""
+        dataset, year = publication.dataset, self._budgets.year
+        if self._budgets.find_budget(dataset, year) is None:
+            policy = Policy(self.choose_first_budget(budget))
+            entry = entries.PolicyEntry(publication.operator, dataset, year, policy)
+            self._ledger.append_entry(entry)
 
-    def publish_dataset(self, entry: DatasetEntry, budget: int) -> None:
-        """Point a dataset at a snapshot. An existing budget stays as it is."""
-        if self._budgets.find_budget(entry.dataset, self._budgets.year) is None:
-            policy = PolicyEntry(entry.operator, entry.dataset, self._budgets.year, Policy(budget))
-            self._budgets.record_policy(policy)
-        if previous := self.datasets.get(entry.dataset):
-            query = "INSERT OR IGNORE INTO replaced_snapshots VALUES (?)"
-            self._store.execute(query, (previous.snapshot_id,))
-        self.datasets[entry.dataset] = entry
-        position = self._ledger.append_entry(entry)
-        self._store.execute("REPLACE INTO datasets VALUES (?, ?)", (entry.dataset, position))
-        self.outdated_datasets.pop(entry.dataset, None)
-        if self._ledger.is_upgraded and isinstance(entry, SaltedDatasetEntry):
-            self._ledger.append_entry(encrypt_publication(entry, self.read_noise_secret()))
-
-    def list_unreported_datasets(self) -> list[DatasetEntry]:
-        """Return the current imports that have no PublicationEntry, and are not outdated."""
-        rows = self._store.execute("SELECT name, position FROM datasets ORDER BY name").fetchall()
-        return [
-            self.datasets[name]
-            for name, position in rows
-            if position < self._ledger.upgrade_position and name not in self.outdated_datasets
-        ]
-
-    def republish_datasets(self) -> None:
-        """Apply RepublishDatasets."""
-        for entry in self.list_unreported_datasets():
-            if not isinstance(entry, SaltedDatasetEntry):
-                message = b"riverbend/3/salt" + self._ledger.record_hash
-                salt = hmac.digest(self.read_noise_secret(), message, "sha256")[:16]
-                entry = SaltedDatasetEntry(**asdict(entry), salt=salt)
-            self.publish_dataset(entry, budget=0)
-
-    def recover_publication(self, entry: PublicationEntry) -> None:
-        """Repeat an import of a lost history, and append entry. Its replaced rows are not used."""
-        if published := decrypt_publication(entry, self.read_noise_secret()):
-            self.publish_dataset(published, budget=0)
-            return
-        current = self.datasets.get(entry.dataset)
-        if not current or current.compute_publication_id() != entry.publication_id:
-            self.outdated_datasets[entry.dataset] = entry.publication_id
-        else:
-            self.outdated_datasets.pop(entry.dataset, None)
-        self._ledger.append_entry(entry)
-
-    def find_import(self, dataset: str, position: int) -> DatasetEntry | PublicationEntry | None:
-        """Return the last import before position that was not undone, with or without its rows."""
-        entry_types = (DatasetEntry, SaltedDatasetEntry, PublicationEntry)
-        for record in reversed(self._ledger.list_records(entry_types, 0)):
-            assert isinstance(record.entry, entry_types)
-            is_earlier = record.entry.dataset == dataset and record.position < position
-            is_legacy = record.position < self._ledger.upgrade_position
-            if is_earlier and (is_legacy or self._ledger.is_reported(record.position)):
-                return record.entry
-        return None
+    def choose_first_budget(self, requested_budget: int) -> int:
+        """A further dataset may have the same patients, so only a data owner gives it a budget."""
+        return 0 if self._budgets.statuses else requested_budget
 
     def read_noise_secret(self) -> bytes:
         """Return the secret, which is in no ledger record and empty until the first hub session."""
@@ -168,68 +131,25 @@ class Governance:
         snapshot_ids = {row[0] for row in self._store.execute("SELECT id FROM replaced_snapshots")}
         return snapshot_ids - {entry.snapshot_id for entry in self.datasets.values()}
 
-    def count_debit(self, hold: HoldEntry, increment: int) -> None:
-        """Add increment to the number of debits that count toward a request's max_runs."""
-        key = (hold.request_id, hold.dataset)
-        self._update_request(key, debit_count=self.requests[key].debit_count + increment)
+    def needs_approval(self, request: RequestRecord) -> bool:
+        """Lost records may have revoked an approval that precedes a LossEntry."""
+        return request.approval_position < self._ledger.values.get("loss_position", 0)
 
-    def _update_request(self, key: tuple[str, str], **fields: int) -> None:
-        self.requests[key] = self.requests[key]._replace(**fields)
-
-    def decide_request(self, command: commands.Decide) -> int:
-        """Apply Decide, and return the position of the entry that expresses the decision."""
-        decision = decode(command.decision.payload, DecisionDocument)
-        self.check_data_owner(command.data_owner, command.public_key, decision.dataset)
-        is_lost = self._ledger.is_upgraded and self.needs_import(decision.dataset)
-        if decision.dataset not in self.datasets and not is_lost:
+    def check_decision(self, entry: DecisionEntry, public_key: bytes) -> int:
+        """Return the position of an earlier entry that repeats or overrides entry, or else 0."""
+        decision = decode(entry.decision.payload, DecisionDocument)
+        self.check_data_owner(entry.data_owner, public_key, decision.dataset)
+        if decision.dataset not in self.list_dataset_names():
             raise NotFoundError(f"this hospital has no dataset {decision.dataset!r}")
-        return self.record_decision(DecisionEntry(command.data_owner, command.decision))
+        record = self.requests[decision.request_id, decision.dataset]
+        is_repeated = decision.kind == "approve" and not self.needs_approval(record)
+        return record.block_position or record.approval_position * is_repeated
 
-    def record_decision(self, entry: DecisionEntry, keeps_approval: bool = False) -> int:
-        """Record a decision unless an earlier one repeats or overrides it. A block is final.
-
-        keeps_approval also records a recovered approval that preceded a block since the restore.
-        """
-        decision = decode(entry.decision.payload, DecisionDocument)
-        key = (decision.request_id, decision.dataset)
-        record, is_approval = self.requests[key], decision.kind == "approve"
-        # A recovered approval replaces one that was made since the restore, and may be annulled.
-        is_repeated = is_approval and record.approval_position and not self._ledger.is_recovering
-        is_kept = keeps_approval and is_approval and not record.approval_position
-        if record.block_position and not is_approval and self._ledger.is_upgraded:
-            self._confirm_block(record.block_position, entry)
-        if (record.block_position or is_repeated) and not is_kept:
-            return record.block_position or record.approval_position
-        column = "approval_position" if is_approval else "block_position"
-        self._update_request(key, **{column: self._ledger.append_entry(entry)})
-        return self._ledger.position
-
-    def _confirm_block(self, position: int, repetition: DecisionEntry) -> None:
-        """The block at position now also stands for a colleague's or a recovered decision."""
-        block = self._ledger.read_entry(position)
-        assert isinstance(block, DecisionEntry)
-        if self._ledger.is_recovering or repetition.data_owner != block.data_owner:
-            self._store.set_setting(f"is_block_confirmed/{position}", 1)
-
-    def annul_block(self, entry: DecisionEntry, position: int) -> None:
-        """Undo an unreceipted rejection or revocation at position, if its author is not listed."""
-        decision = decode(entry.decision.payload, DecisionDocument)
-        key, author = (decision.request_id, decision.dataset), self.data_owners[entry.data_owner]
-        is_listed = author.public_key and decision.dataset in (author.datasets or key[1:])
-        is_valid = is_listed or self._store.get_setting(f"is_block_confirmed/{position}")
-        if self.requests[key].block_position == position and not is_valid:
-            self._ledger.exclude_from_receipts(position)
-            self._update_request(key, block_position=0)
-            self._ledger.append_entry(AnnulmentEntry(*key))
-
-    def annul_approval(self, entry: DecisionEntry, position: int) -> None:
-        """Undo the decision at position, which no receipt carries, if it is an approval."""
-        decision = decode(entry.decision.payload, DecisionDocument)
-        key = (decision.request_id, decision.dataset)
-        if decision.kind == "approve":
-            self._ledger.exclude_from_receipts(position)
-            if self.requests[key].approval_position == position:
-                self._update_request(key, approval_position=0)
+    def veto_request(self, entry: entries.VetoEntry) -> None:
+        """A dataset's first decision is its only vote, so a veto follows no other."""
+        record = self.requests[entry.request_id, entry.dataset]
+        if not (record.approval_position or record.block_position):
+            self._ledger.append_entry(entry)
 
     def integrate_request(self, entry: IntegrationEntry, dataset: str) -> None:
         """Apply Integrate."""
@@ -239,28 +159,31 @@ class Governance:
         draft = decode(entry.request.payload, RequestDocument).draft
         if not self.requests[key].approval_position or dataset not in draft.datasets:
             raise ConflictError(f"this ledger holds no approval of request {key[0]}")
-        self._update_request(key, epsilon=draft.epsilon, max_runs=draft.max_runs)
-        self._update_request(key, integration_position=self._ledger.append_entry(entry))
+        self._ledger.append_entry(entry)
 
     def list_recent_integrations(self, limit: int) -> list[tuple[str, str]]:
         """Return the newest (request id, dataset) pairs that can still run."""
         self._store.flush_tables()
-        return self._store.execute(
+        rows = self._store.execute(
             "SELECT id, dataset FROM requests INDEXED BY requests_by_integration"
             " WHERE integration_position > 0 AND NOT block_position AND debit_count < max_runs"
             " ORDER BY integration_position DESC LIMIT ?",
             (limit,),
-        ).fetchall()
+        )
+        return [(request_id, dataset) for request_id, dataset in rows if dataset in self.datasets]
+
+    def _read_entry(self, position: int) -> entries.LedgerEntry | None:
+        return self._ledger.read_record(position).get_content() if position else None
 
     def read_decisions(self, request_id: str, dataset: str) -> RecordedDecisions:
         """Answer GetDecisions."""
         record = self.requests[request_id, dataset]
-        entries = map(self._ledger.read_entry, (record.approval_position, record.block_position))
+        entries = map(self._read_entry, (record.approval_position, record.block_position))
         return RecordedDecisions(*(e if isinstance(e, DecisionEntry) else None for e in entries))
 
     def find_integrated_request(self, request_id: str, dataset: str) -> Signed | None:
         """Return the signed RequestDocument, if this ledger has integrated it."""
-        entry = self._ledger.read_entry(self.requests[request_id, dataset].integration_position)
+        entry = self._read_entry(self.requests[request_id, dataset].integration_position)
         return entry.request if isinstance(entry, IntegrationEntry) else None
 
     def read_integrated_request(self, request_id: str, dataset: str) -> bytes:

@@ -1,141 +1,103 @@
-"""The stored hash chain of an owner's ledger records."""
+"""The stored hash chain of an owner's ledger records, of which the hub has the second copy."""
 
-import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable
+from typing import Literal
 
 from riverbend.node.store import Store
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.ledger import (
-    GENESIS_HASH,
-    REPORTED_ENTRY_TYPES,
-    LedgerEntry,
-    LedgerRecord,
-    PolicyEntry,
-    SettlementEntry,
-    UnsentEntry,
-    UpgradeEntry,
-    compute_record_hash,
-)
+from riverbend.protocol.ledger import GENESIS_HASH, LedgerEntry, LedgerRecord, compute_record_hash
 
-TABLES = "CREATE TABLE ledger (position INTEGER PRIMARY KEY, is_reported INTEGER, record BLOB);"
-# The records that find_settlement reads. It runs for each earlier debit, while the log is applied.
-_MAX_SEARCH_COUNT = 1000
+# Since the last sync with the hub. "new" has had neither a sync nor a known loss.
+OwnCopyState = Literal["new", "confirmed", "rebooted", "lost"]
 
 
 class Ledger:
-    """An append-only chain. position and record_hash describe its last record."""
+    """position and record_hash describe the last record. apply_record derives all other state."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, apply_record: Callable[[LedgerRecord], None]) -> None:
         self._store = store
+        self.apply_record = apply_record
         # Set by the state machine for the command that it is applying.
         self.recorded_at = 0
-        self.is_recovering = False
-        # False while the commands of releases 0.1 and 0.2 replay as they first applied.
-        self.is_upgraded = bool(store.get_setting("is_upgraded"))
-        self.upgrade_position = store.get_setting("upgrade_position")
         query = "SELECT position, record FROM ledger ORDER BY position DESC LIMIT 1"
         row = store.execute(query).fetchone()
         self.position: int = row[0] if row else 0
         self.record_hash = compute_record_hash(row[1]) if row else GENESIS_HASH
+        # The integers that follow from the records, by name.
+        self.values = store.open_table("derived_values", int)
+        query = "SELECT value FROM settings WHERE name = 'copy_state'"
+        self.copy_state: OwnCopyState = store.fetch_value(query) or "new"
+        # The hub has committed every record up to here, so no restore can undo them.
+        self.receipted_position = store.get_setting("receipted_position")
 
-    def record_upgrade(self) -> None:
-        """Append the UpgradeEntry."""
-        self.is_upgraded = True
-        self._store.set_setting("is_upgraded", 1)
-        self.upgrade_position = self.append_entry(UpgradeEntry(3))
-        self._store.set_setting("upgrade_position", self.upgrade_position)
+    @property
+    def is_confirmed(self) -> bool:
+        """Whether the ledger is known to have every record that ever had a receipt."""
+        return self.copy_state == "confirmed"
 
-    def append_entry(self, entry: LedgerEntry, needs_receipt: bool = True) -> int:
-        """Append entry, and return its position."""
-        self.position += 1
-        header = (self.position, self.record_hash, self.recorded_at, self.is_recovering)
-        record = encode(LedgerRecord(1, *header, entry))
-        self.record_hash = compute_record_hash(record)
-        row = (self.position, needs_receipt and isinstance(entry, REPORTED_ENTRY_TYPES), record)
-        self._store.execute("INSERT INTO ledger VALUES (?, ?, ?)", row)
-        return self.position
+    @property
+    def start_position(self) -> int:
+        """The first record of the chain. Those before it are of an earlier release."""
+        return self._store.get_setting("start_position") or 1
 
-    @contextlib.contextmanager
-    def append_as_recovered(self, recorded_at: int) -> Iterator[None]:
-        """Mark the records that the block appends as recovered, with the time of their original."""
-        previous = (self.is_recovering, self.recorded_at)
-        self.is_recovering, self.recorded_at = True, recorded_at
-        try:
-            yield
-        finally:
-            self.is_recovering, self.recorded_at = previous
+    def set_copy_state(self, copy_state: OwnCopyState) -> None:
+        """Store copy_state."""
+        self.copy_state = copy_state
+        self._store.execute("REPLACE INTO settings VALUES ('copy_state', ?)", (copy_state,))
 
-    def read_entry(self, position: int) -> LedgerEntry | None:
-        """Return the entry at position, if there is one."""
-        record = self._store.fetch_value("SELECT record FROM ledger WHERE position = ?", position)
-        return decode(record, LedgerRecord).entry if record else None
+    def advance_receipted_position(self, position: int) -> None:
+        """Note that the hub has committed every record up to position."""
+        if self.receipted_position < position <= self.position:
+            self.receipted_position = position
+            self._store.set_setting("receipted_position", position)
+
+    def append_entry(self, entry: LedgerEntry, recovered_at: int | None = None) -> int:
+        """Append and apply entry, and return its position.
+
+        recovered_at is the time of the record that entry repeats, if it does.
+        """
+        recorded_at = self.recorded_at if recovered_at is None else recovered_at
+        header = (self.position + 1, self.record_hash, recorded_at, recovered_at is not None)
+        record = LedgerRecord(1, *header, entry)
+        self.store_record(record, encode(record))
+        self.apply_record(record)
+        return record.position
+
+    def store_record(self, record: LedgerRecord, encoded: bytes) -> None:
+        """Make record the last one, without applying it."""
+        self.position, self.record_hash = record.position, compute_record_hash(encoded)
+        self._store.execute("INSERT INTO ledger VALUES (?, ?)", (record.position, encoded))
+        if record.starts_chain():
+            self._store.set_setting("start_position", record.position)
+
+    def read_record(self, position: int) -> LedgerRecord:
+        """Return the record at position, which is in the chain."""
+        return decode(self._find_record(position), LedgerRecord)
+
+    def _find_record(self, position: int) -> bytes:
+        query = "SELECT record FROM ledger WHERE position = ?"
+        return self._store.fetch_value(query, position) or b""
 
     def find_record_hash(self, position: int) -> bytes:
         """Return the hash of the record at position, or no bytes if there is none."""
-        record = self._store.fetch_value("SELECT record FROM ledger WHERE position = ?", position)
-        return compute_record_hash(record) if record else b""
+        record = self._find_record(position)
+        return record and compute_record_hash(record)
+
+    def find_origin(self) -> bytes:
+        """Return the hash of the chain's first record, by which the hub tells chains apart."""
+        return self.find_record_hash(self.start_position)
 
     def has_record(self, position: int, record_hash: bytes) -> bool:
         """Tell whether the record at position has the given hash."""
         return bool(record_hash) and self.find_record_hash(position) == record_hash
 
-    def find_earlier_policy(self, dataset: str, position: int) -> PolicyEntry | None:
-        """Return the last policy of dataset that precedes position."""
-        rows = self._store.execute(
-            "SELECT record FROM ledger WHERE position < ? AND instr(record, ?)"
-            " ORDER BY position DESC",
-            (position, encode(PolicyEntry.__name__)),
-        )
-        entries = (decode(record, LedgerRecord).entry for (record,) in rows)
-        policies = (entry for entry in entries if isinstance(entry, PolicyEntry))
-        return next((entry for entry in policies if entry.dataset == dataset), None)
-
-    def find_settlement(self, run_id: str, debit_position: int) -> int:
-        """Return the position of the SettlementEntry soon after a debit, or else the last one."""
-        query = (
-            "SELECT position FROM ledger WHERE position > ?1 AND position < ?1 + ?2"
-            " AND instr(record, ?3) AND instr(record, ?4) ORDER BY position LIMIT 1"
-        )
-        patterns = (encode(run_id), encode(SettlementEntry.__name__))
-        position = self._store.fetch_value(query, debit_position, _MAX_SEARCH_COUNT, *patterns)
-        return position or self.position
-
-    def list_records(
-        self, entry_types: tuple[type, ...], after_position: int
-    ) -> list[LedgerRecord]:
-        """Return the later records whose entry has exactly one of entry_types, in order."""
-        tags = [encode(entry_type.__name__) for entry_type in entry_types]
-        condition = " OR ".join("instr(record, ?)" for _ in tags)
-        query = f"SELECT record FROM ledger WHERE position > ? AND ({condition}) ORDER BY position"
-        rows = self._store.execute(query, (after_position, *tags))
-        records = (decode(record, LedgerRecord) for (record,) in rows)
-        return [record for record in records if type(record.entry) in entry_types]
-
-    def list_unsent_ids(self) -> set[str]:
-        """Return the runs whose refused envelope is known not to have left."""
-        entries = (record.entry for record in self.list_records((UnsentEntry,), 0))
-        return {key for item in entries if isinstance(item, UnsentEntry) for key in item.run_ids}
-
-    def iterate_backward(self) -> Iterator[LedgerRecord]:
-        """Yield the records, newest first."""
-        for position in range(self.position, 0, -1):
-            query = "SELECT record FROM ledger WHERE position = ?"
-            yield decode(self._store.fetch_value(query, position), LedgerRecord)
-
-    def is_reported(self, position: int) -> bool:
-        """Tell whether receipts carry the record at position."""
-        query = "SELECT 1 FROM ledger WHERE position = ? AND is_reported"
-        return bool(self._store.fetch_value(query, position))
-
-    def exclude_from_receipts(self, position: int) -> None:
-        """Omit the record at position from later receipts. It stays in the chain."""
-        self._store.execute("UPDATE ledger SET is_reported = 0 WHERE position = ?", (position,))
-
-    def include_in_receipts(self, position: int) -> None:
-        """Undo exclude_from_receipts."""
-        self._store.execute("UPDATE ledger SET is_reported = 1 WHERE position = ?", (position,))
-
-    def list_reported_records(self, after_position: int, limit: int) -> list[tuple[int, bytes]]:
-        """Return the (position, encoded record) pairs that belong in the next receipt."""
-        query = "SELECT position, record FROM ledger WHERE position > ? AND is_reported ORDER BY 1"
-        return self._store.execute(f"{query} LIMIT ?", (after_position, limit)).fetchall()
+    def list_records(self, after_position: int, max_count: int, max_bytes: int) -> list[bytes]:
+        """Return the chain's next encoded records. The last one may pass max_bytes."""
+        query = "SELECT record FROM ledger WHERE position >= ? ORDER BY position LIMIT ?"
+        first_position = max(after_position + 1, self.start_position)
+        records, byte_count = [], 0
+        for (record,) in self._store.execute(query, (first_position, max_count)):
+            records.append(record)
+            if (byte_count := byte_count + len(record)) > max_bytes:
+                break
+        return records

@@ -1,27 +1,23 @@
 """An owner's replicated state machine. It reads no clock, and a refusal has no effect."""
 
-import sqlite3
-
+import apsw
 from msgspec.structs import replace
 
 from riverbend.node.store import Store, StoreRevocations
-from riverbend.owner.state import (
-    budgets,
-    changes,
-    commands,
-    debits,
-    earlier_runs,
-    governance,
-    ledger,
-    restoration,
-)
-from riverbend.owner.state.decided_requests import DecidedRequests
-from riverbend.owner.state.decision_attempts import DecisionAttempts
-from riverbend.owner.state.earlier_debits import EarlierDebits
-from riverbend.owner.state.receipted_records import CHANGE_TYPES
+from riverbend.owner.state import commands
+from riverbend.owner.state.budgets import Budgets
+from riverbend.owner.state.changes import Changes
+from riverbend.owner.state.debits import Debits
+from riverbend.owner.state.governance import Governance
+from riverbend.owner.state.kept_requests import KeptRequests
+from riverbend.owner.state.ledger import Ledger
+from riverbend.owner.state.recovery import UNCONFIRMED_MESSAGE, Recovery
 from riverbend.owner.state.release import ReleaseRule
 from riverbend.owner.state.slots import Slots
-from riverbend.protocol.encoding import decode_union
+from riverbend.protocol.encoding import decode, decode_union, encode
+from riverbend.protocol.hub_calls import ReturnedRequest
+from riverbend.protocol.ledger import ClockEntry, LeaderEntry, LedgerRecord, YearEntry
+from riverbend.protocol.network_records import NetworkRecords
 from riverbend.system.errors import (
     ConflictError,
     PermissionDeniedError,
@@ -32,57 +28,73 @@ from riverbend.transport.identity import Identity
 
 
 class OwnerState:
-    """Governance, budgets and debits, with the ledger that records their changes."""
+    """Governance, budgets and debits, which all follow from the records of the ledger."""
 
-    def open(self, database: sqlite3.Connection) -> None:
+    # The hub has the ledger's second copy, so a majority may resume after a power loss.
+    has_external_copy = True
+
+    def open(self, database: apsw.Connection) -> None:
         """Attach to the database."""
-        modules = (ledger, budgets, governance, debits, changes, restoration)
-        tables = "".join(module.TABLES for module in modules)
-        store = self.store = Store(database, tables, debits.MIGRATION + earlier_runs.MIGRATION)
+        self._database = database
+        self._load_parts()
+
+    def _load_parts(self) -> Recovery:
+        store = self.store = Store(self._database)
         self.slots = Slots(store)
-        self.ledger = ledger.Ledger(store)
-        self.budgets = budgets.Budgets(store, self.ledger)
-        self.governance = governance.Governance(store, self.ledger, self.budgets)
+        self.ledger = Ledger(store, self.apply_record)
+        self.budgets = Budgets(store, self.ledger)
+        self.governance = Governance(store, self.ledger, self.budgets)
         parts = (self.ledger, self.governance, self.budgets)
-        self.debits = debits.Debits(store, *parts)
-        self.earlier_debits = EarlierDebits(store, self.ledger)
-        self.changes = changes.Changes(store, *parts)
-        self.decided_requests = DecidedRequests(store)
-        self._decisions = DecisionAttempts(self.ledger, self.governance, self.changes)
-        runs = earlier_runs.EarlierRuns(self.ledger, store.open_table("earlier_runs", str))
-        self.release = ReleaseRule(*parts, self.debits, runs)
-        self.restoration = restoration.Restoration(store, *parts, self.debits, runs, self.changes)
+        self.debits = Debits(store, *parts)
+        self.changes = Changes(store, *parts)
+        self.kept_requests = KeptRequests(store, self.ledger)
+        self.release = ReleaseRule(*parts, self.debits)
+        self.recovery = Recovery(store, *parts, self.debits, self.changes, self._load_parts)
         self.noise_secret = self.governance.read_noise_secret()
+        return self.recovery
 
     @property
-    def reported_position(self) -> int:
-        """The hub has committed every reported record up to this position."""
-        return self.store.get_setting("reported_position")
+    def session_id(self) -> bytes:
+        """That of the last StartSession, or no bytes if an epoch has begun since."""
+        return self.store.fetch_value("SELECT value FROM settings WHERE name = 'session_id'") or b""
 
-    @property
-    def outcome_fence(self) -> int:
-        """No outcome or verdict of a hub's lost history follows the next session's start."""
-        return self.store.get_setting("outcome_fence")
-
-    def has_unreported_change(self) -> bool:
-        """Tell whether an import, a policy or a listing awaits the hub's receipt."""
-        records = self.ledger.list_records(CHANGE_TYPES, self.reported_position)
-        return any(self.ledger.is_reported(record.position) for record in records)
+    def read_network_records(self) -> NetworkRecords:
+        """Return the records of the last StoreNetworkRecords."""
+        query = "SELECT value FROM settings WHERE name = 'network_records'"
+        encoded = self.store.fetch_value(query)
+        records = decode(encoded, NetworkRecords) if encoded else NetworkRecords()
+        return replace(
+            records, revocation_list=records.revocation_list or self.store.revocations.encoded
+        )
 
     def check_certificate(self, caller: Identity) -> None:
         """Raise PermissionDeniedError if the stored list revokes the certificate of caller."""
         if self.store.revocations.is_revoked(caller):
             raise PermissionDeniedError(f"certificate {caller.serial_number} was revoked")
 
+    def check_session(self, session_id: bytes) -> None:
+        """Raise ConflictError for an ended session, whose positions may be of another history."""
+        if not session_id or session_id != self.session_id:
+            raise ConflictError("a later leader or epoch has ended the session")
+
     def begin_epoch(self, is_history_lost: bool) -> None:
-        """Note where a restored ledger ends."""
-        if is_history_lost and self.ledger.is_upgraded:
-            self.restoration.record_restore()
+        """Note that the log may have lost committed entries."""
+        self.recovery.begin_epoch(is_history_lost)
 
     def flush(self) -> None:
         """Write the state that is only in memory."""
         self.store.flush_tables()
         self.debits.flush_outbox()
+
+    def apply_record(self, record: LedgerRecord) -> None:
+        """Update the tables for the next record, whether it is new or the hub's."""
+        entry = record.get_content()
+        if isinstance(entry, LeaderEntry):
+            self.ledger.values["leader_position"] = record.position
+        self.budgets.apply_record(record, entry)
+        self.governance.apply_record(record, entry)
+        self.debits.apply_record(record)
+        self.changes.apply_record(record)
 
     def apply(self, index: int, command: bytes) -> object:
         """Apply one command. A refusal is returned as a RiverbendError."""
@@ -95,8 +107,8 @@ class OwnerState:
         """Return the result of a decoded command, or raise its refusal."""
         if isinstance(command, commands.RecordedCommand):
             self.ledger.recorded_at = command.recorded_at
-        if isinstance(command, commands.Decide | commands.Change):
-            self.check_certificate(changes.build_caller(command))
+        if isinstance(command, commands.CallCommand):
+            self.check_certificate(command.caller)
         match command:
             case commands.Hold():
                 return self.release.hold_debit(command, self.store.revocations)
@@ -104,68 +116,65 @@ class OwnerState:
                 self.apply_command(command.settle)
                 return [self.apply_command(hold) for hold in command.holds]
             case commands.Settle():
-                # A restored hub may have released a partial that its lost history refused.
-                if command.fence not in (None, self.outcome_fence):
-                    command = replace(command, outcomes=[])
+                self.check_session(command.session_id)
+                self.ledger.advance_receipted_position(command.receipted_position)
                 self.release.settle_debits(command)
-                if command.reported_position > self.reported_position:
-                    self.store.set_setting("reported_position", command.reported_position)
-            case commands.RecordOutcomes():
-                if command.fence != self.outcome_fence:
-                    raise ConflictError("the outcomes are from an earlier hub session")
-                self.release.record_outcomes(command)
-            case commands.Decide():
-                position = self._decisions.apply_decision(command)
-                if command.request:
-                    self.decided_requests.add_request(
-                        command.request, position, command.recorded_at
-                    )
-                return position
-            case commands.Integrate():
-                self.governance.integrate_request(command.entry, command.dataset)
+            case commands.Resume():
+                return self.release.resume_debit(command, self.store.revocations)
             case commands.RaiseSlot():
                 self.slots.raise_slot(self.budgets.year, command)
-            case commands.PrepareSession():
-                self.noise_secret = self.noise_secret or command.noise_secret
-                self.store.set_setting("noise_secret", self.noise_secret)
-                self.store.set_setting("outcome_fence", self.outcome_fence + 1)
-            case commands.OpenYear():
-                self.budgets.open_year(command.year)
-            case commands.RecoverRecords():
-                self.restoration.recover_records(command)
-                if self.ledger.is_upgraded:
-                    self.decided_requests.schedule_fetch(self.ledger.position)
-            case commands.FinishRecovery():
-                self.restoration.finish_recovery(command)
-            case commands.UndoRevokedChanges():
-                self.restoration.undo_revoked_changes(command.resume_position)
-            case commands.RepublishDatasets():
-                self.governance.republish_datasets()
-                self.earlier_debits.append_entries()
-            case commands.UpgradeRules():
-                if not self.ledger.is_upgraded:
-                    self.ledger.record_upgrade()
-                    self.debits.convert_budgets()
-                    self.restoration.upgrade_recoveries()
-            case commands.RestorePartial():
-                self.restoration.restore_partial(command)
-            case commands.KeepPartials():
-                for key, partial in command.partials:
-                    self.debits.keep_partial(key, partial)
-            case commands.KeepRequest():
-                position = self.ledger.position
-                self.decided_requests.add_request(command.request, position, command.recorded_at)
-            case commands.FinishRequestFetch():
-                self.decided_requests.finish_fetch(command.position)
-            case commands.ConfirmLedger():
-                self.restoration.confirm_ledger(command)
+            case commands.StartSession():
+                self._start_session(command)
             case StoreRevocations():
                 self.store.store_revocations(command)
-            case commands.StartChange():
-                return self.changes.start_change(command)
-            # Release 0.1, which had no secret, checked a policy against these debits too.
-            case commands.SetPolicy() if self.noise_secret and self.debits.has_valueless_debit():
-                raise UnavailableError("a recovery awaits the hub's verdicts on its debits")
+            case commands.StoreNetworkRecords():
+                self.store.set_setting("network_records", encode(command.records))
+            case commands.KeepRequest():
+                self.kept_requests.add_request(command.request)
+            case commands.AdoptRecords() | commands.DiscardRecords():
+                self.recovery.apply_command(command)
+            case commands.RepeatRecords() | commands.ConfirmLedger():
+                self.check_session(command.session_id)
+                self.recovery.apply_command(command)
+            case commands.Decide():
+                return self._decide_request(command)
+            # A change on top of an old backup could undo a later one that the backup lacks.
+            case _ if not self.ledger.is_confirmed:
+                raise UnavailableError(UNCONFIRMED_MESSAGE)
+            case commands.Veto():
+                for entry in command.entries:
+                    self.governance.veto_request(entry)
+            case commands.Integrate():
+                self.governance.integrate_request(command.entry, command.dataset)
+            case commands.OpenYear():
+                if self.budgets.may_open_year(command.year):
+                    self.ledger.append_entry(YearEntry(command.year))
+            case commands.AdvanceClock():
+                if command.elapsed_until > self.budgets.elapsed_until > 0:
+                    self.ledger.append_entry(ClockEntry(command.elapsed_until))
             case _:
-                self.changes.apply_change(command)
+                return self.changes.apply_change(command)
         return None
+
+    def _start_session(self, command: commands.StartSession) -> None:
+        if self.recovery.is_replaying():
+            raise ConflictError("the tables are being rebuilt from the ledger")
+        if command.session_id == self.session_id:
+            return
+        self.noise_secret = self.noise_secret or command.noise_secret
+        self.store.set_setting("noise_secret", self.noise_secret)
+        self.store.set_setting("session_id", command.session_id)
+        self.ledger.append_entry(LeaderEntry(command.session_id, not self.ledger.is_confirmed))
+        if command.loss:
+            self.ledger.append_entry(command.loss)
+
+    def _decide_request(self, command: commands.Decide) -> int:
+        """Return the position of the entry that expresses the decision, or 0 if it must wait."""
+        position = 0
+        if self.ledger.is_confirmed:
+            position = self.changes.apply_decision(command)
+        else:
+            self.recovery.defer_decision(command)
+        if command.request:
+            self.kept_requests.add_request(ReturnedRequest(command.request, command.recorded_at))
+        return position

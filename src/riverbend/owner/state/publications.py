@@ -1,43 +1,49 @@
-"""The form in which receipts carry an import. Only the hospital can read its snapshot's id.
+"""The form in which the ledger has an import. Only the hospital can read its snapshot's id.
 
 The id is a hash of the rows, with which the hub could test a guess of them.
 """
 
 import hmac
+from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.ledger import PublicationEntry, SaltedDatasetEntry
-
-# Each key encrypts one message, because a publication id derives from a random salt.
-_NONCE = bytes(12)
-# The publication ids of an entry that withdraws a revoked certificate's import. With the first,
-# the entry has the schema from before that import. With the second, an operator must choose one.
-WITHDRAWN_ID, WITHDRAWN_SCHEMA_ID = "revoked", "revoked_schema"
+from riverbend.model.schema import Schema
+from riverbend.protocol.encoding import Name, decode, encode
+from riverbend.protocol.ledger import PublicationEntry
 
 
-def _create_cipher(noise_secret: bytes, publication_id: str) -> AESGCM:
-    message = encode(("riverbend/3/publication", publication_id))
-    return AESGCM(hmac.digest(noise_secret, message, "sha256"))
+class Publication(NamedTuple):
+    """An operator's import of a dataset. publication_id is random."""
+
+    operator: Name
+    dataset: Name
+    publication_id: Name
+    schema: Schema
+    snapshot_id: Name
+    # True for an import by release 0.1 or 0.2, which misread some files.
+    may_be_misread: bool = False
 
 
-def encrypt_publication(entry: SaltedDatasetEntry, noise_secret: bytes) -> PublicationEntry:
-    """Return entry as receipts carry it. Without a noise_secret, its ciphertext is empty."""
-    publication_id, ciphertext = entry.compute_publication_id(), b""
-    if noise_secret:
-        cipher = _create_cipher(noise_secret, publication_id)
-        ciphertext = cipher.encrypt(_NONCE, encode((entry.snapshot_id, entry.salt)), None)
-    return PublicationEntry(entry.operator, entry.dataset, publication_id, entry.schema, ciphertext)
+def _create_cipher(noise_secret: bytes, entry: Publication | PublicationEntry) -> AESSIV:
+    """AES-SIV needs no nonce, so every replica computes the same ciphertext."""
+    message = encode(("riverbend/4/publication", entry.dataset, entry.publication_id))
+    return AESSIV(hmac.digest(noise_secret, message, "sha512"))
 
 
-def decrypt_publication(entry: PublicationEntry, noise_secret: bytes) -> SaltedDatasetEntry | None:
+def encrypt_publication(publication: Publication, noise_secret: bytes) -> PublicationEntry:
+    """Return the ledger entry of publication."""
+    assert noise_secret
+    cipher, plaintext = _create_cipher(noise_secret, publication), encode(publication[4:])
+    return PublicationEntry(*publication[:4], cipher.encrypt(plaintext, []))
+
+
+def decrypt_publication(entry: PublicationEntry, noise_secret: bytes) -> Publication | None:
     """Invert encrypt_publication, or return None if it had another noise_secret."""
-    cipher = _create_cipher(noise_secret, entry.publication_id)
     try:
-        plaintext = cipher.decrypt(_NONCE, entry.ciphertext, None)
+        plaintext = _create_cipher(noise_secret, entry).decrypt(entry.ciphertext, [])
     except InvalidTag:
         return None
-    snapshot_id, salt = decode(plaintext, tuple[str, bytes])
-    return SaltedDatasetEntry(entry.operator, entry.dataset, snapshot_id, entry.schema, salt)
+    fields = (entry.operator, entry.dataset, entry.publication_id, entry.schema)
+    return Publication(*fields, *decode(plaintext, tuple[str, bool]))

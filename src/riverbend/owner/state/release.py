@@ -1,259 +1,275 @@
-"""The release rule. No value first leaves a hospital except through build_claim.
+"""The release rule. No value leaves a hospital except through build_claim and build_run_record.
 
-    hold_debit     one log entry checks the run, debits it and stores its only partial
-    build_claim    the stored bytes go to the hub while the run is open, until the hub answers
-    settle_debits  the hub's committed verdict settles the debit or voids it
+    hold_debit        one log entry checks the run, debits it and stores its only partial
+    resume_debit      a run that is offered again gets that partial, under the same debit
+    build_claim       the stored bytes go to the hub, once it has the debit's receipt
+    settle_debits     the hub's committed verdict settles the debit, or reserves or refunds it
+    build_run_record  a partial that the hub has accepted goes back to a hub that lost it
 
-In escrow release the sealed partial travels with the claim, once the hub has the debit's receipt.
-In strict release it travels only after the hub has the settlement's receipt. Everything here
-reads or changes committed state alone. lost_records.py returns charged partials to a restored hub.
+Everything here reads or changes committed state alone. debits.py has the table of transitions.
 """
 
 import functools
-from collections.abc import Sequence
+import hashlib
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from fractions import Fraction
-from typing import Literal
-
-import msgspec
 
 from riverbend.owner.state.budgets import Budgets
-from riverbend.owner.state.commands import Hold, RecordOutcomes, RunTerms, Settle
-from riverbend.owner.state.debits import ANY_SENDER, Debit, Debits
-from riverbend.owner.state.earlier_runs import EarlierRuns
+from riverbend.owner.state.commands import Hold, Resume, RunTerms, Settle
+from riverbend.owner.state.debits import ANY_SENDER, TRANSITIONS, Debit, Debits, Event
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
 from riverbend.privacy import accountant, charges
-from riverbend.protocol import hub_calls, ledger
-from riverbend.protocol.documents import RequestDocument
-from riverbend.protocol.encoding import decode
-from riverbend.protocol.hub_calls import Answer, BudgetStatus, Outcome
+from riverbend.protocol.budgets import BudgetStatus
+from riverbend.protocol.closures import DELIVERED, RunRecord, decode_closure, matches_commitment
+from riverbend.protocol.documents import RequestDocument, RunDocument
+from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.hub_calls import RESTORED_REASON, Answer
+from riverbend.protocol.ledger import DebitEntry, VerdictEntry
+from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import RevocationList
 
-# Results of hold_debit. Any other result is the reason for declining the run.
+# Results of hold_debit and resume_debit. Any other result is the reason for declining the run.
 HELD = "held"
-ESCROW_FULL = "escrow_full"
-NOT_INTEGRATED = "not_integrated"
 NOT_READY = "not_ready"
+NOT_INTEGRATED = "not_integrated"
+ANSWERED = "already_answered"
 
 
-def choose_mode(budget: BudgetStatus, charge: int) -> Literal["escrow", "wait", "strict"]:
-    """Tell whether charge fits in the escrow allowance now, once earlier holds settle, or never."""
-    room = charges.compute_allowance(budget) - budget.escrow_voided
-    if budget.escrow_held + charge <= room:
-        return "escrow"
-    # Under the default allowance, a run has already waited for the escrow window.
-    is_default = budget.privacy_loss and budget.policy.escrow_allowance is None
-    return "strict" if charge > room or is_default else "wait"
+def is_debited_run(debit: DebitEntry, run: Signed) -> bool:
+    """After a loss at the hub, a researcher can sign another question with the same run id."""
+    return debit.run_digest == hashlib.sha256(run.payload).digest()
 
 
-def build_query(debit: Debit, may_have_left: bool) -> Answer:
-    """Return the answer that only asks for the verdict on a debit."""
-    return Answer(
-        debit.entry.run_id, is_query=True, may_have_left=may_have_left, is_settled=debit.is_settled
-    )
-
-
-def build_claim(
-    debit: Debit, may_send: bool, may_have_left: bool, is_recomputing: bool = False
-) -> Answer:
-    """Return what to send for a debit. Without may_send, a query replaces its envelope."""
-    if not (debit.partial or is_recomputing):
-        return Answer(debit.entry.run_id, hub_calls.RESTORED_REASON, may_have_left=may_have_left)
-    if not (debit.entry.is_escrow or debit.is_settled):
-        return Answer(debit.entry.run_id)
-    if not may_send:
-        return build_query(debit, may_have_left)
-    return Answer(debit.entry.run_id, partial=debit.partial, may_have_left=may_have_left)
+def find_closure_event(debit: DebitEntry, run: Signed, closure: Signed) -> Event | None:
+    """Return what closure says about the partial of debit, or None if it is malformed."""
+    try:
+        document = decode_closure(closure, run)
+        index = decode(run.payload, RunDocument).datasets.index(debit.dataset)
+    except (RiverbendError, ValueError):
+        return None
+    is_own = matches_commitment(document.commitments[index], debit.commitment)
+    return "accepted" if is_own and document.answers[index] == DELIVERED else "excluded"
 
 
 @dataclass
 class ReleaseRule:
-    """Decides which runs are debited, and what becomes of each debit."""
+    """Decides which runs are debited, which envelopes leave, and what becomes of each debit."""
 
     _ledger: Ledger
     _governance: Governance
     _budgets: Budgets
     _debits: Debits
-    _earlier_runs: EarlierRuns
 
     def __post_init__(self) -> None:
         self._get_squared_shares = functools.lru_cache(8192)(self._sum_squared_shares)
 
-    def compute_cost(self, policy: ledger.Policy, run: RunTerms) -> int:
-        """Return the cost of a run of an integrated request, by the shares in its integration."""
-        is_itemized = policy.accountant == "zcdp" and run.is_itemized
-        squared_shares = self._get_squared_shares(run.request_id, run.dataset) if is_itemized else 1
-        return accountant.compute_cost(policy, run.epsilon, squared_shares)
-
     def compute_charge(self, budget: BudgetStatus, run: RunTerms) -> charges.Charge:
-        """Return what a debit of the run would take from budget now."""
-        return charges.compute_charge(budget, self.compute_cost(budget.policy, run))
+        """Return what a debit of a run of an integrated request would take from budget now."""
+        is_zcdp = budget.policy.accountant == "zcdp"
+        squared_shares = self._get_squared_shares(run.request_id, run.dataset) if is_zcdp else 1
+        cost = accountant.compute_cost(budget.policy, run.epsilon, squared_shares)
+        return charges.compute_charge(budget, cost)
 
     def _sum_squared_shares(self, request_id: str, dataset: str) -> Fraction:
         payload = self._governance.read_integrated_request(request_id, dataset)
         return accountant.sum_squared_shares(decode(payload, RequestDocument).release)
 
-    def find_obstacle(self, run: RunTerms) -> str | None:
-        """Return why the run cannot be debited now, or None if it can."""
-        if state := self._debits.find_state(run.run_id):
-            return HELD if state == "held" else hub_calls.ANSWERED_REASON
+    def find_prohibition(self, run: RunTerms | DebitEntry) -> str | None:
+        """Return why no partial of run may leave, whether or not it has its debit."""
         request = self._governance.requests[run.request_id, run.dataset]
         if request.block_position:
             return "revoked"
+        # Lost records may have spent the budget, also that of a debit which this ledger has.
+        if self._budgets.needs_confirmation(run.dataset):
+            return "budget_unconfirmed"
+        return "needs_approval" if self._governance.needs_approval(request) else None
+
+    def find_obstacle(self, run: RunTerms) -> str | None:
+        """Return why run cannot be debited now, or None if it can."""
+        # An unconfirmed ledger may lack debits and revocations.
+        if not self._ledger.is_confirmed or self._budgets.year == 0:
+            return NOT_READY
+        # Two values of one run could be averaged. resume_debit serves the run instead.
+        if self.has_debit(run):
+            return NOT_READY
+        if prohibition := self.find_prohibition(run):
+            return prohibition
+        request = self._governance.requests[run.request_id, run.dataset]
+        if self._governance.needs_import(run.dataset):
+            return RESTORED_REASON
         if not request.integration_position:
             return NOT_INTEGRATED
         if not 0 < run.epsilon <= request.epsilon:
             return "invalid_run"
         if request.debit_count >= request.max_runs:
             return "max_runs"
-        if run.dataset in self._governance.outdated_datasets:
-            return hub_calls.RESTORED_REASON
-        if self._budgets.year == 0:
-            return NOT_READY
-        limit = self._find_exceeded_limit(run)
-        # The verdicts on recovered debits may still refund some of them.
-        return NOT_READY if limit and self._debits.has_valueless_debit() else limit
+        return self.find_exceeded_limit(run)
 
-    def _find_exceeded_limit(
-        self, run: RunTerms, earlier: Sequence[BudgetStatus] = ()
-    ) -> str | None:
-        """earlier are further years whose spending counts against the open year's limits."""
+    def has_debit(self, run: RunTerms) -> bool:
+        """Tell whether run was ever debited, even if that was refunded."""
+        return self._debits.find_debit(run.run_id) is not None
+
+    def find_exceeded_limit(self, run: RunTerms) -> str | None:
+        """The reserve counts too, since a colluding hub may have opened its envelopes."""
         budget = self._budgets.get_budget(run.dataset)
         policy, charge = budget.policy, self.compute_charge(budget, run)
-        total = charges.add_earlier_years(charges.add_charge(budget, charge, spent=1), earlier)
-        if not charges.is_within_budget(charges.add_reserve(total)):
+        total = charges.add_reserve(charges.add_charge(budget, charge, spent=1))
+        if not charges.is_within_budget(total):
             return "budget_exhausted"
         for scope, key, cap in (
             ("request", run.request_id, policy.request_cap),
             ("researcher", run.researcher, policy.get_researcher_cap(run.researcher)),
         ):
-            if cap is not None:
-                spending = self._budgets.spending
-                spent = sum(
-                    spending[run.dataset, item.year, name, key]
-                    for item in (budget, *earlier)
-                    for name in (scope, f"reserved_{scope}")
-                )
-                if spent + charge.epsilon > charges.convert_limit(budget, cap):
-                    return f"{scope}_cap"
+            keys = ((run.dataset, budget.year, name, key) for name in (scope, f"reserved_{scope}"))
+            amounts = (self._budgets.spending[item] for item in keys)
+            if cap is not None and sum(amounts) + charge.epsilon > cap:
+                return f"{scope}_cap"
         return None
-
-    def _list_unfinished_years(self, dataset: str, clock_year: int) -> list[BudgetStatus]:
-        """A year that a clock jump has opened early renews nothing until the clocks reach it."""
-        if not (self._ledger.is_upgraded and 0 < clock_year < self._budgets.year):
-            return []
-        return [
-            budget
-            for (name, year), budget in self._budgets.statuses.items()
-            if name == dataset and clock_year <= year < self._budgets.year
-        ]
 
     def hold_debit(self, hold: Hold, revocations: RevocationList) -> str:
         """Debit a run and store its partial. A refused candidate is dropped unseen."""
-        run = hold.terms
+        run, candidate = hold.terms, hold.candidate
         if obstacle := self.find_obstacle(run):
             return obstacle
-        earlier = self._list_unfinished_years(run.dataset, hold.clock_year)
-        if earlier and (limit := self._find_exceeded_limit(run, earlier)):
-            return limit
-        if hold.candidate.signer_serial_number in revocations.serial_numbers:
+        if candidate.signer_serial_number in revocations.serial_numbers:
             return "invalid_run"
-        if hold.candidate.signer and revocations.is_revoked(hold.candidate.signer):
+        if candidate.signer and revocations.is_revoked(candidate.signer):
             return "invalid_run"
-        if not self._earlier_runs.allows_inputs(run.run_id, hold.inputs_id):
-            return hub_calls.RESTORED_REASON
-        budget = self._budgets.get_budget(run.dataset)
-        cost = self.compute_cost(budget.policy, run)
-        charge = charges.compute_charge(budget, cost).epsilon
-        mode = choose_mode(charges.add_earlier_years(budget, earlier), charge)
-        if mode == "wait" and not hold.allows_strict:
-            return ESCROW_FULL
-        entry = ledger.HoldEntry(
+        charge = self.compute_charge(self._budgets.get_budget(run.dataset), run)
+        entry = DebitEntry(
             run_id=run.run_id,
             request_id=run.request_id,
             dataset=run.dataset,
             researcher=run.researcher,
             parameters=hold.parameters,
-            year=budget.year,
+            year=self._budgets.year,
             epsilon=run.epsilon,
-            cost=cost,
-            is_escrow=mode == "escrow",
-            snapshot_id=hold.snapshot_id,
-            commitment=hold.candidate.commitment,
+            charge=charge.epsilon,
+            rho=charge.rho,
+            publication_id=hold.publication_id,
+            run_digest=hashlib.sha256(hold.run.payload).digest(),
+            commitment=candidate.commitment,
         )
-        if budget.policy.accountant == "zcdp" and run.is_itemized:
-            move = budget.policy.zcdp_move or None
-            entry = ledger.ZcdpHoldEntry(**msgspec.structs.asdict(entry), zcdp_move=move)
-        if budget.policy.accountant == "zcdp" and budget.privacy_loss:
-            fields = msgspec.structs.asdict(entry)
-            fields["zcdp_move"] = budget.policy.zcdp_move or None
-            entry = ledger.ChargedZcdpHoldEntry(**fields, charge=charge)
-        debit = self._debits.add_debit(entry, hold.candidate.plaintext)
-        debit.partial = hold.candidate.partial
-        if hold.run:
-            kept = hub_calls.ReturnedPartial(
-                hold.run, debit.held_at, debit.partial, hold.exclusions
-            )
-            self._debits.released_partials.add_partial(debit.position, kept)
-        debit.sender, debit.inputs_id = hold.sender, hold.inputs_id
+        debit = self._debits.outbox[self._ledger.append_entry(entry)]
+        debit.partial, debit.sender = candidate.partial, hold.sender
+        self._debits.run_records.store_partial(entry, hold.run, debit.partial, candidate.plaintext)
         return HELD
 
+    def find_resumption_obstacle(self, debit: Debit, run: Signed) -> str | None:
+        """Return why run cannot get the partial of debit, even if that is computed again."""
+        if not self._ledger.is_confirmed:
+            return NOT_READY
+        if prohibition := self.find_prohibition(debit.entry):
+            return prohibition
+        # The budget of a refunded debit is free again, so its value must never leave.
+        is_other_run = debit.entry.run_digest and not is_debited_run(debit.entry, run)
+        return ANSWERED if debit.state == "refunded" or is_other_run else None
+
+    def needs_recomputation(self, debit: Debit) -> bool:
+        """Without a run_digest, only the commitment shows that the run is the debited one."""
+        return not (debit.entry.run_digest and self._debits.run_records.find_partial(debit.entry))
+
+    def resume_debit(self, resume: Resume, revocations: RevocationList) -> str:
+        """Put the debit of a run in the outbox again. It costs nothing, since it has one value."""
+        debit, candidate = self._debits.find_debit(resume.terms.run_id), resume.candidate
+        if debit is None:
+            return NOT_READY
+        if obstacle := self.find_resumption_obstacle(debit, resume.run):
+            return obstacle
+        if revocations.is_revoked(resume.signer):
+            return "invalid_run"
+        if self.needs_recomputation(debit):
+            if not (candidate and self.is_debited_value(debit, candidate.commitment)):
+                return RESTORED_REASON
+            records = self._debits.run_records
+            records.store_partial(debit.entry, resume.run, candidate.partial, candidate.plaintext)
+        if debit.sender != resume.sender:
+            # Two processes could then have sent the envelope, so neither can have it refunded.
+            debit.sender = ANY_SENDER
+        self._debits.add_to_outbox(debit)
+        return HELD
+
+    def is_debited_value(self, debit: Debit, commitment: bytes) -> bool:
+        """Other rows or software give another value, which would be a second partial."""
+        return commitment == debit.entry.commitment
+
+    def is_receipted(self, debit: Debit, receipted_position: int) -> bool:
+        """Tell whether every history that the hospital can continue has debit, unrefunded.
+
+        A disk can have an uncommitted refund that a later leader discarded. The receipt of that
+        leader's record shows any restore of the disk that it has another history.
+        """
+        position = max(debit.position, self._ledger.values.get("leader_position", 0))
+        return self._ledger.is_confirmed and position <= receipted_position
+
+    def build_claim(self, debit: Debit, receipted_position: int, sender: bytes) -> Answer:
+        """Return the most that sender may send for debit: its envelope, a decline or a query."""
+        entry = debit.entry
+        if prohibition := self.find_prohibition(entry):
+            return Answer(entry.run_id, prohibition)
+        is_sender = debit.sender in (sender, ANY_SENDER)
+        if not (debit.partial and is_sender and self.is_receipted(debit, receipted_position)):
+            return Answer(entry.run_id)
+        return Answer(entry.run_id, "", debit.partial, entry.commitment, entry.publication_id)
+
+    def build_run_record(self, debit: Debit) -> RunRecord | None:
+        """Return what a hub may get back. Only a settled partial is known to have left before."""
+        return self._debits.run_records.find_record(debit.entry, debit.state == "settled")
+
     def settle_debits(self, settle: Settle) -> None:
-        """Apply the hub's verdicts. Only a refusal voids: a run unknown to the hub is charged."""
-        debits, settled_ids, voided_ids = self._debits, [], []
-        has_strict_debit = False
-        for position, outcome, is_last_message in settle.outcomes:
-            debit = debits.outbox.get(position)
-            if debit is None or outcome == Outcome.UNDECIDED:
-                continue
-            if outcome == Outcome.OPEN:
-                # Every leader may now send the envelope, so it counts as sent.
-                debit.sender = ANY_SENDER
-                continue
-            is_refused = outcome == Outcome.REFUSED
-            could_leave = debit.entry.is_escrow or debit.is_settled
-            if is_refused and could_leave and debit.sender != ANY_SENDER:
-                debits.refused_senders[position] = debit.sender
-            if is_refused and not debit.is_settled:
-                debits.void_debit(debit)
-                voided_ids.append(debit.entry.run_id)
-            elif not debit.is_settled:
-                debits.settle_debit(debit)
-                settled_ids.append(debit.entry.run_id)
-                has_strict_debit |= not debit.entry.is_escrow
-                if debit.is_recovered and debits.needs_settlement_receipt(debit):
-                    # No receipt had its settlement, so its envelope has not left.
-                    debit.sender = settle.sender
-            if is_last_message or outcome != Outcome.ACCEPTED:
-                del debits.outbox[position]
-                is_delivered = outcome == Outcome.ACCEPTED and bool(debit.partial)
-                released = debits.released_partials
-                released.record_verdict(position, is_delivered, self._ledger.position)
-        if settled_ids or voided_ids:
-            entry = ledger.SettlementEntry(settled_ids, voided_ids)
-            needs_receipt = self._ledger.is_upgraded and (has_strict_debit or bool(voided_ids))
-            self._ledger.append_entry(entry, needs_receipt)
-        self._refund_unsent_envelopes(settle)
+        """Apply the hub's verdicts and closures, and then the refunds."""
+        debits, verdicts = self._debits, dict(settle.verdicts)
+        answered = [debits.outbox[key] for key in sorted(verdicts) if key in debits.outbox]
+        self._record_events(
+            (debit, "accepted" if verdicts[debit.position] else "not_accepted")
+            for debit in answered
+        )
+        for debit in answered:
+            debits.outbox.pop(debit.position, None)
+            if not verdicts[debit.position] and debit.sender != ANY_SENDER:
+                debits.refused_senders[debit.position] = debit.sender
+        self._record_events(
+            (debits.read_debit(position), "never_sent")
+            for position, sender in dict(settle.unsent_envelopes).items()
+            if self.is_only_sender(position, sender)
+        )
+        self._record_events(self._store_run_records(settle.run_records))
+        for run_id, record in settle.run_records.items():
+            if record.closure:
+                debits.run_records.mark_complete(run_id)
 
-    def _refund_unsent_envelopes(self, settle: Settle) -> None:
-        debits, run_ids = self._debits, []
-        for position, sender in settle.unsent_envelopes:
-            if debits.refused_senders.get(position) == sender:
-                run_ids.append(debits.refund_unsent_envelope(position))
-        for position, sender in settle.sent_envelopes:
-            if debits.refused_senders.get(position) == sender:
-                del debits.refused_senders[position]
-        if run_ids:
-            self._ledger.append_entry(ledger.UnsentEntry(run_ids), self._ledger.is_upgraded)
+    def is_only_sender(self, position: int, sender: bytes) -> bool:
+        """Tell whether no process but sender could ever send a refused envelope."""
+        return self._debits.refused_senders.get(position) == sender
 
-    def record_outcomes(self, command: RecordOutcomes) -> None:
-        """Append outcomes and declines, which this ledger keeps for a hub that may lose them."""
-        for entry in command.entries:
-            # A restored hub would refuse a released claim for a decline that followed its debit.
-            if not (
-                isinstance(entry, ledger.DeclineEntry)
-                and entry.reason != hub_calls.ANSWERED_REASON
-                and self._debits.find_state(entry.run_id)
-            ):
-                self._ledger.append_entry(entry)
+    def _store_run_records(self, records: dict[str, RunRecord]) -> Iterator[tuple[Debit, Event]]:
+        """Store what the hospital lacks, and yield what each run's closure says."""
+        stored = self._debits.run_records
+        for run_id, record in sorted(records.items()):
+            if not (debit := self._debits.find_debit(run_id)):
+                continue
+            entry = debit.entry
+            # The closure of another question says nothing about the debited one.
+            if entry.run_digest and not is_debited_run(entry, record.run):
+                continue
+            if not (stored.find_partial(entry) and stored.has_run(entry)):
+                partials = record.partials if debit.state != "refunded" else []
+                partial = stored.find_partial(entry) or next(iter(partials), b"")
+                stored.store_partial(entry, record.run, partial, stored.find_plaintext(entry))
+            # Of two closures, one that lists the partial decides, since a result has used it.
+            closures = filter(None, (stored.find_closure(run_id), record.closure))
+            events = {item: find_closure_event(entry, record.run, item) for item in closures}
+            closure = min(events, key=lambda item: events[item] != "accepted", default=None)
+            if closure and (event := events[closure]):
+                stored.store_closure(run_id, closure, self._ledger.position)
+                yield debit, event
+
+    def _record_events(self, events: Iterable[tuple[Debit, Event]]) -> None:
+        entry = VerdictEntry([], [], [])
+        for debit, event in events:
+            if state := TRANSITIONS.get((debit.state, event)):
+                getattr(entry, state).append(debit.entry.run_id)
+        if entry != VerdictEntry():
+            self._ledger.append_entry(entry)

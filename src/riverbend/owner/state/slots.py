@@ -9,11 +9,6 @@ class Slots:
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        store.execute(
-            "CREATE TABLE IF NOT EXISTS slots (year INTEGER, dataset TEXT, code_digest BLOB,"
-            " microseconds INTEGER, overrun_count INTEGER,"
-            " PRIMARY KEY (year, dataset, code_digest)) WITHOUT ROWID"
-        )
 
     def get_slot(self, year: int, dataset: str, code_digest: bytes) -> tuple[float, int]:
         """Return a slot's seconds and its overrun count in year."""

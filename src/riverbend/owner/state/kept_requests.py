@@ -1,0 +1,51 @@
+"""The signed requests that this hospital has voted on, kept for a hub that loses them."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from riverbend.node.store import Store
+from riverbend.owner.state.ledger import Ledger
+from riverbend.protocol.documents import compute_request_id
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.hub_calls import ReturnedRequest
+from riverbend.protocol.ledger import IntegrationEntry
+
+
+@dataclass
+class KeptRequests:
+    """No run uses these documents; see Governance.read_integrated_request."""
+
+    _store: Store
+    _ledger: Ledger
+
+    def add_request(self, item: ReturnedRequest) -> None:
+        """Store a request, or note that it has a later decision."""
+        self._store.execute(
+            "INSERT INTO decided_requests VALUES (?1, ?2, ?3)"
+            " ON CONFLICT DO UPDATE SET position = ?2",
+            (compute_request_id(item.request.payload), self._ledger.position, encode(item)),
+        )
+
+    def list_missing_ids(self) -> list[str]:
+        """Return the requests with a vote that are neither stored nor integrated."""
+        self._store.flush_tables()
+        rows = self._store.execute(
+            "SELECT DISTINCT id FROM requests WHERE integration_position = 0"
+            " AND id NOT IN (SELECT id FROM decided_requests)"
+        )
+        return [request_id for (request_id,) in rows]
+
+    def iterate_requests(self, ledger_position: int) -> Iterator[ReturnedRequest]:
+        """Yield each request that was decided or integrated from a position on."""
+        store = self._store
+        query = "SELECT id FROM decided_requests WHERE position >= ? ORDER BY rowid"
+        for (request_id,) in store.execute(query, (ledger_position,)).fetchall():
+            query = "SELECT request FROM decided_requests WHERE id = ?"
+            yield decode(store.fetch_value(query, request_id), ReturnedRequest)
+        store.flush_tables()
+        query = "SELECT integration_position FROM requests WHERE integration_position > ?"
+        for (position,) in store.execute(f"{query} ORDER BY 1", (ledger_position,)).fetchall():
+            record = self._ledger.read_record(position)
+            entry = record.entry
+            assert isinstance(entry, IntegrationEntry)
+            yield ReturnedRequest(entry.request, record.recorded_at, entry.endorsements)

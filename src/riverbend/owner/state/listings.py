@@ -1,0 +1,64 @@
+"""The pages of debits and ledger records that data owners read."""
+
+from collections.abc import Iterator
+
+from riverbend.owner.state.machine import OwnerState
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
+from riverbend.protocol.owner_calls import ChainSummary, DebitRow, DebitState, ListDebits
+
+_PAGE_BYTES = 8 * 2**20
+# Nothing else reads a value for a user. One that the hub never accepted may yet be refunded.
+_PLAINTEXT = """(
+    SELECT nullif(plaintext, x'') FROM partials WHERE partials.run_id = debits.run_id
+    AND was_settled AND instr(record, commitment)
+)"""
+
+
+def iterate_debits(state: OwnerState, call: ListDebits) -> Iterator[tuple[DebitRow, int]]:
+    """Yield the reply to ListDebits, each row with the position whose receipt confirms it."""
+    rows = state.store.execute(
+        f"SELECT position, {_PLAINTEXT}, iif(state = 'refunded', verdict_position, position)"
+        " FROM debits JOIN ledger USING (position) WHERE position < ?1 AND dataset = ?2"
+        " AND (?3 IS NULL OR researcher = ?3) AND (?4 IS NULL OR request_id = ?4)"
+        " ORDER BY position DESC LIMIT ?5",
+        (call.before_position or 2**62, call.dataset, call.researcher, call.request_id, call.limit),
+    )
+    byte_count = 0
+    for position, plaintext, confirming_position in rows:
+        debit = state.debits.read_debit(position)
+        name: DebitState = debit.state if debit.state in ("held", "settled") else "voided"
+        row = DebitRow(position, debit.held_at, name, debit.entry, plaintext)
+        yield row, confirming_position
+        if (byte_count := byte_count + len(encode(row))) > _PAGE_BYTES:
+            return
+
+
+def iterate_ledger(
+    state: OwnerState, first_position: int, last_position: int
+) -> Iterator[tuple[bytes, bytes | None]]:
+    """Yield the reply to ReadLedger."""
+    rows = state.store.execute(
+        f"SELECT record, ifnull(earlier_plaintexts.plaintext, {_PLAINTEXT}) FROM ledger"
+        " LEFT JOIN debits USING (position) LEFT JOIN earlier_plaintexts USING (position)"
+        " WHERE ledger.position BETWEEN ? AND ? ORDER BY ledger.position LIMIT ?",
+        (first_position, last_position, MAX_PAGE_SIZE),
+    )
+    byte_count = 0
+    for record, plaintext in rows:
+        yield record, plaintext
+        if (byte_count := byte_count + len(record) + len(plaintext or b"")) > _PAGE_BYTES:
+            return
+
+
+def summarize_chain(state: OwnerState) -> ChainSummary:
+    """Return the summary of a ledger that has records."""
+    ledger = state.ledger
+    start = ledger.read_record(ledger.start_position)
+    has_earlier_records = ledger.has_record(start.position - 1, start.previous_hash)
+    return ChainSummary(
+        first_position=1 if has_earlier_records else start.position,
+        start_position=start.position,
+        receipted_position=ledger.receipted_position,
+        adopted_ranges=list(state.store.execute("SELECT * FROM adopted_ranges ORDER BY 1")),
+    )

@@ -1,0 +1,88 @@
+"""What a hospital keeps of each debited run beside its ledger: the run, its partial and closure.
+
+A partial counts only for a debit with its commitment, since an adopted ledger may have another.
+"""
+
+from dataclasses import dataclass
+
+from riverbend.node.store import Store
+from riverbend.protocol.closures import RunRecord
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.ledger import DebitEntry
+
+
+@dataclass
+class RunRecords:
+    """A run is incomplete from a verdict until the hub's record of it has been stored."""
+
+    _store: Store
+
+    def store_partial(
+        self, debit: DebitEntry, run: Signed | None, partial: bytes, plaintext: bytes = b""
+    ) -> None:
+        """Replace what is stored for debit. Empty bytes stand for what is not known."""
+        row = (debit.run_id, debit.commitment, run and encode(run), plaintext, partial)
+        self._store.execute("REPLACE INTO partials VALUES (?, ?, ?, ?, ?)", row)
+
+    def erase_values(self, run_id: str) -> None:
+        """Keep only the signed run of a refunded debit."""
+        query = "UPDATE partials SET plaintext = x'', partial = x'' WHERE run_id = ?"
+        self._store.execute(query, (run_id,))
+
+    def _find_column(self, debit: DebitEntry, column: str) -> bytes:
+        query = f"SELECT {column} FROM partials WHERE run_id = ? AND commitment = ?"
+        return self._store.fetch_value(query, debit.run_id, debit.commitment) or b""
+
+    def find_partial(self, debit: DebitEntry) -> bytes:
+        """Return the encoded, signed partial of debit, or no bytes."""
+        return self._find_column(debit, "partial")
+
+    def has_run(self, debit: DebitEntry) -> bool:
+        """Tell whether the signed run of debit is stored."""
+        return bool(self._find_column(debit, "run"))
+
+    def find_plaintext(self, debit: DebitEntry) -> bytes:
+        """Return the salt and values of debit, or no bytes."""
+        return self._find_column(debit, "plaintext")
+
+    def store_closure(self, run_id: str, closure: Signed, ledger_position: int) -> None:
+        """Replace the closure of a run."""
+        row = (run_id, ledger_position, encode(closure))
+        self._store.execute("REPLACE INTO closures VALUES (?, ?, ?)", row)
+
+    def find_closure(self, run_id: str) -> Signed | None:
+        """Return the stored closure of a run."""
+        encoded = self._store.fetch_value("SELECT closure FROM closures WHERE run_id = ?", run_id)
+        return decode(encoded, Signed) if encoded else None
+
+    def find_record(self, debit: DebitEntry, with_partial: bool) -> RunRecord | None:
+        """Return what is stored for debit, if that includes its signed run."""
+        run, partial = self._find_column(debit, "run"), with_partial and self.find_partial(debit)
+        closure, partials = self.find_closure(debit.run_id), [partial] if partial else []
+        return (
+            RunRecord(decode(run, Signed), closure, partials, debit.publication_id) if run else None
+        )
+
+    def list_changed_positions(self, ledger_position: int) -> list[int]:
+        """Return the debits that were made, or got a verdict or closure, from a position on."""
+        rows = self._store.execute(
+            "SELECT debits.position FROM debits LEFT JOIN closures USING (run_id)"
+            " WHERE max(debits.position, verdict_position, ifnull(closures.position, 0)) >= ?",
+            (ledger_position,),
+        )
+        return [position for (position,) in rows]
+
+    def mark_incomplete(self, run_id: str, verdict_position: int) -> None:
+        """Note that the hub's record of a run is to be fetched."""
+        self._store.execute(
+            "REPLACE INTO incomplete_runs VALUES (?, ?)", (run_id, verdict_position)
+        )
+
+    def mark_complete(self, run_id: str) -> None:
+        """Undo mark_incomplete."""
+        self._store.execute("DELETE FROM incomplete_runs WHERE run_id = ?", (run_id,))
+
+    def list_incomplete_ids(self, after_position: int) -> list[str]:
+        """Return the incomplete runs whose verdict follows a position."""
+        query = "SELECT run_id FROM incomplete_runs WHERE verdict_position > ?"
+        return [run_id for (run_id,) in self._store.execute(query, (after_position,))]

@@ -1,0 +1,116 @@
+"""A dataset's policy, and its budget in one year."""
+
+from collections.abc import Mapping
+from typing import Annotated, Literal
+
+import msgspec
+
+from riverbend.protocol.encoding import Count, Name
+from riverbend.system.errors import InvalidRequestError
+
+# A sum of Counts. It is stored only within an encoded struct.
+Total = Annotated[int, msgspec.Meta(ge=0)]
+DEFAULT_BUDGET = 10 * 10**9
+NAMED_CAP_PREFIX = "named_caps."
+
+
+class ZcdpMove(msgspec.Struct, frozen=True):
+    """The epsilon that was spent, and that remained, when a year with debits moved to zCDP."""
+
+    spent: Count
+    remaining: Count
+    # The part of spent that awaited the hub's verdict, and so may be refunded.
+    held: Count = 0
+
+
+class Policy(msgspec.Struct, frozen=True):
+    """A dataset's limits for one year, as epsilon in units of 1e-9."""
+
+    budget: Count = DEFAULT_BUDGET
+    accountant: Literal["basic", "zcdp"] = "basic"
+    # The escrow window. None is a twentieth of the budget.
+    escrow_allowance: Count | None = None
+    # The most that one request, or one researcher, may spend. None is no cap.
+    request_cap: Count | None = None
+    researcher_cap: Count | None = None
+    # By researcher, in place of researcher_cap. UNSET is not encoded, so the hash of a record
+    # from before this field stays the same.
+    named_caps: dict[Name, Count] | msgspec.UnsetType = msgspec.UNSET
+    # Set by the hospital, not by a change, and only for the year of the move.
+    zcdp_move: ZcdpMove | msgspec.UnsetType = msgspec.UNSET
+
+    def clear_move(self) -> "Policy":
+        """Return the policy that a later year continues."""
+        return msgspec.structs.replace(self, zcdp_move=msgspec.UNSET)
+
+    def list_fields(self) -> tuple[str, ...]:
+        """Return the names that get_field has a value for."""
+        names = [name for name in self.__struct_fields__ if name not in ("named_caps", "zcdp_move")]
+        return (*names, *(NAMED_CAP_PREFIX + name for name in self.named_caps or ()))
+
+    def get_researcher_cap(self, researcher: str) -> int | None:
+        """Return the cap that applies to researcher."""
+        return (self.named_caps or {}).get(researcher, self.researcher_cap)
+
+    def get_field(self, name: str) -> object:
+        """Return the value of a field, or of one named cap, by its name in apply_changes."""
+        if name.startswith(NAMED_CAP_PREFIX):
+            return (self.named_caps or {}).get(name.removeprefix(NAMED_CAP_PREFIX))
+        return getattr(self, name)
+
+    def apply_changes(self, changes: Mapping[str, object]) -> "Policy":
+        """Return the policy with some fields replaced. NAMED_CAP_PREFIX + NAME is one named cap."""
+        fields = msgspec.structs.asdict(self)
+        caps = dict(fields.pop("named_caps") or {})
+        del fields["zcdp_move"]
+        for name, value in changes.items():
+            if name.startswith(NAMED_CAP_PREFIX):
+                caps[name.removeprefix(NAMED_CAP_PREFIX)] = value
+            elif name == "named_caps" and isinstance(value, dict | msgspec.UnsetType):
+                caps = dict(value or {})
+            elif name in self.list_fields():
+                fields[name] = value
+            else:
+                raise InvalidRequestError(f"a policy has no field {name!r}")
+        if caps := {name: caps[name] for name in sorted(caps) if caps[name] is not None}:
+            fields["named_caps"] = caps
+        try:
+            policy = msgspec.convert(fields, Policy)
+        except msgspec.ValidationError as error:
+            raise InvalidRequestError(f"invalid policy: {error}") from None
+        return msgspec.structs.replace(policy, zcdp_move=self.zcdp_move)
+
+    def get_escrow_window(self) -> int:
+        """Return the most epsilon in envelopes that have been sent and have no verdict."""
+        return self.budget // 20 if self.escrow_allowance is None else self.escrow_allowance
+
+
+class PrivacyLoss(msgspec.Struct, frozen=True, array_like=True):
+    """The epsilon of a year's basic debits, and the rho of its zcdp debits."""
+
+    epsilon: Total = 0
+    rho: Total = 0
+    # The same for the reserve.
+    voided_epsilon: Total = 0
+    voided_rho: Total = 0
+
+
+class BudgetStatus(msgspec.Struct, frozen=True, array_like=True):
+    """A dataset's budget in one year. The amounts are charges; see privacy/charges.py."""
+
+    dataset: Name
+    year: Count
+    policy: Policy
+    # spent includes held, but not reserved.
+    spent: Total = 0
+    held: Total = 0
+    reserved: Total = 0
+    debit_count: Count = 0
+    privacy_loss: PrivacyLoss = PrivacyLoss()
+    # The remaining fields are set only in a hospital's replies to its users.
+    # Differs after each change of the policy.
+    policy_version: str = ""
+    # False if the hub lacks the receipt of a record that this shows, so a restore could undo it.
+    is_confirmed: bool = True
+    # True from a loss of both copies of the ledger until a data owner's ConfirmBudget.
+    needs_confirmation: bool = False

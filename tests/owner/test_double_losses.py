@@ -1,0 +1,217 @@
+"""A known loss of both copies of a ledger is a refusal, and never a fresh budget."""
+
+import random
+
+import pytest
+
+from riverbend import ConflictError, PermissionDeniedError
+from riverbend.owner.state import commands, recovery
+from riverbend.owner.state.release import ReleaseRule
+from tests.owner.restore_harness import RestoreHarness
+from tests.owner.state_harness import DATA_OWNER, DATASET, SENDER, UNIT, OwnerHarness
+from tests.owner.test_repeated_restores import check_restore, run_interrupted_session
+from tests.owner.test_zcdp_move import PATIENT_COUNT, count_admitted_runs
+from tests.owner.unsigned_audit import check_audit
+
+
+@pytest.fixture
+def harness():
+    return RestoreHarness()
+
+
+def lose_both_copies(harness, is_history_lost=True, copy_state="lost"):
+    """Release UNIT, and then restore both sides to the time before."""
+    backup, hub_backup = harness.owner.copy(), list(harness.receipts)
+    harness.release_partial("released", UNIT)
+    harness.restore_hub(hub_backup, copy_state)
+    harness.restore_hospital(backup, is_history_lost)
+    harness.run_session()
+
+
+@pytest.mark.parametrize(
+    ("is_history_lost", "copy_state"),
+    [
+        (True, "lost"),
+        (True, "rebooted"),
+        (False, "lost"),
+        pytest.param(
+            False,
+            "rebooted",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="every disk is as after a power loss"
+            ),
+        ),
+    ],
+)
+def test_restores_of_both_groups_at_once_free_no_budget(harness, is_history_lost, copy_state):
+    lose_both_copies(harness, is_history_lost, copy_state)
+    owner = harness.owner
+    owner.set_policy(budget=10 * UNIT)
+    owner.publish_dataset("b")
+    assert owner.hold("run") == "budget_unconfirmed"
+    assert isinstance(owner.confirm_budget(9 * UNIT, ("op", b"key")), PermissionDeniedError)
+    assert isinstance(owner.confirm_budget(10 * UNIT + 1), ConflictError)
+    assert owner.confirm_budget(9 * UNIT) is None
+    assert isinstance(owner.confirm_budget(UNIT), ConflictError)
+    assert owner.hold("run") == "needs_approval"
+    owner.decide(owner.request_id, "approve")
+    assert [owner.hold(str(index), UNIT) for index in range(10)].count("held") == 9
+    check_audit(owner)
+
+
+def test_a_power_loss_of_both_groups_stops_nothing(harness):
+    harness.owner.hold("run")
+    harness.restore_hub(harness.receipts, "rebooted")
+    harness.reboot_hospital()
+    harness.run_session()
+    assert (harness.owner.list_envelopes(), harness.owner.hold("next")) == ({"run": b"p"}, "held")
+
+
+@pytest.mark.parametrize("rolled_back_side", ["hospital", "hub"])
+def test_a_rollback_that_the_other_side_can_see_after_its_reboot_is_a_loss(
+    harness, rolled_back_side
+):
+    backup, hub_backup = harness.owner.copy(), list(harness.receipts)
+    harness.release_partial("released", UNIT)
+    harness.restore_hub(hub_backup if rolled_back_side == "hub" else harness.receipts, "rebooted")
+    harness.restore_hospital(harness.owner if rolled_back_side == "hub" else backup, False)
+    harness.run_session()
+    assert harness.owner.get_budget().spent == UNIT
+    assert harness.owner.hold("run") == "budget_unconfirmed"
+
+
+@pytest.mark.parametrize("own_debit_count", [1, 9], ids=["hub is longer", "hospital is longer"])
+@pytest.mark.parametrize("revoking_side", ["hospital", "hub"])
+def test_the_debits_and_blocks_of_both_copies_are_kept(harness, own_debit_count, revoking_side):
+    backup = harness.owner.copy()
+    for index in range(own_debit_count):
+        backup.hold(f"own-{index}")
+    for index in range(3):
+        harness.release_partial(f"other-{index}")
+    (backup if revoking_side == "hospital" else harness.owner).decide("revoked", "revoke")
+    harness.send_receipts()
+    harness.restore_hub(harness.receipts)
+    harness.restore_hospital(backup)
+    harness.run_session()
+    owner = harness.owner
+    assert owner.get_budget().spent == (own_debit_count + 3) * UNIT // 10
+    assert owner.state.governance.requests["revoked", DATASET].block_position
+    assert owner.list_envelopes() == {}
+    check_restore(harness, backup)
+
+
+def test_a_hub_cannot_take_debits_back_with_a_discarded_history(harness):
+    backup, hub_backup = harness.owner.copy(), list(harness.receipts)
+    for _ in range(9):
+        harness.run_session()
+    discarded_receipts = harness.receipts
+    harness.restore_hub(hub_backup, "confirmed")
+    harness.restore_hospital(backup)
+    harness.run_session()
+    harness.release_partial("released", UNIT)
+    harness.restore_hub(discarded_receipts, "confirmed")
+    harness.run_session()
+    assert harness.owner.get_budget().spent == UNIT
+
+
+def test_two_groups_that_run_as_one_hospital_share_its_budget(harness):
+    harness.owner.set_policy(budget=UNIT)
+    harness.send_receipts()
+    first_group = harness.owner
+    harness.reboot_hospital()
+    harness.run_session()
+    harness.release_partial("released", UNIT)
+    harness.owner = first_group
+    harness.run_session()
+    assert harness.owner.hold("other", UNIT) == "budget_exhausted"
+
+
+@pytest.mark.parametrize("evidence", [None, "own disks", "hub", "roster"])
+def test_empty_disks_on_both_sides_get_a_budget_only_without_evidence_of_a_loss(harness, evidence):
+    harness.restore_hub([], "lost" if evidence == "hub" else "new")
+    harness.origins = [harness.owner.state.ledger.find_origin()] * (evidence == "roster")
+    harness.restore_hospital(OwnerHarness.create_empty(), evidence == "own disks")
+    harness.run_session()
+    owner = harness.owner
+    owner.apply(commands.OpenYear, 2027)
+    owner.set_data_owner(*DATA_OWNER)
+    owner.publish_dataset("a")
+    owner.integrate()
+    if evidence:
+        assert owner.hold("run") == "budget_unconfirmed"
+        owner.confirm_budget(UNIT)
+    harness.run_session()
+    assert owner.hold("run") == "held"
+    check_audit(owner)
+
+
+def test_a_statement_about_the_year_of_the_backup_frees_no_later_year(harness):
+    harness.year = 2028
+    lose_both_copies(harness)
+    owner = harness.owner
+    owner.decide(owner.request_id, "approve")
+    for _ in (2027, 2028):
+        assert owner.hold("run") == "budget_unconfirmed"
+        assert owner.confirm_budget(0) is None
+        owner.open_next_year()
+    assert owner.hold("run") == "held"
+    check_audit(owner)
+
+
+def test_a_statement_under_zcdp_reserves_the_same_share_of_rho(harness):
+    harness.owner.integrate(max_runs=1000, sql=PATIENT_COUNT)
+    harness.owner.set_policy(accountant="zcdp")
+    lose_both_copies(harness)
+    harness.owner.confirm_budget(5 * UNIT)
+    harness.owner.decide(harness.owner.request_id, "approve")
+    assert count_admitted_runs(harness.owner) == 218 // 2
+    check_audit(harness.owner)
+
+
+def check_random_history(seed):
+    """Send every envelope that the release rule allows, while both sides fail in any order."""
+    rng, harness, envelopes = random.Random(seed), RestoreHarness(), {}
+    backups, hub_backups = [harness.owner.copy()], [list(harness.receipts)]
+    for step in range(30):
+        owner, state = harness.owner, harness.owner.state
+        owner.hold(str(rng.randrange(8)), partial=b"%d" % step)
+        if rng.random() < 0.6:
+            run_interrupted_session(harness, rng)
+        backups.append(owner.copy())
+        for debit in state.debits.outbox.values() if rng.random() < 0.5 else ():
+            claim = state.release.build_claim(debit, state.ledger.receipted_position, SENDER)
+            if claim.partial:
+                assert envelopes.setdefault(claim.run_id, claim.partial) == claim.partial
+        if state.ledger.is_confirmed:
+            if state.budgets.needs_confirmation(DATASET):
+                assert owner.list_envelopes() == {}
+                return
+            for run_id, partial in envelopes.items():
+                debit = state.debits.find_debit(run_id)
+                assert debit and debit.entry.commitment == b"hash-" + partial
+        hub_backups.append(list(harness.receipts))
+        if rng.random() < 0.1:
+            harness.restore_hub(rng.choice(hub_backups))
+        if rng.random() < 0.2:
+            harness.restore_hospital(rng.choice(backups), rng.random() < 0.5)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_every_sent_envelope_has_its_debit_or_the_hospital_refuses(seed):
+    check_random_history(seed)
+
+
+@pytest.mark.parametrize(
+    ("target", "name", "result"),
+    [
+        (recovery, "is_double_loss", False),
+        (recovery, "is_hub_current", True),
+        (recovery, "should_adopt", False),
+        (ReleaseRule, "is_receipted", True),
+        (ReleaseRule, "find_prohibition", None),
+    ],
+)
+def test_the_random_histories_catch_a_deliberate_bug(monkeypatch, target, name, result):
+    monkeypatch.setattr(target, name, lambda *_: result)
+    with pytest.raises(AssertionError):
+        list(map(check_random_history, range(60)))
