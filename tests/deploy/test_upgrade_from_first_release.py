@@ -81,6 +81,13 @@ def check_upgrade(tmp_path, commit, version, exclusion_reason):
 
             network.upgrade_machines("Upgrade a hospital", "hospital-01")
             assert network.get_spent() == earlier.run.epsilon
+            result = rika.wait_for_result(rika.submit_run(request_id, deadline_seconds=120).id)
+            assert result.excluded == {"hospital-01": "needs_revision"}
+            assert network.get_spent() == earlier.run.epsilon
+            request_id = read_json("rika", f"request resubmit {request_id}")["id"]
+            network.run_commands(
+                "hospital-01-owner-1", f"riverbend request approve {request_id} --yes"
+            )
             run = rika.submit_run(request_id, deadline_seconds=120)
             assert rika.wait_for_result(run.id).state == "complete"
             assert network.get_spent() == 2 * earlier.run.epsilon

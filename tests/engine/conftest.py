@@ -17,6 +17,6 @@ def instruction_set(request):
 
 @pytest.fixture(autouse=True)
 def compile_overflowing_sql():
-    """The executors must stay total for overflow, which requests of version 1 can still have."""
+    """The executors must stay total for overflow, although the compiler refuses it."""
     with allow_overflow():
         yield

@@ -4,14 +4,12 @@ import functools
 import time
 
 import pytest
-from msgspec.structs import replace
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.reference import executor as reference
 from riverbend.model.expressions import walk_expression
 from riverbend.model.schema import Column, Index, Schema
-from riverbend.protocol.schema import load_default_schema
 from riverbend.query import builders
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.limits import MAX_EXPRESSION_NODES
@@ -86,20 +84,12 @@ def test_compiler_steps(source, snapshot, monkeypatch):
     assert count == count_with_duckdb(sql, snapshot) > 0
 
 
-def compile_score_with_version_2():
+def test_a_large_expression_above_a_join_is_not_inlined():
     source = "visits a JOIN visits b ON a.patient_id = b.patient_id AND b.admit_date > a.admit_date"
     step = "CASE WHEN stay = {0} THEN x + 1 ELSE x END AS x"
     last = "count(DISTINCT patient_id) FILTER (x >= 2)"
-    statistic = make_statistic(create_sql("a.age // 40 AS x", step, last, source, 13))
-    return compile_statistic(replace(statistic, version=2), load_default_schema())
-
-
-def test_a_large_expression_of_version_2_keeps_its_table_of_cut_off_counts():
-    assert len(compile_score_with_version_2().release.tables) == 2
-
-
-def test_version_2_does_not_inline_a_large_expression():
-    roots = list_expressions(compile_score_with_version_2().aggregations[0])
+    plan = compile_sql(create_sql("a.age // 40 AS x", step, last, source, 13))
+    roots = list_expressions(plan.aggregations[0])
     assert sum(1 for root in roots for _ in walk_expression(root)) <= MAX_EXPRESSION_NODES
 
 

@@ -7,7 +7,7 @@ from decimal import Decimal
 
 import pytest
 
-from riverbend.aggregator.cutoffs import VERSION_1_NOTICE
+from riverbend.aggregator.cutoffs import VERSION_1_NOTICE, VERSION_2_NOTICE
 from riverbend.audit.export import export_ledger
 from riverbend.audit.verify import verify_export
 from riverbend.deploy.addresses import choose_addresses
@@ -83,7 +83,6 @@ def test_a_cluster_reads_its_stored_state_and_runs_on_it(directory, expected):
         assert list(directory.glob("data/*/consensus/damaged")) == []
         request = rika.get_request(expected["request_id"])
         assert (request.state, request.run_count) == ("integrated", 1)
-        assert rika.submit_request(fixture.REQUEST).id == request.id
         assert rika.submit_request(fixture.REQUEST | {"revision": 1}).state == "pending"
         stored_result = rika.wait_for_result(expected["run_id"])
         assert stored_result.rows == expected["rows"]
@@ -92,13 +91,21 @@ def test_a_cluster_reads_its_stored_state_and_runs_on_it(directory, expected):
         assert (debit.run_id, debit.state) == (expected["run_id"], "settled")
         assert list(debit.partial) == stored_result.partials["hospital-01"]
 
+        statistic = request.document.draft.statistic
+        is_version_1 = statistic.is_version_1
+        if statistic.is_before_version_3:
+            notice = VERSION_1_NOTICE if is_version_1 else VERSION_2_NOTICE
+            assert stored_result.cutoff_notices[0] == notice
+            assert notice in stored_result.to_pandas().to_csv()
+            declined = rika.wait_for_result(rika.submit_run(request.id, fixture.PARAMETERS).id)
+            assert declined.excluded == {"hospital-01": "needs_revision"}
+            assert data_owner.list_debits(DATASET) == [debit]
+            request = data_owner.approve_request(rika.resubmit_request(request.id).id)
+        assert rika.submit_request(fixture.REQUEST).id == request.id
+        assert data_owner.approve_request(request.id).state == "integrated"
         result = rika.wait_for_result(rika.submit_run(request.id, fixture.PARAMETERS).id)
         assert (result.state, result.rows) == ("complete", expected["rows"])
         assert sum(row["visit_count"] for row in result.rows) == fixture.ROW_COUNT
-        is_version_1 = request.document.draft.statistic.is_version_1
-        assert len(result.partials["hospital-01"]) == len(debit.partial)
-        assert (result.cutoff_notices == [VERSION_1_NOTICE]) == is_version_1
-        assert (VERSION_1_NOTICE in result.to_pandas().to_csv()) == is_version_1
         with cluster.connect("hospital-01-operator") as operator:
             status = str(operator.get_group_status())
         assert ("imported by Riverbend 0.1" in status) == is_version_1

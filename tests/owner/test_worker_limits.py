@@ -209,11 +209,11 @@ def test_long_jobs_leave_one_of_the_large_workers_for_short_ones():
     assert hospital.get_wait(work) < 0.1
 
 
-@pytest.mark.parametrize("version", [2, 3])
-def test_only_a_new_request_releases_its_omitted_count(study, version):
+@pytest.mark.parametrize("version", [3, 4])
+def test_a_request_releases_its_omitted_count(study, version):
     async def run_worker():
         async with study.run_workers(1) as workers:
             return await study.run_task(workers, study.build_task(version=version))
 
     [candidate] = asyncio.run(run_worker()).candidates
-    assert (read_omitted_count(candidate.plaintext) is None) == (version == 2)
+    assert read_omitted_count(candidate.plaintext) is not None

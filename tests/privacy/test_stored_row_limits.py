@@ -3,19 +3,15 @@
 import numpy as np
 import pyarrow as pa
 import pytest
-from msgspec import UNSET
-from msgspec.structs import replace
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.synthetic import generate_batches
 from riverbend.query.analysis.warnings import list_warnings
-from riverbend.query.compiler import compile_statistic
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
 from tests.engine.test_engine_differential import assert_same_values
 from tests.privacy.test_large_patients import SCHEMA, compile_plan
-from tests.query.harness import make_statistic
 
 TERMS = "+".join(f"pow(total_cost + {index}, age / 100)" for index in range(40))
 COSTLY_SQL = f"SELECT count(DISTINCT patient_id) FROM visits WHERE 1 < {TERMS}"
@@ -60,11 +56,3 @@ def test_no_function_is_evaluated_on_the_rows_of_a_left_out_patient(snapshot, mo
     monkeypatch.setattr(kernels, "compute_doubles", record_length)
     prepare_statistic(compile_plan(COSTLY_SQL), snapshot).execute({})
     assert ROW_LIMIT / 2 < max(lengths) <= ROW_LIMIT + 2000
-
-
-@pytest.mark.parametrize("version", [UNSET, 2])
-def test_earlier_request_keeps_every_patient_and_is_padded_for_the_largest(snapshot, version):
-    plan = compile_statistic(replace(make_statistic(COSTLY_SQL), version=version), SCHEMA)
-    assert prepare_statistic(plan, snapshot).execute({}).tolist() == [103]
-    # 100,000 rows were measured to take this long.
-    assert plan.patient_seconds >= 0.042

@@ -3,7 +3,6 @@
 import tracemalloc
 
 import pytest
-from msgspec.structs import replace
 
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.memory import compute_min_memory_bytes
@@ -11,7 +10,7 @@ from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
 from riverbend.owner.compute.memory_shares import divide_memory
 from riverbend.query.compiler import compile_statistic
-from riverbend.query.limits import MAX_PATIENT_BYTES, MAX_PATIENT_ROW_COUNT
+from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 from tests.engine.test_engine_differential import assert_same_values
 from tests.examples import EXAMPLES_DIRECTORY
 from tests.privacy.test_code_lists import compile_join
@@ -68,11 +67,9 @@ def test_bound_covers_the_matches_of_a_left_out_patient(snapshot):
     assert measure_largest_bytes(plan, snapshot) < plan.patient_bytes
 
 
-def test_tables_past_the_limit_select_duckdb_unless_the_request_is_earlier():
+def test_tables_past_the_limit_select_duckdb():
     statistic = make_statistic(build_sql("strpos(diagnosis_code, prefix) * {} < age", 10))
     assert compile_statistic(statistic, SCHEMA).duckdb_reason
-    plan = compile_statistic(replace(statistic, version=2), SCHEMA)
-    assert not plan.duckdb_reason and plan.patient_bytes > MAX_PATIENT_BYTES
 
 
 def test_every_example_keeps_4096_rows_and_fits_every_worker_of_a_small_machine():

@@ -6,10 +6,7 @@ from decimal import Decimal
 import duckdb
 import pyarrow as pa
 import pytest
-from msgspec.structs import replace
 
-from riverbend.client.reviews import _review_encoded
-from riverbend.protocol.encoding import encode
 from riverbend.protocol.schema import load_default_schema, load_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.storage.snapshot import open_snapshot
@@ -19,8 +16,6 @@ from tests.engine.test_engine_differential import assert_same_values
 from tests.query.generator import build_batch, generate_rows, write_rows
 from tests.query.harness import compile_sql, make_statistic
 from tests.query.test_sql_shapes import assert_equals_duckdb
-
-MISBOUND_SQL = "SELECT quantile_disc(age, 0.5) // 10 FROM visits"
 
 
 def write_patient(row_count, directory):
@@ -34,10 +29,9 @@ def snapshot(tmp_path_factory):
     return write_patient(1000, tmp_path_factory.mktemp("differences"))
 
 
-def assert_same_patients(condition, snapshot, version=3):
+def assert_same_patients(condition, snapshot):
     sql = f"SELECT count(*) FROM (SELECT 1 FROM visits GROUP BY patient_id HAVING {condition})"
-    statistic = replace(make_statistic(sql), version=version)
-    assert_equals_duckdb(sql, compile_statistic(statistic, load_default_schema()), snapshot)
+    assert_equals_duckdb(sql, compile_sql(sql), snapshot)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sum is checked for 4,096 rows")
@@ -190,44 +184,13 @@ def test_extract_gives_the_day_of_the_week(part, snapshot):
     assert_equals_duckdb(sql, compile_sql(sql, 1000), snapshot)
 
 
-def test_a_defect_of_version_3_hides_no_earlier_review(monkeypatch):
-    def compile_earlier_versions(statistic, schema, **options):
-        if statistic.version == 3:
-            raise OverflowError("a defect")
-        return compile_statistic(statistic, schema, **options)
-
-    monkeypatch.setattr("riverbend.query.compiler.compile_statistic", compile_earlier_versions)
-    statistic = replace(make_statistic("SELECT count(*) + 17 FROM visits"), version=2)
-    review = _review_encoded(encode(statistic), encode(load_default_schema()))
-    assert review.summary and review.warnings and not review.has_current_plan
-
-
 def test_a_quotient_beside_an_equal_mean_keeps_its_rounding_error(tmp_path):
     rows = [generate_rows(0)[0] | {"hba1c": Decimal("6.4")}] * 3
     condition = "avg(hba1c) > 6 AND sum(hba1c) / count(hba1c) < 6.4"
     snapshot = write_rows(rows, tmp_path)
-    assert_same_patients(condition, snapshot, version=2)
     assert_same_patients(condition, snapshot)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its approved release has the error")
-def test_a_request_of_version_2_gets_the_corrections(snapshot):
-    statistic = replace(make_statistic(MISBOUND_SQL), version=2)
-    assert_equals_duckdb(
-        MISBOUND_SQL, compile_statistic(statistic, load_default_schema()), snapshot
-    )
-
-
-@pytest.mark.parametrize(
-    ("sql", "expected_count"),
-    [
-        (MISBOUND_SQL, 1),
-        ("SELECT count(*) FROM visits WHERE admit_date < DATE 'infinity'", 1),
-        ("SELECT sex, avg(age) + 1 FROM visits GROUP BY sex", 0),
-        ("SELECT count(*) FROM visits WHERE total_cost || sex LIKE '1%'", 0),
-    ],
-)
-def test_a_review_warns_if_version_3_corrects_the_sql(sql, expected_count):
-    statistic = replace(make_statistic(sql), version=2)
-    review = _review_encoded(encode(statistic), encode(load_default_schema()))
-    assert sum("Riverbend 0.2" in warning for warning in review.warnings) == expected_count
+def test_integer_division_of_a_discrete_quantile(snapshot):
+    sql = "SELECT quantile_disc(age, 0.5) // 10 FROM visits"
+    assert_equals_duckdb(sql, compile_sql(sql), snapshot)

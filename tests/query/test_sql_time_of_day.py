@@ -8,11 +8,11 @@ from riverbend.query.compiler import compile_statistic
 from riverbend.system.errors import InvalidRequestError
 
 
-def compile_condition(condition, **options):
+def compile_condition(condition):
     sql = (
         f"SELECT count(*) FROM (SELECT admit_date AS a, a + age AS b FROM visits) WHERE {condition}"
     )
-    statistic = Statistic(sql=sql, max_rows_per_patient=1, **options)
+    statistic = Statistic(sql=sql, max_rows_per_patient=1)
     return compile_statistic(statistic, load_default_schema())
 
 
@@ -27,10 +27,9 @@ def compile_condition(condition, **options):
         "date_part('epoch', b - a) / 60 / 60 > 4",
     ],
 )
-def test_duration_below_a_day_is_refused_unless_approved_as_version_1(condition):
+def test_duration_below_a_day_is_refused(condition):
     with pytest.raises(InvalidRequestError, match=r"not its time of day.*integer column"):
-        compile_condition(condition, version=2)
-    assert compile_condition(condition).release.value_count == 1
+        compile_condition(condition)
 
 
 @pytest.mark.parametrize(
@@ -46,10 +45,10 @@ def test_duration_below_a_day_is_refused_unless_approved_as_version_1(condition)
 )
 def test_time_of_day_is_refused(condition):
     with pytest.raises(InvalidRequestError):
-        compile_condition(condition, version=2)
+        compile_condition(condition)
 
 
 @pytest.mark.parametrize("divisor", ["86400.0", "(24 * 3600)", "3600 / 24 / 365.25"])
 def test_seconds_that_are_converted_to_days_are_accepted(divisor):
-    plan = compile_condition(f"(epoch(b) - epoch(a)) / {divisor} > 4", version=2)
+    plan = compile_condition(f"(epoch(b) - epoch(a)) / {divisor} > 4")
     assert plan.columns_read == ("admit_date", "age")

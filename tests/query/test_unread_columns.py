@@ -24,14 +24,13 @@ def change_unread_parts(schema):
 
 
 @pytest.mark.parametrize("path", EXAMPLE_PATHS + OMOP_EXAMPLE_PATHS, ids=lambda path: path.stem)
-@pytest.mark.parametrize("version", [2, 3])
-def test_each_example_keeps_its_release(path, version):
-    statistic = replace(load_request_draft(path).statistic, version=version)
+def test_each_example_keeps_its_release(path):
+    statistic = load_request_draft(path).statistic
     schema = load_schema("omop" if path in OMOP_EXAMPLE_PATHS else "visits")
     approved = compile_statistic(statistic, schema)
     plan = compile_statistic(statistic, change_unread_parts(schema))
     assert has_same_release(plan, approved.release, approved.columns_read)
-    assert version == 2 or plan.release == approved.release
+    assert plan.release == approved.release
 
 
 @pytest.mark.parametrize(
@@ -52,9 +51,8 @@ def list_schemas_with_and_without_a_second_table():
 
 
 @pytest.mark.parametrize("path", EXAMPLE_PATHS, ids=lambda path: path.stem)
-@pytest.mark.parametrize("version", [2, 3])
-def test_a_second_table_may_be_added_or_removed(path, version):
-    statistic = replace(load_request_draft(path).statistic, version=version)
+def test_a_second_table_may_be_added_or_removed(path):
+    statistic = load_request_draft(path).statistic
     schemas = list_schemas_with_and_without_a_second_table()
     first, second = (compile_statistic(statistic, schema) for schema in schemas)
     assert has_same_release(first, second.release, second.columns_read)

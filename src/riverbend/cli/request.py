@@ -1,7 +1,7 @@
 """`riverbend request`: checking, submitting, reviewing and deciding requests."""
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import get_args
 
@@ -110,9 +110,24 @@ def dry_run_request(
 @format_option
 def submit_request(path: Path, profile: Path, output_format: OutputFormat) -> None:
     """Send a request to the data owners of its datasets."""
+    _submit_and_print(lambda client: client.submit_request(path), profile, output_format)
+
+
+@command.command("resubmit")
+@request_id_argument
+@profile_option
+@format_option
+def resubmit_request(request_id: str, profile: Path, output_format: OutputFormat) -> None:
+    """Submit a request again, under the present SQL rules and schemas."""
+    _submit_and_print(lambda client: client.resubmit_request(request_id), profile, output_format)
+
+
+def _submit_and_print(
+    submit: Callable[[Client], Request], profile: Path, output_format: OutputFormat
+) -> None:
     with connect(profile) as client:
         with show_progress("Submitting the request"):
-            request = client.submit_request(path)
+            request = submit(client)
         print_sql_warnings(client, request)
     print_request_state(request, output_format)
     if output_format == "table":

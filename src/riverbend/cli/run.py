@@ -157,10 +157,8 @@ def _connect_for_result(profile: Path) -> Iterator["Client"]:
 def _confirm_warnings(client: "Client", request_id: str, is_confirmed: bool) -> None:
     """Importing the compiler doubles the command's time, so a script checks only a first run."""
     request = client.get_request(request_id)
-    is_earlier_version = request.document.draft.statistic.is_before_version_3
-    if request.run_count and not is_interactive() and not is_earlier_version:
+    if request.run_count and not is_interactive():
         return
-    client.asynchronous.warned_request_ids.add(request_id)
     if print_sql_warnings(client, request) and is_interactive():
         require_confirmation("Spend the budget on this run?", is_confirmed)
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import logging
 import numbers
 import os
 import sys
@@ -34,7 +33,12 @@ from riverbend.model.request_file import (
     parse_dataset_names,
 )
 from riverbend.model.schema import Schema
-from riverbend.model.statistic import check_count, encode_parameters, guess_encoding
+from riverbend.model.statistic import (
+    STATISTIC_VERSION,
+    check_count,
+    encode_parameters,
+    guess_encoding,
+)
 from riverbend.protocol import documents, hub_calls
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
@@ -43,7 +47,6 @@ from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
     PermissionDeniedError,
-    RiverbendError,
     UnavailableError,
 )
 from riverbend.system.futures import call_in_daemon_thread
@@ -52,7 +55,6 @@ from riverbend.system.text import check_prose, quote_value
 if TYPE_CHECKING:
     from riverbend.client.estimates import DryRun, RequestCheck
 
-_logger = logging.getLogger(__name__)
 Epsilon = str | Decimal | int | float
 _MAX_OWN_RUN_COUNT = 1000
 _RUN_PAGE_SIZE = 1000
@@ -73,16 +75,6 @@ class ResearcherClient(BaseClient):
         return {}
 
     @functools.cached_property
-    def _version_notices(self) -> dict[str, list[str]]:
-        """The notices of the requests of version 2 that this client has compiled, by id."""
-        return {}
-
-    @functools.cached_property
-    def warned_request_ids(self) -> set[str]:
-        """The requests whose version notice the user has seen."""
-        return set()
-
-    @functools.cached_property
     def _partial_key(self) -> X25519PrivateKey:
         self._require_role("run requests", "researcher")
         try:
@@ -94,8 +86,11 @@ class ResearcherClient(BaseClient):
         return key
 
     async def _load_draft(self, source: RequestSource) -> tuple[RequestDraft, dict[str, Schema]]:
-        """Return a draft and its distinct schemas, each under the first dataset that has it."""
         draft = load_request_draft(source)
+        return draft, await self._load_schemas(draft)
+
+    async def _load_schemas(self, draft: RequestDraft) -> dict[str, Schema]:
+        """Return the distinct schemas of draft, each under the first dataset that has it."""
         statuses = await self.call_hub(hub_calls.ListDatasets(list(draft.datasets)))
         schemas = {status.budget.dataset: status.schema for status in statuses}
         distinct_schemas: dict[str, Schema] = {}
@@ -106,7 +101,7 @@ class ResearcherClient(BaseClient):
                 )
             if schemas[dataset] not in distinct_schemas.values():
                 distinct_schemas[dataset] = schemas[dataset]
-        return draft, distinct_schemas
+        return distinct_schemas
 
     def _build_request(self, draft: RequestDraft, schemas: dict[str, Schema]) -> RequestDocument:
         from riverbend.query.compiler import compile_statistic
@@ -162,40 +157,51 @@ class ResearcherClient(BaseClient):
     async def _find_equivalent_request(
         self, draft: RequestDraft, schemas: dict[str, Schema]
     ) -> str | None:
-        """Return the id of the newest request that draft gave with other schemas, if it still runs.
+        """Return the id of the newest request of draft whose release is still the compiled one.
 
-        A document also depends on the order of the columns, and before version 3 on their number.
+        A document also depends on the order of the schema's columns and on the statistic's version.
         """
         from riverbend.query.compiler import compile_statistic
         from riverbend.query.release_equality import has_same_release
 
         summaries = await self.list_requests(author=self.name, search=draft.title[:200])
-        for request_id in (item.id for item in summaries if item.title == draft.title):
-            document = await self.get_request_document(request_id)
+        for summary in (item for item in summaries if item.title == draft.title):
+            document = await self.get_request_document(summary.id)
             statistic = replace(draft.statistic, version=document.draft.statistic.version)
             if encode(document.draft) != encode(replace(draft, statistic=statistic)):
+                continue
+            is_unapprovable = summary.state == "pending" and statistic != draft.statistic
+            if statistic.is_before_version_3 or is_unapprovable:
                 continue
             with contextlib.suppress(InvalidRequestError):
                 plans = (compile_statistic(statistic, schema) for schema in schemas.values())
                 if all(has_same_release(p, document.release, document.columns_read) for p in plans):
-                    return request_id
+                    return summary.id
         return None
 
     async def submit_request(self, source: RequestSource) -> models.Request:
         """Submit a request file or dict. The same content again returns the same request."""
         self._require_role("submit requests", "researcher")
         with locate_sql_errors(source):
-            draft, schemas = await self._load_draft(source)
-            # Earlier releases made other documents of the same file, whose outcomes still stand.
-            for version in (msgspec.UNSET, 2):
-                statistic = replace(draft.statistic, version=version)
-                with contextlib.suppress(InvalidRequestError, NotFoundError):
-                    earlier = self._build_request(replace(draft, statistic=statistic), schemas)
-                    return await self.get_request(documents.compute_request_id(encode(earlier)))
-            with contextlib.suppress(NotFoundError):
-                if request_id := await self._find_equivalent_request(draft, schemas):
-                    return await self.get_request(request_id)
-            document = self._build_request(draft, schemas)
+            return await self._submit_draft(*await self._load_draft(source))
+
+    async def resubmit_request(self, request_id: str) -> models.Request:
+        """Submit a request's content as one's own, under the present SQL rules and schemas.
+
+        As with submit_request, one's own request is returned unchanged if it can still run.
+        """
+        self._require_role("submit requests", "researcher")
+        draft = (await self.get_request(request_id)).document.draft
+        draft = replace(draft, statistic=replace(draft.statistic, version=STATISTIC_VERSION))
+        return await self._submit_draft(draft, await self._load_schemas(draft))
+
+    async def _submit_draft(
+        self, draft: RequestDraft, schemas: dict[str, Schema]
+    ) -> models.Request:
+        with contextlib.suppress(NotFoundError):
+            if request_id := await self._find_equivalent_request(draft, schemas):
+                return await self.get_request(request_id)
+        document = self._build_request(draft, schemas)
         signed = self.credentials.sign("request", encode(document))
         await self.call_hub(hub_calls.SubmitRequest(signed))
         try:
@@ -256,27 +262,6 @@ class ResearcherClient(BaseClient):
         limits.check_run(run)
         return run
 
-    async def _load_version_notices(self, request_id: str) -> list[str]:
-        """Return the notice of a request whose SQL the present rules may compile differently."""
-        draft = (await self._load_request(request_id))[1].request.draft
-        notices = self._version_notices.get(request_id, list_version_notices(draft.statistic))
-        if notices and not draft.statistic.is_version_1 and request_id not in self._version_notices:
-            from riverbend.client.reviews import has_current_plan
-
-            # A paid result is shown, with the notice, even if the schemas are unavailable.
-            with contextlib.suppress(RiverbendError):
-                schemas = [item.schema for item in await self.list_datasets(draft.datasets)]
-                is_current = await asyncio.to_thread(has_current_plan, draft.statistic, schemas)
-                notices = self._version_notices[request_id] = [] if is_current else notices
-        return notices
-
-    async def _log_version_notices(self, request_id: str) -> None:
-        """Warn once per request. Without a handler, logging prints to standard error."""
-        notices = await self._load_version_notices(request_id)
-        if notices and request_id not in self.warned_request_ids:
-            self.warned_request_ids.add(request_id)
-            _logger.warning("request %s: %s", request_id, *notices)
-
     async def _send_run(
         self, run: RunDocument, started_at: float, is_key_new: bool, non_text_names: Sequence[str]
     ) -> hub_calls.RunStatus:
@@ -315,7 +300,6 @@ class ResearcherClient(BaseClient):
                 guess = msgspec.structs.replace(run, parameters=encoded)
                 return await self._send_run(guess, started_at, is_key_new, non_text_names)
         run = await self._complete_run(run, parameters)
-        await self._log_version_notices(run.request_id)
         return await self._send_run(run, started_at, is_key_new, ())
 
     async def submit_run(
@@ -502,7 +486,7 @@ class ResearcherClient(BaseClient):
         document = decode(status.run.payload, RunDocument)
         if document != limits.fill_defaults(document):
             raise PermissionDeniedError(f"the hub changed the datasets or epsilon of run {run_id}")
-        notices = await self._load_version_notices(run.request_id)
+        notices = list_version_notices(limits.request.draft.statistic)
         arguments = signed_request, limits.request, verifier, self._partial_key, self.combiner
         build_result = functools.partial(Result, run, status, *arguments, notices)
         if not any(isinstance(item, Join) for item in walk_relation(limits.request.release.output)):

@@ -3,26 +3,22 @@
 import contextlib
 import functools
 import itertools
-import logging
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from riverbend.aggregator.cutoffs import list_version_notices
 from riverbend.aggregator.description import describe_release
 from riverbend.client.models import Dataset, Request
 from riverbend.model.release import CellTable, ReleaseSpec
 from riverbend.model.schema import Column, Schema
-from riverbend.model.statistic import ParameterDomain, Statistic
+from riverbend.model.statistic import RESUBMIT_ADVICE, STATISTIC_VERSION, ParameterDomain, Statistic
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument
 from riverbend.protocol.encoding import decode, encode
 from riverbend.query.plan import Plan
-from riverbend.query.release_equality import has_same_release
+from riverbend.query.release_equality import compile_approved_plan, has_same_release
 from riverbend.query.render.description import describe_aggregation, list_cutoff_suffixes
-from riverbend.system.errors import InvalidRequestError
-
-_logger = logging.getLogger(__name__)
+from riverbend.system.errors import InvalidRequestError, NeedsRevisionError
 
 
 class Review(NamedTuple):
@@ -30,8 +26,6 @@ class Review(NamedTuple):
 
     summary: list[str]
     warnings: list[str]
-    # Whether the SQL is accepted, with the plan that the newest version of statistics gives it.
-    has_current_plan: bool = True
     columns_read: tuple[str, ...] = ()
 
 
@@ -42,6 +36,11 @@ def review_request(request: Request, datasets: Sequence[Dataset], hospital: str)
         return Review(["Nothing: none of its datasets is in the network any more."], [])
     statistic, document = request.document.draft.statistic, encode(request.document)
     schemas = {item.name: item.schema for item in candidates}
+    reasons = [_find_revision_reason(document, encode(schema)) for schema in schemas.values()]
+    if all(reasons):
+        release = replace(request.document.release, tables=_number_labels(request.document.release))
+        warning = f"Hospitals decline its runs ({reasons[0]}); {RESUBMIT_ADVICE}."
+        return Review(describe_release(release), [warning])
     changed_names = [name for name in schemas if _changes_release(document, encode(schemas[name]))]
     dataset = min(candidates, key=lambda item: (item.name in changed_names, item.owner != hospital))
     review = _review_encoded(encode(statistic), encode(dataset.schema))
@@ -53,7 +52,25 @@ def review_request(request: Request, datasets: Sequence[Dataset], hospital: str)
         "runs exclude that dataset. Submit the file again for a new request."
         for name in changed_names
     )
+    if request.state == "pending" and statistic.version != STATISTIC_VERSION:
+        review.warnings.append(
+            f"It is of an earlier release, and cannot be approved; {RESUBMIT_ADVICE}."
+        )
     return review
+
+
+@functools.lru_cache(maxsize=256)
+def _find_revision_reason(encoded_request: bytes, encoded_schema: bytes) -> str | None:
+    """Return why a hospital with the schema declines the request as needs_revision, if it does."""
+    request = decode(encoded_request, RequestDocument)
+    statistic = request.draft.statistic
+    compile_plan = functools.partial(_compile_encoded, encode(statistic), encoded_schema)
+    try:
+        with contextlib.suppress(InvalidRequestError):
+            compile_approved_plan(statistic, request.release, request.columns_read, compile_plan)
+    except NeedsRevisionError as error:
+        return str(error)
+    return None
 
 
 @functools.lru_cache(maxsize=256)
@@ -136,45 +153,13 @@ def _compile_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Plan:
 
 @functools.lru_cache(maxsize=256)
 def _review_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Review:
-    from riverbend.query.compiler import compile_statistic
-
     statistic, schema = decode(encoded_statistic, Statistic), decode(encoded_schema, Schema)
     try:
         plan = _compile_encoded(encoded_statistic, encoded_schema)
     except InvalidRequestError as error:
         summary = ["Nothing with the present schema, which refuses its SQL."]
-        return Review(summary, [str(error)], has_current_plan=False)
-    try:
-        review = review_plan(plan, schema, statistic.parameters)
-    except RecursionError:
-        # Only a request before version 3 can be this deep, and its results must stay readable.
-        review = Review(["Unknown."], ["Its expressions are nested too deeply to describe."])
-    if statistic.is_before_version_3:
-        is_same = False
-        release_name = f"Riverbend {'0.1' if statistic.is_version_1 else '0.2'}"
-        try:
-            newest_plan = compile_statistic(
-                replace(statistic, version=3), schema, limits_time=False
-            )
-        except InvalidRequestError as error:
-            review.warnings.append(f"Only {release_name} accepted this SQL: {error}")
-        except Exception:
-            # This comparison is advisory, and no defect in it may hide a paid result.
-            _logger.exception("cannot compile a request of %s as version 3", release_name)
-            review.warnings.extend(list_version_notices(statistic))
-        else:
-            is_same = has_same_release(newest_plan, plan.release, plan.columns_read)
-            is_same &= newest_plan.aggregations == plan.aggregations
-            if statistic.is_version_1 or not is_same:
-                review.warnings.extend(list_version_notices(statistic))
-        return review._replace(has_current_plan=is_same and not statistic.is_version_1)
-    return review
-
-
-def has_current_plan(statistic: Statistic, schemas: Sequence[Schema]) -> bool:
-    """Return whether there are schemas, and version 3 has statistic's plan for each of them."""
-    reviews = [_review_encoded(encode(statistic), encode(schema)) for schema in schemas]
-    return bool(reviews) and all(review.has_current_plan for review in reviews)
+        return Review(summary, [str(error)])
+    return review_plan(plan, schema, statistic.parameters)
 
 
 def review_plan(
@@ -197,14 +182,18 @@ def review_plan(
 def label_tables(request: RequestDocument, schema: Schema | None) -> Sequence[CellTable]:
     """Return the released tables with derived labels, or numbered ones if schema does not fit."""
     from riverbend.query.compiler import compile_statistic
-    from riverbend.query.release_equality import has_same_release
 
     if schema:
         with contextlib.suppress(InvalidRequestError):
             plan = compile_statistic(request.draft.statistic, schema)
             if has_same_release(plan, request.release, request.columns_read):
                 return _derive_labels(plan, schema)[0].tables
-    return [
+    return _number_labels(request.release)
+
+
+def _number_labels(release: ReleaseSpec) -> tuple[CellTable, ...]:
+    """Return the tables of release with numbers in place of its author's names."""
+    return tuple(
         replace(
             table,
             keys=tuple(replace(key, name=f"key {n}") for n, key in enumerate(table.keys, 1)),
@@ -212,8 +201,8 @@ def label_tables(request: RequestDocument, schema: Schema | None) -> Sequence[Ce
                 replace(item, label=f"value {n}") for n, item in enumerate(table.components, 1)
             ),
         )
-        for table in request.release.tables
-    ]
+        for table in release.tables
+    )
 
 
 def _derive_labels(plan: Plan, schema: Schema) -> tuple[ReleaseSpec, Sequence[list[str]]]:

@@ -94,6 +94,7 @@ class Client:
     check_request = _wrap_method(AsyncClient.check_request)
     dry_run = _wrap_method(AsyncClient.dry_run)
     submit_request = _wrap_method(AsyncClient.submit_request)
+    resubmit_request = _wrap_method(AsyncClient.resubmit_request)
     withdraw_request = _wrap_method(AsyncClient.withdraw_request)
     submit_run = _wrap_method(AsyncClient.submit_run)
     find_earlier_run = _wrap_method(AsyncClient.find_earlier_run)

@@ -1,7 +1,6 @@
 """Compiles a statistic's SQL to a checked plan."""
 
 import functools
-import sys
 from collections.abc import Iterable, Sequence
 
 from msgspec import UNSET
@@ -68,12 +67,12 @@ from riverbend.query.syntax.parsing import parse_sql
 def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = True) -> Plan:
     """Return the plan of `statistic`, or raise InvalidRequestError that says what to rewrite.
 
-    The plan depends on the arguments only, never on data. Without `limits_time`, it is only for
-    comparison with the plan of an earlier version, which has no such row limits.
+    The plan depends on neither the data nor statistic.version: there is one set of SQL rules.
+    Without `limits_time`, it lacks the row limits that shorten its padding.
     """
     validate_statistic(statistic)
-    sys.setrecursionlimit(max(sys.getrecursionlimit(), limits.RECURSION_LIMIT))
-    root = normalize_query(parse_sql(statistic.sql), statistic.is_before_version_3)
+    limits.raise_recursion_limit()
+    root = normalize_query(parse_sql(statistic.sql))
     check_table_names(root, schema)
     binders = Binders(bind_expression, bind_query, bind_subquery)
     table_names = {table.name.lower() for table in root.find_all(exp.Table)}
@@ -88,32 +87,24 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         )
     compilation.declarations.check_usage(root)
     _check_size(compilation, query.relation)
-    flow = NoiseFlow(
-        query.relation,
-        compilation.noised_names,
-        separates_branches=not statistic.is_before_version_3,
-    )
+    flow = NoiseFlow(query.relation, compilation.noised_names, separates_branches=True)
     parts = [*(item.expression for item in query.fields), *list_expressions(query.order_by)]
-    if not statistic.is_before_version_3:
-        windows = (node for node in walk_relation(query.relation) if isinstance(node, Window))
-        parts += list_expressions(tuple((node.partition_by, node.order_by) for node in windows))
+    windows = (node for node in walk_relation(query.relation) if isinstance(node, Window))
+    parts += list_expressions(tuple((node.partition_by, node.order_by) for node in windows))
     for part in parts:
         flow.trace_expressions([part])
     aggregations = []
     for index, (select, aggregation) in enumerate(compilation.aggregations.values()):
-        if not statistic.is_version_1:
-            aggregation = merge_samples(aggregation, index, flow.combinations)
-        if not statistic.is_before_version_3:
-            with locate_refusals(select):
-                compilation.checks.overflow.check_operator_casts(aggregation.input)
+        aggregation = merge_samples(aggregation, index, flow.combinations)
+        with locate_refusals(select):
+            compilation.checks.overflow.check_operator_casts(aggregation.input)
         if compilation.exact_forms:
             aggregation = _apply_exact_forms(aggregation, compilation)
         aggregations.append(aggregation)
-    if not statistic.is_before_version_3:
-        parts += list_expressions(tuple(walk_relation(query.relation)))
-        with locate_refusals(root):
-            quotients = flow.list_quotients(parts)
-            aggregations = share_ratio_samples(aggregations, quotients, compilation.inference)
+    parts += list_expressions(tuple(walk_relation(query.relation)))
+    with locate_refusals(root):
+        quotients = flow.list_quotients(parts)
+        aggregations = share_ratio_samples(aggregations, quotients, compilation.inference)
     for index, (select, _) in enumerate(compilation.aggregations.values()):
         with locate_refusals(select):
             aggregations[index] = _finish_aggregation(aggregations[index], compilation)
@@ -123,17 +114,16 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         KernelMemory, tuple(aggregations), cardinalities, texts, compilation.inference
     )
     memory = measure_memory()
-    # The executor can change the release, which an earlier request has to keep.
-    duckdb_reason = memory.find_duckdb_reason(counts_tables=not statistic.is_before_version_3)
+    duckdb_reason = memory.find_duckdb_reason()
     costs = CostAnalysis(cardinalities, compilation.inference)
     cost_class = costs.find_cost_class(aggregations, uses_duckdb=duckdb_reason is not None)
-    arguments = cost_class, duckdb_reason is not None, statistic.is_version_1
+    arguments = cost_class, duckdb_reason is not None
     aggregations = [add_row_limits(item, cardinalities, texts, *arguments) for item in aggregations]
     aggregations = list(map(project_shared_expressions, aggregations))
     estimate_seconds = functools.partial(
         estimate_patient_seconds, cardinalities, compilation.inference, texts, schema, *arguments
     )
-    if limits_time and not statistic.is_before_version_3:
+    if limits_time:
         aggregations = list(add_time_limits(aggregations, estimate_seconds))
     patient_bytes, row_count = memory.patient_bytes, find_max_stored_rows(aggregations)
     if row_count < limits.MAX_PATIENT_ROW_COUNT:
@@ -142,7 +132,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     release = _build_release(query, aggregations, compilation)
     return Plan(
         tuple(aggregations),
-        release if statistic.is_before_version_3 else renumber_columns(release),
+        renumber_columns(release),
         columns_read,
         cost_class,
         estimate_seconds(aggregations),
@@ -184,7 +174,6 @@ def _check_size(compilation: Compilation, output: Relation) -> None:
 
 
 def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> Aggregation:
-    is_before_version_3 = compilation.declarations.is_before_version_3
     relation = aggregation.input
     # Turning a left join into an inner or anti join exposes more constants to a second pass.
     for _ in range(2):
@@ -195,14 +184,9 @@ def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> A
     relation = rewrite_patient_joins(optimizer.prune_columns(relation, names), compilation)
     compilation.cardinalities.check_patient_work(relation)
     aggregation = replace(aggregation, input=relation)
-    if not is_before_version_3:
-        check_plan_depth(aggregation)
-    # A request of version 1 keeps its joins, since they decide which patients it leaves out.
-    if not compilation.declarations.is_version_1:
-        rewriter = PairRewriter(
-            compilation.cardinalities, compilation.inference, is_before_version_3
-        )
-        aggregation = rewriter.rewrite_aggregation(aggregation)
+    check_plan_depth(aggregation)
+    rewriter = PairRewriter(compilation.cardinalities, compilation.inference)
+    aggregation = rewriter.rewrite_aggregation(aggregation)
     return aggregation
 
 
@@ -229,13 +213,10 @@ def _build_release(
     relation = optimizer.prune_columns(relation, names)
     cell_counts = [item.table.cell_count for item in aggregations]
     compilation.cardinalities.check_output_work(relation, cell_counts)
-    if not compilation.declarations.is_before_version_3:
-        compilation.cardinalities.check_output_subqueries(relation)
-    is_version_1 = compilation.declarations.is_version_1
-    flow = NoiseFlow(relation, compilation.noised_names, traces_filters=not is_version_1)
+    compilation.cardinalities.check_output_subqueries(relation)
+    flow = NoiseFlow(relation, compilation.noised_names, traces_filters=True)
     selection, column_measures = SelectionAnalysis(flow), {}
-    if not is_version_1:
-        selection.check_relation(relation)
+    selection.check_relation(relation)
     columns: dict[str, OutputColumn] = {}
     for item in fields:
         assert isinstance(item.expression, Column)
@@ -293,6 +274,6 @@ def _list_row_count_indexes(output: Relation, compilation: Compilation) -> tuple
     consumers = (node for node in walk_relation(output) if isinstance(node, Group | Join | Window))
     tables = [aggregation.table for _, aggregation in compilation.aggregations.values()]
     has_keys = any(tables[scan.table_index].keys for scan in list_scans(*consumers))
-    if compilation.declarations.is_before_version_3 or not has_keys:
+    if not has_keys:
         return ()
     return tuple(compilation.row_count_indexes.values())

@@ -1,12 +1,13 @@
 """The limits of the SQL dialect, as docs/sql.md lists them. The request's are in protocol/."""
 
+import sys
+
 MAX_TOKENS = 20_000
 # Parentheses, brackets and CASE expressions inside each other.
 MAX_NESTING = 32
 # The depth of the syntax tree or of an expression; a chain of AND or of OR counts once.
 MAX_DEPTH = 128
 # The longest chain of expressions and operators over patients' rows, through all CTEs.
-# Like MAX_REGEXP_SIZE, it applies from version 3, since earlier requests were approved without it.
 MAX_PLAN_DEPTH = 600
 # Enough for any SQL within the limits, so that acceptance does not depend on the caller's depth.
 RECURSION_LIMIT = 10_000
@@ -15,10 +16,6 @@ MAX_PARSER_STEPS = 40_000
 # These two count after every reference to a CTE or an alias has been expanded.
 MAX_SOURCES = 400
 MAX_EXPRESSION_NODES = 50_000
-# 0.2 inlined projections above a join without a limit, and approved releases depend on that. It
-# took about a minute to compile an expression of this size.
-MAX_INLINED_NODES_BEFORE_VERSION_3 = 2_000_000
-# A covariance of doubles takes up to 5.2 times the steps of version 2, whose limit was 300,000.
 MAX_INFERENCE_STEPS = 1_600_000
 MAX_OPERATORS = 600
 MAX_CONSTANT_ROWS = 2_000
@@ -44,9 +41,14 @@ MAX_SCRATCH_BYTES = 2**29
 # The most rows of one patient that an import accepts.
 MAX_PATIENT_ROW_COUNT = 100_000
 MAX_OUTPUT_ROWS = 250_000
-# Two aggregations of the most cells. It applies from version 3.
+# Two aggregations of the most cells.
 MAX_OUTPUT_SUBQUERY_PAIRS = 100_000_000
 # Regular expressions and formats, counting each value of a parameter.
 MAX_PATTERNS = 500
 # The bytes of one regular expression, with its counted repetitions expanded.
 MAX_REGEXP_SIZE = 20_000
+
+
+def raise_recursion_limit() -> None:
+    """Let this process compile, describe and execute any plan within the limits."""
+    sys.setrecursionlimit(max(sys.getrecursionlimit(), RECURSION_LIMIT))

@@ -1,6 +1,6 @@
 """Compares a plan with an approved release, whatever the columns that neither of them reads."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import msgspec
@@ -8,14 +8,41 @@ import msgspec
 from riverbend.model.expressions import Column
 from riverbend.model.relations import list_scans
 from riverbend.model.release import CellTable, ReleaseSpec
+from riverbend.model.statistic import STATISTIC_VERSION, Statistic
 from riverbend.query.plan import Plan
 from riverbend.query.rewriting import Part
+from riverbend.system.errors import InvalidRequestError, NeedsRevisionError
 
 
 def has_same_release(plan: Plan, release: ReleaseSpec, columns_read: Iterable[str]) -> bool:
     """Return whether `plan` reads `columns_read`, in any order, and releases `release`."""
     has_same_columns = _reads_columns(plan, set(columns_read))
     return has_same_columns and renumber_columns(plan.release) == renumber_columns(release)
+
+
+def compile_approved_plan(
+    statistic: Statistic,
+    release: ReleaseSpec,
+    columns_read: Iterable[str],
+    compile_plan: Callable[[], Plan],
+) -> Plan:
+    """Return compile_plan(), which compiles `statistic`, if a request with `release` may run it.
+
+    Otherwise raise InvalidRequestError or, for an earlier statistic.version, NeedsRevisionError.
+    """
+    try:
+        if statistic.is_before_version_3:
+            raise InvalidRequestError("requests of Riverbend 0.1 and 0.2 no longer run")
+        plan = compile_plan()
+        if not has_same_release(plan, release, columns_read):
+            raise InvalidRequestError(
+                "the request's release does not follow from its SQL and schema"
+            )
+    except InvalidRequestError as error:
+        if statistic.version == STATISTIC_VERSION:
+            raise
+        raise NeedsRevisionError(str(error)) from None
+    return plan
 
 
 def _reads_columns(plan: Plan, columns_read: set[str]) -> bool:

@@ -14,11 +14,10 @@ from riverbend.owner.compute import tasks
 from riverbend.protocol.encoding import decode
 from riverbend.query.plan import Plan, walk_plan
 from riverbend.query.plan_files import load_plan
-from riverbend.query.release_equality import has_same_release
+from riverbend.query.release_equality import compile_approved_plan
 from riverbend.query.render.evaluation import get_memory_database
 from riverbend.storage.snapshot import Snapshot
 from riverbend.system.caches import LruCache
-from riverbend.system.errors import InvalidRequestError
 
 _MAX_PLAN_COUNT = 512
 # Bounds the size of a batch's reply, and the time that its noise takes.
@@ -39,10 +38,8 @@ class PlannedStatistic(NamedTuple):
 def compile_code(encoded_code: bytes, schema: Schema, directory: Path) -> tuple[tasks.Code, Plan]:
     """Check the SQL here, and require the release that the data owners were shown."""
     code = decode(encoded_code, tasks.Code)
-    plan = load_plan(code.statistic, schema, directory, ENGINE_VERSION)
-    if not has_same_release(plan, code.release, code.columns_read):
-        raise InvalidRequestError("the request's release does not follow from its SQL and schema")
-    return code, plan
+    load = functools.partial(load_plan, code.statistic, schema, directory, ENGINE_VERSION)
+    return code, compile_approved_plan(code.statistic, code.release, code.columns_read, load)
 
 
 class PlanCache:

@@ -9,6 +9,7 @@ import os
 import signal
 import socket
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -18,7 +19,6 @@ from numpy.typing import NDArray
 
 from riverbend.engine.recovery import execute_with_recovery
 from riverbend.engine.scalars.binder import Parameters
-from riverbend.engine.stack import raise_stack_limits
 from riverbend.engine.version import ENGINE_VERSION
 from riverbend.model.request_file import validate_draft
 from riverbend.model.statistic import decode_parameters
@@ -34,11 +34,17 @@ from riverbend.privacy.omissions import noise_omitted_count
 from riverbend.protocol.documents import RunDocument, extract_signed_part
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import seal_values
+from riverbend.query.limits import raise_recursion_limit
 from riverbend.storage.checksums import get_checksum_path
 from riverbend.storage.format import SnapshotError
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import lower_priority, read_core_wait_seconds
-from riverbend.system.errors import PermissionDeniedError, RiverbendError, UnavailableError
+from riverbend.system.errors import (
+    NeedsRevisionError,
+    PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
+)
 from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Credentials, Identity
 from riverbend.transport.rpc import Connection
@@ -167,7 +173,8 @@ class _Worker:
         if isinstance(task, tasks.VerifyIntegration):
             request = verify_integration(self._credentials.verifier, task.entry)
             validate_draft(request.draft)
-            with limit_compilation(task.max_compilation_seconds):
+            # Planning repeats this check, and declines each run with the reason needs_revision.
+            with suppress(NeedsRevisionError), limit_compilation(task.max_compilation_seconds):
                 compile_code(encode(tasks.extract_code(request)), task.schema, plan_directory)
             return None
         try:
@@ -237,12 +244,7 @@ class _Worker:
                 task.noise_secret, plans.snapshot.row_digest, engine_version, run.payload
             )
             noised_values = add_noise(release, values[:-1], run.document.epsilon, key)
-            omitted_count = None
-            # An earlier request releases only what was approved.
-            if not statistic.code.statistic.is_before_version_3:
-                omitted_count = noise_omitted_count(
-                    release, int(values[-1]), run.document.epsilon, key
-                )
+            omitted_count = noise_omitted_count(release, int(values[-1]), run.document.epsilon, key)
             candidates.append(
                 self._seal_candidate(run, noised_values, omitted_count, salt, engine_version)
             )
@@ -262,7 +264,7 @@ class _Worker:
         self,
         run: _CheckedRun,
         noised_values: list[int],
-        omitted_count: int | None,
+        omitted_count: int,
         salt: bytes,
         engine_version: bytes,
     ) -> Candidate:
@@ -281,5 +283,5 @@ class _Worker:
 
 if __name__ == "__main__":
     lower_priority()
-    raise_stack_limits()
+    raise_recursion_limit()
     run_template(_Worker)

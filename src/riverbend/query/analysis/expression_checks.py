@@ -23,10 +23,10 @@ class _Measurement(NamedTuple):
 class ExpressionChecks:
     """Applies the limits on the size of expressions, on text lengths and on patterns."""
 
-    def __init__(self, inference: DomainInference, is_before_version_3: bool) -> None:
+    def __init__(self, inference: DomainInference) -> None:
         self.text_lengths = TextLengthCheck(inference)
-        self.overflow = OverflowCheck(inference, is_before_version_3)
-        self._patterns = PatternCheck(inference, limits_size=not is_before_version_3)
+        self.overflow = OverflowCheck(inference)
+        self._patterns = PatternCheck(inference)
         self._measurements: dict[int, _Measurement] = {}
         self._used_node_count = 0
 

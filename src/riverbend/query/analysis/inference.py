@@ -71,9 +71,7 @@ class _RowFacts:
 class DomainInference:
     """Infers domains from those of the scanned columns and of the parameters."""
 
-    def __init__(
-        self, parameter_domains: Mapping[str, Domain], is_before_version_3: bool = False
-    ) -> None:
+    def __init__(self, parameter_domains: Mapping[str, Domain]) -> None:
         # The binder adds an entry for each column of a Scan that it creates.
         self.scan_domains: dict[str, Domain] = {}
         # Ranges that the arithmetic of an expression hides, such as that of a sum over a count.
@@ -81,7 +79,6 @@ class DomainInference:
         # Domains that need no inference, since the binder built the expression to have them.
         self.known_domains: dict[Expression, Domain] = {}
         self._parameter_domains = parameter_domains
-        self._is_before_version_3 = is_before_version_3
         self._facts: dict[int, tuple[Relation, _RowFacts]] = {}
         self._list_nodes = functools.cache(lambda root: dict.fromkeys(list_distinct_nodes(root)))
         self._step_count = 0
@@ -143,7 +140,7 @@ class DomainInference:
                 rows = self._get_facts(relation.input)
                 for key in relation.keys:
                     added[key.output.name] = defer(self._infer, key.expression, rows)
-                may_be_empty = not (relation.keys or self._is_before_version_3)
+                may_be_empty = not relation.keys
                 for item in relation.aggregates:
                     added[item.output.name] = defer(self._infer_aggregate, item, rows, may_be_empty)
         return _RowFacts({**facts.sources, **added}, facts.conditions)
@@ -252,7 +249,7 @@ class DomainInference:
 
     def _derive_domain(self, expression: Operation | Call, domains: Sequence[Domain]) -> Domain:
         domain = derive_range(expression, domains)
-        may_fail = not self._is_before_version_3 and may_leave_type_range(expression, domains)
+        may_fail = may_leave_type_range(expression, domains)
         return domain.allow_null() if may_fail else domain
 
     def _enumerate(

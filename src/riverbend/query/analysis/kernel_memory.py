@@ -74,9 +74,9 @@ class KernelMemory:
         # The lookup tables with several entries for each text that only she has.
         self.table_bytes = sum(map(self._measure_tables, aggregations))
 
-    def find_duckdb_reason(self, counts_tables: bool) -> str | None:
+    def find_duckdb_reason(self) -> str | None:
         """Return why DuckDB executes the plan, or None if the kernels do."""
-        byte_count = self.patient_bytes + self.table_bytes * counts_tables
+        byte_count = self.patient_bytes + self.table_bytes
         if byte_count <= limits.MAX_PATIENT_BYTES:
             return None
         return (

@@ -47,21 +47,19 @@ _COUNTING_FUNCTIONS = ("count", "count_distinct", "row_number", "rank", "dense_r
 class OverflowCheck:
     """Tracks the largest magnitude of each representation.
 
-    An unknown one is infinite, and counts as 1 before version 3.
+    An unknown one is infinite.
     Domain inference evaluates expressions, so it runs only where this estimate is too large.
     """
 
-    def __init__(self, inference: DomainInference, is_before_version_3: bool) -> None:
+    def __init__(self, inference: DomainInference) -> None:
         self._inference = inference
-        self._is_before_version_3 = is_before_version_3
         self._checked_nodes: set[Expression] = set()
         self._relations: dict[int, Relation] = {}
         self._magnitudes: dict[Expression, float] = {}
 
     def check_expression(self, expression: Expression, relation: Relation) -> None:
         """Check the outermost operation of `expression`, and the implicit casts of its operands."""
-        if not self._is_before_version_3:
-            self._infer_magnitude(expression, relation)
+        self._infer_magnitude(expression, relation)
         if not isinstance(expression, Operation):
             return
         self._define_columns(relation)
@@ -69,8 +67,7 @@ class OverflowCheck:
             high = self._inference.infer_domain(expression, relation).high
             if math.isfinite(high):
                 self._magnitudes[expression] = abs(high)
-        if not self._is_before_version_3:
-            self._check_casts(expression.arguments, relation)
+        self._check_casts(expression.arguments, relation)
         casts = [
             item
             for item in expression.arguments
@@ -95,8 +92,7 @@ class OverflowCheck:
 
     def assume_magnitude(self, expression: Expression, magnitude: float) -> None:
         """Record a bound that the arithmetic of `expression` hides."""
-        if not self._is_before_version_3:
-            self._magnitudes[expression] = magnitude
+        self._magnitudes[expression] = magnitude
 
     def declare_magnitude(self, cast: Expression, relation: Relation, magnitude: int) -> None:
         """Give a `cast` without a range that of the type that it names, past which DuckDB fails."""
@@ -187,18 +183,16 @@ class OverflowCheck:
                     magnitude = _get_magnitude(self._inference.infer_domain(expression, None))
                 case Column(name=name):
                     return _get_magnitude(self._inference.scan_domains.get(name, Domain()))
-                case Call(function=function) if not self._is_before_version_3:
+                case Call(function=function):
                     magnitude = _CALL_MAGNITUDES.get(function, 1)
                     if function.startswith("text_to_") and expression.type.kind in NUMERIC_KINDS:
                         magnitude = math.inf
                     if function == "remainder":
                         magnitude = min(map(self._estimate_magnitude, expression.arguments))
-                case Operation("divide", (dividend, Operation("cast", (divisor,)))) if (
-                    not self._is_before_version_3
-                ):
+                case Operation("divide", (dividend, Operation("cast", (divisor,)))):
                     # The least divisor other than 0 is one unit of its last decimal place.
                     magnitude = self._estimate_magnitude(dividend) * 10**divisor.type.scale
-                case Operation() if _has_pole(expression) and not self._is_before_version_3:
+                case Operation() if _has_pole(expression):
                     magnitude = math.inf
                 case Operation() if expression.type.kind not in ("boolean", "text"):
                     operands = list(map(self._estimate_magnitude, expression.arguments))

@@ -80,8 +80,6 @@ _MAX_CACHED_ROW_COUNT = 2**17
 _KERNEL_CALL_TIME, _DUCKDB_CALL_TIME = 500, 2_000_000
 # Per character of a text, and for a regular expression also per element of the pattern.
 _CHARACTER_TIME = 10
-# To compile a regular expression, per byte with its repetitions expanded.
-_REGEXP_BYTE_TIME = 1000
 # The characters of a stored code.
 _CODE_LENGTH = 8
 # These may compare each character of their first text with each of their second, in this time.
@@ -112,7 +110,6 @@ def estimate_patient_seconds(
     schema: Schema,
     cost_class: CostClass,
     uses_duckdb: bool,
-    is_version_1: bool,
     aggregations: Sequence[Aggregation],
 ) -> float:
     """Return the time of the plan's cost class, or of its operators if they take longer."""
@@ -122,9 +119,6 @@ def estimate_patient_seconds(
         return sum(_PatientTime(item, *arguments).estimate_seconds() for item in aggregations)
 
     has_pairs = cost_class.endswith("_pairs")
-    if has_pairs and is_version_1:
-        # Its subqueries have no limit, and 100,000 by 100,000 pairs would be padded for hours.
-        return max(estimate_seconds(_ROW_COUNT), _CLASS_SECONDS[cost_class])
     share = limits.MAX_ENUMERATED_PAIRS / _ROW_COUNT**2 if has_pairs else 1
     seconds = _DUCKDB_READ_SECONDS if uses_duckdb else _READ_SECONDS
     seconds += estimate_seconds(MAX_PATIENT_ROW_COUNT)
@@ -175,7 +169,6 @@ class _PatientTime:
         time = self._estimate_expression_time(self._aggregation, self._count_rows(relation))
         # Each lookup table has an entry for a code that only she has.
         time += sum(map(self._estimate_text_time, self._lengths))
-        time += sum(map(self._estimate_compilation_time, self._lengths))
         return (time + sum(map(self._estimate_operator_time, walk_relation(relation)))) / 1e9
 
     def _measure_text(self, node: Expression) -> int:
@@ -203,13 +196,6 @@ class _PatientTime:
 
     def _measure_pattern(self, argument: Expression) -> int:
         return max(measure_regexp(str(item)) for item in self._list_values(argument))
-
-    def _estimate_compilation_time(self, node: Expression) -> int:
-        """Return the time to compile a pattern that only a request before version 3 may have."""
-        if not (isinstance(node, Call) and node.function.startswith("regexp")):
-            return 0
-        size = self._measure_pattern(node.arguments[1])
-        return size * _REGEXP_BYTE_TIME * (size > limits.MAX_REGEXP_SIZE)
 
     def _estimate_repeated_compilation_time(self, node: Expression) -> int:
         """Without a lookup table, the kernels compile a pattern for each block that has a row."""

@@ -95,9 +95,8 @@ def add_row_limits(
     texts: TextLengthCheck,
     cost_class: CostClass,
     uses_duckdb: bool,
-    is_version_1: bool,
 ) -> Aggregation:
-    """Return `aggregation` with its row limits. Version 1 limits the stored rows instead."""
+    """Return `aggregation` with its row limits."""
 
     def estimate_bytes(row_counts: RowCounts) -> int:
         return MemoryAnalysis(aggregation, row_counts, texts).compute_patient_bytes()
@@ -105,26 +104,25 @@ def add_row_limits(
     root, patient_bytes = aggregation.input, estimate_bytes(cardinalities)
     aggregation = replace(aggregation, byte_coefficients=list_coefficients(patient_bytes))
     max_row_product = cardinalities.compute_max_stored_rows(root, patient_bytes)
-    limits_pairs = cost_class.endswith("_pairs") and not is_version_1
+    limits_pairs = cost_class.endswith("_pairs")
     if max_row_product >= limits.MAX_PATIENT_ROW_COUNT and not limits_pairs:
         return aggregation
     nodes = list(walk_relation(root))
     factors: list[tuple[Relation, ...]] = [(node,) for node in nodes if isinstance(node, Scan)]
-    if not is_version_1:
-        join_limits = _find_join_limits(
-            functools.partial(_LimitedRowCounts, root, cardinalities, uses_duckdb),
-            estimate_bytes,
-            min(max_row_product, limits.MAX_PATIENT_ROW_COUNT),
-            limits.MAX_ENUMERATED_PAIRS if limits_pairs else limits.MAX_PATIENT_RELATION_ROWS,
-        )
-        max_row_product, factors = join_limits or (max_row_product, factors)
+    join_limits = _find_join_limits(
+        functools.partial(_LimitedRowCounts, root, cardinalities, uses_duckdb),
+        estimate_bytes,
+        min(max_row_product, limits.MAX_PATIENT_ROW_COUNT),
+        limits.MAX_ENUMERATED_PAIRS if limits_pairs else limits.MAX_PATIENT_RELATION_ROWS,
+    )
+    max_row_product, factors = join_limits or (max_row_product, factors)
     bounds = [math.prod(map(cardinalities.count_rows, inputs)) for inputs in factors]
     indexes = {id(node): index for index, node in enumerate(nodes)}
     return replace(
         aggregation,
         row_limits=tuple(tuple(indexes[id(node)] for node in inputs) for inputs in factors),
         max_row_product=max_row_product,
-        counts_left_out=bool(factors) and not is_version_1,
+        counts_left_out=bool(factors),
         max_unchecked_rows=bisect.bisect_right(
             range(1, limits.MAX_PATIENT_ROW_COUNT + 1),
             max_row_product,

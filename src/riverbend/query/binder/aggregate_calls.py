@@ -91,7 +91,7 @@ def _is_windowed(node: exp.Expr) -> bool:
 def make_sort_key(block: QueryBlock, node: exp.Expr, expression: Expression) -> SortKey:
     """Return the sort key for `expression`, with the direction of the ORDER BY term `node`."""
     is_descending = bool(node.args.get("desc"))
-    if len(get_row_items(node.this)) > 1 and not block.is_before_version_3:
+    if len(get_row_items(node.this)) > 1:
         # Within a row value, NULL is the greatest.
         return SortKey(expression, is_descending, nulls_first=is_descending)
     return SortKey(expression, is_descending, bool(node.args.get("nulls_first")))
@@ -129,7 +129,7 @@ def bind_call(block: QueryBlock, node: exp.Expr) -> AggregateCall:
         if len(terms) != 1 or terms[0].args.get("desc"):
             raise RefusalError("write WITHIN GROUP (ORDER BY value), in ascending order")
         nodes.insert(0, terms[0].this)
-        if name == "mode" and not block.is_before_version_3:
+        if name == "mode":
             order = modifiers[exp.WithinGroup].expression
     if order and name.startswith(("quantile", "median")):
         raise RefusalError("remove ORDER BY; for descending order, subtract the level from 1")
@@ -146,7 +146,7 @@ def bind_call(block: QueryBlock, node: exp.Expr) -> AggregateCall:
         condition = build.make_condition(block.bind_final(modifiers[exp.Filter].expression.this))
     arguments = tuple(map(block.bind_final, items))
     names = get_column_names(*arguments, condition)
-    if names and names <= block.links.outer_names and not block.is_before_version_3:
+    if names and names <= block.links.outer_names:
         raise RefusalError(
             "it reads only columns of the outer query, so it would aggregate that query's rows; "
             "read a column of the subquery's own table, or move the aggregate out of the subquery"

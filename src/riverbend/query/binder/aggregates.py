@@ -137,7 +137,7 @@ class AggregateLowering:
         """Lower an aggregate that returns the value of one row."""
         name, condition, order_by = call.name, call.condition, call.order_by
         if name in ("first", "last", "any_value"):
-            order_by = order_by or self._block.input_order
+            order_by = order_by or self._block.order_by
         value, *ranks = call.arguments
         tested = ranks if len(ranks) == 1 else []
         if call.ignores_nulls or name in ("any_value", "mode", "arg_min", "arg_max"):
@@ -165,8 +165,6 @@ class AggregateLowering:
         if value.type != DOUBLE or self._block.level != "patient":
             return self.add_aggregate("sum", value, condition=condition)
         compilation = self._block.compilation
-        if compilation.declarations.is_version_1:
-            return self._add_fixed_point_sum(value, condition, _MIN_SUM_SCALE)
         domain = compilation.inference.infer_domain(value, self._block.relation, condition)
         magnitude = max(-domain.low, domain.high)
         if (scale := _choose_scale(magnitude)) >= _MIN_SUM_SCALE:
@@ -178,7 +176,7 @@ class AggregateLowering:
 
     def _count_max_rows(self, covers_pairs: bool = False) -> int:
         """Return the most terms of one sum that the compiler provides for."""
-        if self._block.is_before_version_3 or (self._has_pairs() and not covers_pairs):
+        if self._has_pairs() and not covers_pairs:
             return CHECKED_ROW_COUNT
         bound = self._block.compilation.cardinalities.count_rows(self._block.relation)
         return min(evaluate_bound(bound, MAX_PATIENT_ROW_COUNT), MAX_PATIENT_RELATION_ROWS)
@@ -186,7 +184,7 @@ class AggregateLowering:
     def _add_wide_sum(self, value: Expression, condition: Expression | None) -> Expression | None:
         """Return the sum of an exact `value` as a double, if many rows can overflow 64 bits."""
         block, overflow = self._block, self._block.compilation.checks.overflow
-        if block.level != "patient" or block.is_before_version_3:
+        if block.level != "patient":
             return None
         if not overflow.may_sum_overflow(value, block.relation, self._count_max_rows()):
             return None
@@ -238,7 +236,7 @@ class AggregateLowering:
                 name, build.make_cast(value, DOUBLE), condition=condition, fraction=call.fraction
             )
             if value.type.kind == "decimal":
-                if self._block.level == "patient" and not self._block.is_before_version_3:
+                if self._block.level == "patient":
                     return self._truncate_quantile(quantile, call, value)
                 places = value.type.scale + _INTERPOLATED_PLACES
                 self._record_exact_form(quantile, build.make_rounded_double(quantile, places))
@@ -284,7 +282,7 @@ class AggregateLowering:
             if wide_total:
                 wide_mean = build.make_divide(wide_total, count)
                 exact_form = build.make_variadic("coalesce", exact_form, wide_mean)
-            if self._block.level == "patient" and not self._block.is_before_version_3:
+            if self._block.level == "patient":
                 # The factor tells it from a written sum(x) / count(x), which has no exact form.
                 mean = build.make_multiply(mean, build.make_constant(1.0))
             self._record_exact_form(mean, exact_form)
@@ -298,9 +296,9 @@ class AggregateLowering:
         )
 
     def _rounds_terms(self, value: Expression) -> bool:
-        """Return whether a sum of `value` has rounding errors that version 3 compensates."""
+        """Return whether a sum of `value` has rounding errors to compensate."""
         block = self._block
-        return value.type == DOUBLE and block.level == "patient" and not block.is_before_version_3
+        return value.type == DOUBLE and block.level == "patient"
 
     def _truncate_quantile(
         self, quantile: Expression, call: AggregateCall, value: Expression
@@ -325,8 +323,7 @@ class AggregateLowering:
 
     def _record_exact_form(self, result: Expression, exact_form: Expression) -> None:
         """Make the executors compute `result` as `exact_form`, which changes no release."""
-        if not self._block.compilation.declarations.is_version_1:
-            self._block.compilation.exact_forms[result] = exact_form
+        self._block.compilation.exact_forms[result] = exact_form
 
     def _clamp_mean(
         self, mean: Expression, value: Expression, condition: Expression | None
@@ -364,7 +361,7 @@ class AggregateLowering:
     def _shift_exact_value(self, value: Expression, condition: Expression | None) -> Expression:
         """Subtract its group's minimum from an integer or a decimal whose square would round."""
         block, overflow = self._block, self._block.compilation.checks.overflow
-        if block.level != "patient" or block.is_before_version_3 or self._keys is None:
+        if block.level != "patient" or self._keys is None:
             return value
         magnitude = overflow.find_magnitude(value, block.relation)
         if self._has_pairs() or not _MIN_SHIFTED_MAGNITUDE < magnitude < build.MAX_INTEGER / 2:
@@ -468,8 +465,6 @@ class AggregateLowering:
         condition: Expression | None,
     ) -> Expression:
         """Return `replacement` if `value` is constant, or else `result`."""
-        if self._block.compilation.declarations.is_version_1:
-            return result
         low, high = (self.add_aggregate(end, value, condition=condition) for end in ("min", "max"))
         return build.make_case(build.make_comparison("equal", low, high), replacement, result)
 

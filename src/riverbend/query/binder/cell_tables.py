@@ -100,7 +100,6 @@ class CellTableBuilder:
         self.key_columns: list[Column] = []
         self._block = block
         self._compilation = block.compilation
-        self._is_version_1 = block.compilation.declarations.is_version_1
         self._key_expressions = [key.expression for key in group_keys]
         self._keys: list[Key] = []
         # The keys that are rounded before they are compared with their declared values.
@@ -144,13 +143,12 @@ class CellTableBuilder:
         has_null = declared.includes_null
         if listed is not None:
             values = [_convert_key_value(value, value_type, f"keys.{name}") for value in listed]
-            if not self._is_version_1:
-                domain = self._infer_domain(key.expression, None)
-                possible = domain.list_values(value_type)
-                is_covered = possible is not None and set(possible) <= set(values)
-                self._may_lack_cells |= not is_covered or (domain.is_nullable and not has_null)
-                if value_type == DOUBLE and not (is_covered or domain.is_integral):
-                    self._rounded_keys[key.expression] = _round_key(key.expression, values)
+            domain = self._infer_domain(key.expression, None)
+            possible = domain.list_values(value_type)
+            is_covered = possible is not None and set(possible) <= set(values)
+            self._may_lack_cells |= not is_covered or (domain.is_nullable and not has_null)
+            if value_type == DOUBLE and not (is_covered or domain.is_integral):
+                self._rounded_keys[key.expression] = _round_key(key.expression, values)
         else:
             domain = self._infer_domain(key.expression, None)
             inferred = domain.list_values(value_type)
@@ -196,7 +194,7 @@ class CellTableBuilder:
             indexes = [self._add_value_component("sum", label, clamped, call)]
             total = self._add_measure(name or label, "sum", indexes, argument.type)
             may_lack_values = clamped.entry_condition is not None or not self._keys
-            if may_lack_values and not self._block.is_before_version_3:
+            if may_lack_values:
                 self._compilation.nullable_sums.add(total)
             return total
         argument_label = format_node(call.argument_nodes[0])
@@ -206,7 +204,7 @@ class CellTableBuilder:
             index = self._add_value_component("histogram", argument_label, clamped, call)
             indexes = [self._register_row_count(index, clamped.entry_condition)]
             quantile = self._add_measure(name or label, call.name, indexes, DOUBLE, call.fraction)
-            keeps_type = call.name == "quantile_disc" and not self._block.is_before_version_3
+            keeps_type = call.name == "quantile_disc"
             return build.make_cast(quantile, argument.type if keeps_type else DOUBLE)
         count = Component("count", f"COUNT({argument_label})", self._max_rows)
         index = self._add_component(count, Contribution(clamped.entry_condition, None))
@@ -285,7 +283,7 @@ class CellTableBuilder:
             raise RefusalError("its range exceeds 1e15; declare a narrower one under [bounds]")
         is_quantile = call.name.startswith("quantile")
         scale = self._choose_scale(low, high, scale, is_double, is_quantile)
-        if is_quantile and scale < 0 and bounds is None and not self._is_version_1:
+        if is_quantile and scale < 0 and bounds is None:
             raise RefusalError(
                 "its argument's range is so wide that values would be rounded to multiples of "
                 f"{10**-scale}; {advice}"
@@ -319,12 +317,11 @@ class CellTableBuilder:
     ) -> int:
         """Return the decimal places in which values from `low` to `high` with `scale` are added."""
         largest = min(MAX_BOUND_MAGNITUDE, MAX_SENSITIVITY // self._max_rows - 2)
-        if not self._is_version_1:
-            # The sensitivity of a histogram does not depend on its values.
-            largest = MAX_BOUND_MAGNITUDE if is_quantile else largest
-            max_scale = _MAX_DOUBLE_SCALE if is_double else scale
-            while scale < max_scale and max(-low, high) * 10**scale < 10 ** (_DOUBLE_SCALE - 1):
-                scale += 1
+        # The sensitivity of a histogram does not depend on its values.
+        largest = MAX_BOUND_MAGNITUDE if is_quantile else largest
+        max_scale = _MAX_DOUBLE_SCALE if is_double else scale
+        while scale < max_scale and max(-low, high) * 10**scale < 10 ** (_DOUBLE_SCALE - 1):
+            scale += 1
         while math.ceil(max(-low, high, high - low) * Fraction(10) ** scale) > largest:
             scale -= 1
         return scale
@@ -333,12 +330,11 @@ class CellTableBuilder:
         self, kind: Any, label: str, clamped: _ClampedValue, call: AggregateCall
     ) -> int:
         width, divisor, octave_bins = clamped.upper - clamped.lower, 1, 0
-        is_rounded = clamped.is_rounded and not self._is_version_1
         if kind == "histogram":
             divisor, octave_bins = self._choose_bins(clamped)
         elif kind == "centered_square":
             divisor = width * width // (MAX_SENSITIVITY // self._max_rows) + 1
-        bins = divisor, octave_bins, is_rounded
+        bins = divisor, octave_bins, clamped.is_rounded
         component = Component(kind, label, self._max_rows, *clamped[1:4], *bins)
         return self._add_component(component, Contribution(call.condition, clamped.value), clamped)
 
@@ -347,7 +343,7 @@ class CellTableBuilder:
         width = clamped.upper - clamped.lower
         steps = (step * 10**power for power in range(10) for step in (1, 2, 5))
         divisor = next(step for step in steps if width // step < MAX_BIN_COUNT)
-        if divisor == 1 or self._is_version_1:
+        if divisor == 1:
             return divisor, 0
         affordable_count = min(MAX_BIN_COUNT, _HISTOGRAM_VALUE_BUDGET // self._cell_count)
         bin_count, min_width = max(affordable_count, width // divisor + 1), 1
@@ -361,7 +357,7 @@ class CellTableBuilder:
     ) -> int:
         """Add `component` unless one differs from it only in its label; return its index."""
         key = (contribution, msgspec.structs.replace(component, label=""))
-        if key not in self._components and not self._is_version_1:
+        if key not in self._components:
             indexes, tests = (len(self._components),), []
             if component.kind == "patient_count":
                 tests += [CutoffTest("groups", indexes)] if self._may_drop_cells() else []
@@ -420,7 +416,7 @@ class CellTableBuilder:
             max_rows=self._max_rows,
             max_cells=self._max_cells,
             counts_without_cell=self._may_lack_cells,
-            samples=tuple(self._samples) or (Sample(None, tuple(range(len(self._components)))),),
+            samples=tuple(self._samples),
         )
         aggregations = self._compilation.aggregations
         aggregations.setdefault(id(select), (select, aggregation))
@@ -442,7 +438,7 @@ class CellTableBuilder:
 def check_constant_key(block: QueryBlock, key: GroupKey) -> None:
     """Refuse declared values that omit that of `key`, which reads no column and so has one cell."""
     declared = block.compilation.declarations.keys.find_entry(key.column_names, key.node)
-    if declared is None or block.is_before_version_3:
+    if declared is None:
         return
     value_type, label = key.expression.type, f"keys.{[*key.column_names, format_node(key.node)][0]}"
     listed = {

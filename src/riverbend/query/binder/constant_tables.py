@@ -76,7 +76,7 @@ def bind_list(block: QueryBlock, node: exp.Expr) -> list[Expression]:
 def make_list_test(block: QueryBlock, value: Expression, items: list[Expression]) -> Expression:
     """Return whether a list of `items` contains `value`. Unlike IN (...), it ignores NULL items."""
     test = build.make_in(value, items)
-    if block.is_before_version_3 or not any(map(block.is_nullable, items)):
+    if not any(map(block.is_nullable, items)):
         return test
     return build.make_case(build.make_is_present(value), build.make_is_true(test))
 
@@ -121,7 +121,7 @@ def _generate_series(block: QueryBlock, node: exp.Expr) -> list[Expression]:
     months, days = (evaluate_constant(part, description) for part in step)
     if not (isinstance(stop, int) and isinstance(months, int) and isinstance(days, int)):
         raise RefusalError("its arguments must not be NULL")
-    if not (months or days or block.is_before_version_3):
+    if not (months or days):
         raise RefusalError("its step must not be 0")
     first_term = decode_value(start, value_type)
     if months and (days or (isinstance(first_term, datetime.date) and first_term.day > 28)):
@@ -141,8 +141,7 @@ def _generate_series(block: QueryBlock, node: exp.Expr) -> list[Expression]:
         lambda value: isinstance(value, int) and (value - stop) * direction < excess, candidates
     )
     terms: list[Expression] = [Constant(value, value_type) for value in values]
-    if not block.is_before_version_3:
-        _check_row_count(len(terms))
+    _check_row_count(len(terms))
     return terms
 
 

@@ -182,17 +182,16 @@ def bind_date_part(block: QueryBlock, unit_text: str, node: exp.Expr) -> Express
     value = block.bind(node)
     if unit == "epoch":
         if _find_divisor(call) < _UNITS_PER_DAY["second"]:
-            check_resolution(block, "second")
+            check_resolution("second")
         epoch = Constant(0, DATE)
         days = value if value.type == INTEGER else build.make_subtract(value, epoch)
         return build.make_multiply(days, Constant(86400.0, DOUBLE))
     return value if value.type == INTEGER and unit == "day" else _make_part(unit, value)
 
 
-def check_resolution(block: QueryBlock, unit_text: str) -> None:
-    """Refuse a unit below a day, unless the statistic was approved when that was accepted."""
-    is_below_day = _UNITS_PER_DAY.get(_normalize_unit(unit_text), 1) > 1
-    if is_below_day and not block.compilation.declarations.is_version_1:
+def check_resolution(unit_text: str) -> None:
+    """Refuse a unit below a day."""
+    if _UNITS_PER_DAY.get(_normalize_unit(unit_text), 1) > 1:
         raise RefusalError(
             "import keeps a timestamp's date and not its time of day, so hours, minutes and "
             "seconds would be wrong; use date_diff('day', a, b), or ask the "
@@ -204,14 +203,12 @@ def check_time_texts(block: QueryBlock, node: exp.Expr, expression: Expression) 
     """Refuse node, bound as expression, if it is a literal or a format with a time of day."""
     has_time: object = node.is_string and _TIMESTAMP_PATTERN.match(node.name)
     match expression:
-        case Call("strftime" | "strptime", (_, date_format)) if not block.is_before_version_3:
+        case Call("strftime" | "strptime", (_, date_format)):
             formats = block.compilation.inference.infer_domain(date_format, None).values or ()
             texts = (str(item).replace("%%", "") for item in formats)
             has_time = any(re.search("%-?[HIMSpTXcfgn]", text) for text in texts)
-        case Call(function="strftime", arguments=(_, Constant(value=str(text)))):
-            has_time = re.search("%-?[HIMSpTX]", text.replace("%%", ""))
     if has_time:
-        check_resolution(block, "second")
+        check_resolution("second")
 
 
 def _find_divisor(node: exp.Expr | None) -> float:

@@ -78,8 +78,6 @@ class Declarations:
 
     def __init__(self, statistic: Statistic) -> None:
         self.max_rows_per_patient = statistic.max_rows_per_patient
-        self.is_version_1 = statistic.is_version_1
-        self.is_before_version_3 = statistic.is_before_version_3
         self.bounds = Section("bounds", statistic.bounds)
         self.keys = Section("keys", statistic.keys)
         self.parameter_domains: dict[str, Domain] = {}

@@ -71,9 +71,8 @@ def bind_expression(block: QueryBlock, node: exp.Expr) -> Expression:
             # A written sum(x) / count(x) keeps DuckDB's rounding error.
             block.compilation.written_quotients.add(expression)
         date_binder.check_time_texts(block, node, expression)
-        if not block.is_before_version_3:
-            check_quoted_number(block, node, expression)
-            _visit_conversions(block, node, expression)
+        check_quoted_number(block, node, expression)
+        _visit_conversions(block, node, expression)
     return expression
 
 
@@ -102,11 +101,11 @@ def _bind_node(block: QueryBlock, node: exp.Expr) -> Expression:
             return block.resolve_column(node.name, node.table)
         case exp.PositionalColumn() if 1 <= int(node.name) <= len(block.fields):
             return block.fields[int(node.name) - 1].expression
-        case exp.Null() if ABSENT_KEY in node.meta and not block.is_before_version_3:
+        case exp.Null() if ABSENT_KEY in node.meta:
             return _bind_absent_key(block, node.meta[ABSENT_KEY])
         case exp.Literal() | exp.Boolean() | exp.Null():
             literal = _bind_literal(node)
-            if literal == Constant(None, DOUBLE) and not block.is_before_version_3:
+            if literal == Constant(None, DOUBLE):
                 raise RefusalError(FINITE_ADVICE)
             return literal
         case exp.Placeholder():
@@ -205,8 +204,6 @@ def _bind_cast(block: QueryBlock, node: exp.Cast) -> Expression:
         time_of_day = unwrap_parentheses(node.this).name[10:]
         if not isinstance(value, Constant) or time_of_day.strip(" T0:."):
             raise RefusalError("the data has dates without a time of day; use a DATE")
-    if block.is_before_version_3:
-        return build.make_cast(value, target)
     if name == "FLOAT" and block.level == "patient":
         raise RefusalError("FLOAT and REAL have 32 bits, which are not supported; cast to DOUBLE")
     if build.is_null_constant(value) and target.kind in ("decimal", "double"):

@@ -131,7 +131,7 @@ def _make_round(value: Expression, places: Expression = build.ZERO) -> Expressio
 
 def _has_exact_round(block: QueryBlock, value: Expression, places: Expression) -> bool:
     """Return whether `value` is a double, and neither it nor `places` has noise."""
-    if block.is_before_version_3 or value.type != DOUBLE:
+    if value.type != DOUBLE:
         return False
     if block.level != "cells":
         return True
@@ -237,7 +237,7 @@ _DEFINITIONS: list[tuple[str, int, int, Callable[..., Expression]]] = [
     ("sign", 1, 1, _make_sign),
     ("floor", 1, 1, functools.partial(_make_whole, "floor")),
     ("ceil ceiling", 1, 1, functools.partial(_make_whole, "ceil")),
-    ("round", 1, 2, _make_round),
+    ("round", 1, 2, _make_typed_round),
     ("trunc", 1, 1, _make_truncated),
     ("mod", 2, 2, build.make_modulo),
     ("sqrt", 1, 1, _define_double("sqrt")),
@@ -258,7 +258,8 @@ _DEFINITIONS: list[tuple[str, int, int, Callable[..., Expression]]] = [
     ("regexp_extract", 2, 3, _define_call("regexp_extract", build.ZERO)),
     ("regexp_replace", 3, 4, _define_call("regexp_replace", _EMPTY)),
     ("strptime try_strptime", 2, 2, _define_call("strptime")),
-    *((name, 1, 16, functools.partial(_make_formatted, name)) for name in _FORMAT_FIELD_PATTERNS),
+    ("printf", 1, 16, functools.partial(_make_formatted, "printf")),
+    ("format", 1, 16, _make_format_of_doubles),
     ("strftime", 2, 2, _make_strftime),
     ("date", 1, 1, lambda value: build.make_cast(value, DATE)),
     *((name, 2, 3, _define_call(name, _EMPTY)) for name in ("regexp_matches", "regexp_full_match")),
@@ -270,11 +271,6 @@ _DEFINITIONS: list[tuple[str, int, int, Callable[..., Expression]]] = [
     *((name, 3, 3, _define_call(name)) for name in ("lpad", "rpad")),
 ]
 _FUNCTIONS = {name: entry[1:] for entry in _DEFINITIONS for name in entry[0].split()}
-# These replace the builders above, which approved statistics of earlier versions keep.
-_VERSION_3_BUILDERS: dict[str, Callable[..., Expression]] = {
-    "round": _make_typed_round,
-    "format": _make_format_of_doubles,
-}
 # Functions whose first argument is a unit, and their total number of arguments.
 _UNIT_FUNCTIONS: dict[str, tuple[int, Callable[..., Expression]]] = {
     **dict.fromkeys(("date_diff", "datediff"), (3, date_binder.make_date_difference)),
@@ -319,15 +315,13 @@ def bind_function(block: QueryBlock, node: exp.Anonymous) -> Expression:
     if name in ("coalesce", "ifnull") and all(isinstance(item, exp.Column) for item in arguments):
         names = {(item.table.lower(), item.name.lower()) for item in arguments}
         # A column of USING has no qualifier, and stands for more tables after each full join.
-        is_qualified = block.is_before_version_3 or all(table for table, _ in names)
+        is_qualified = all(table for table, _ in names)
         for item in block.fields if is_qualified else ():
             if item.merged_names and item.merged_names == names:
                 return item.expression
     if name in _FUNCTIONS:
         least_count, greatest_count, make_expression = _FUNCTIONS[name]
         _check_argument_count(node, least_count, greatest_count)
-        if not block.is_before_version_3:
-            make_expression = _VERSION_3_BUILDERS.get(name, make_expression)
         values = list(map(block.bind, arguments))
         if name == "round" and len(values) == 2 and _has_exact_round(block, *values):
             make_expression = _round_exact_value
@@ -347,7 +341,7 @@ def bind_function(block: QueryBlock, node: exp.Anonymous) -> Expression:
         dates = list(map(block.bind, arguments[1:]))
 
         def make_for_unit(unit: str) -> Expression:
-            date_binder.check_resolution(block, unit)
+            date_binder.check_resolution(unit)
             return make_expression(unit, *dates)
 
         return _apply_unit(block, arguments[0], make_for_unit)

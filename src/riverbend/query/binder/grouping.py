@@ -28,7 +28,7 @@ class SelectItem(NamedTuple):
 
     name: str
     node: exp.Expr
-    # Whether `name` is an alias, which takes precedence over earlier items. Never before version 3.
+    # Whether `name` is an alias, which takes precedence over earlier items.
     overrides_name: bool = False
 
 
@@ -56,7 +56,7 @@ def apply_grouping(block: QueryBlock, select: exp.Expr, items: Sequence[SelectIt
     calls, group = find_select_aggregates(select), select.args.get("group")
     if not calls and not group and not select.args.get("having"):
         return
-    for name in () if block.is_before_version_3 else select.meta.get(RESOLVED_ALIASES, ()):
+    for name in select.meta.get(RESOLVED_ALIASES, ()):
         if any(item.name.lower() == name.lower() for item in block.fields):
             raise RefusalError(
                 f"with subtotals, the key {name} is both a column and an alias; rename the alias",
@@ -129,9 +129,8 @@ def _bind_keys(
             if item.node == node or _get_plain_column(block, item.node) == expression
         ]
         key = keys.setdefault(expression, GroupKey(expression, node, names))
-        if not block.compilation.declarations.is_version_1:
-            merged_names = list(dict.fromkeys([*key.column_names, *names]))
-            keys[expression] = key._replace(column_names=merged_names)
+        merged_names = list(dict.fromkeys([*key.column_names, *names]))
+        keys[expression] = key._replace(column_names=merged_names)
     return list(keys.values())
 
 

@@ -143,7 +143,7 @@ def _bind_join(block: QueryBlock, right: BoundQuery, join: exp.Join, kind: str =
     # `kept` has the rows that an outer join keeps. A constant table must be the other side.
     kept, other = (right, left) if kind == "right" else (left, right)
     if (kept.level, other.level) == ("constant", "patient"):
-        if kind != "inner" or (join.method == "ASOF" and not block.is_before_version_3):
+        if kind != "inner" or join.method == "ASOF":
             raise RefusalError(
                 "whether a constant row has a match depends on all patients; use an inner join, "
                 "since the result has a row for every group key anyway, and in an ASOF join put "
@@ -168,7 +168,7 @@ def _bind_join(block: QueryBlock, right: BoundQuery, join: exp.Join, kind: str =
         return
     if block.relation is not pairs or not outer_names.isdisjoint(get_column_names(condition)):
         raise RefusalError("move the subquery or the outer column out of ON, into a CTE or WHERE")
-    if block.is_before_version_3 or kind in ("inner", "semi"):
+    if kind in ("inner", "semi"):
         block.links.add_condition(condition)
     elif kind == "right":
         block.links.add_right_join(condition, right.is_correlated)
@@ -283,7 +283,7 @@ def _bind_full_join(block: QueryBlock, copy: QueryBlock, join: exp.Join) -> Quer
         names = block.fields[first].get_source_names() | block.fields[second].get_source_names()
         fields.append(Field("", matched_values[first], is_hidden=True, merged_names=names))
         key = matched_values[first]
-        if not block.is_before_version_3 and block.is_nullable(key):
+        if block.is_nullable(key):
             key = build.make_variadic("coalesce", key, matched_values[second])
         matched_values.append(key)
         unmatched_values.append(unmatched_values[second])
@@ -291,8 +291,7 @@ def _bind_full_join(block: QueryBlock, copy: QueryBlock, join: exp.Join) -> Quer
         block.compilation.create_column(item.name, value.type)
         for item, value in zip(fields, matched_values, strict=True)
     ]
-    if not block.is_before_version_3:
-        block.compilation.full_join_columns.update(columns)
+    block.compilation.full_join_columns.update(columns)
     sources = (tuple(matched_values), tuple(unmatched_values))
     union: Relation = UnionAll((block.relation, unmatched), tuple(columns), sources)
     fields = [

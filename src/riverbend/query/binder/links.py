@@ -23,10 +23,7 @@ _OUTER_ROW = 0
 class PatientLinks:
     """Connected components of the patient-level tables and the outer row."""
 
-    def __init__(
-        self, is_patient_key: Callable[[ValueType], bool], is_before_version_3: bool
-    ) -> None:
-        self._is_before_version_3 = is_before_version_3
+    def __init__(self, is_patient_key: Callable[[ValueType], bool]) -> None:
         # The columns of the outer query that the SELECT reads.
         self.outer_names: set[str] = set()
         self._is_patient_key = is_patient_key
@@ -97,7 +94,7 @@ class PatientLinks:
             for name in get_column_names(key)
         ]
         # In COALESCE(b.patient_id, outer.patient_id), the second is a constant.
-        if Constant(0, key.type) in walk_expression(key) and not self._is_before_version_3:
+        if Constant(0, key.type) in walk_expression(key):
             indexes.append(_OUTER_ROW)
         components = {
             None if index is None else self._components[index] for index in indexes or [_OUTER_ROW]

@@ -25,7 +25,7 @@ _MODIFIER_NAMES = ("with_", "order", "limit", "offset")
 _GroupingSets = list[list[exp.Expr]]
 
 
-def normalize_query(root: exp.Expr, is_before_version_3: bool) -> exp.Expr:
+def normalize_query(root: exp.Expr) -> exp.Expr:
     """Return `root` with unnest only in FROM, and without ROLLUP, CUBE or GROUPING SETS."""
     holder = exp.Subquery(this=root)
     copied_node_count = 0
@@ -33,14 +33,12 @@ def normalize_query(root: exp.Expr, is_before_version_3: bool) -> exp.Expr:
         _move_unnest_to_from(select)
         group = select.args.get("group")
         if group and any(isinstance(key, _SUBTOTAL_NODES) for key in group.expressions):
-            if not is_before_version_3:
-                _remove_key_parentheses(select)
+            _remove_key_parentheses(select)
             sets = _combine_sets([_list_sets(key) for key in group.expressions], group)
             copied_node_count += len(sets) * sum(1 for _ in select.walk())
             if copied_node_count > limits.MAX_EXPRESSION_NODES:
                 raise RefusalError("it has too many subtotals; list fewer grouping sets", group)
-            if not is_before_version_3:
-                _select_sort_keys(select)
+            _select_sort_keys(select)
             _expand_subtotals(select, sets)
     normalized: exp.Expr = holder.this.pop()
     return normalized

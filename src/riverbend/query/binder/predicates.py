@@ -102,7 +102,7 @@ def compare_rows(
 
     def compare_items(operator: Operator, pair: tuple[Expression, Expression]) -> Expression:
         test = build.make_comparison(operator, *pair)
-        if block is None or block.is_before_version_3 or len(pairs) == 1:
+        if block is None or len(pairs) == 1:
             return test
         nullable = list(filter(block.is_nullable, pair))
         if not nullable or (operator == "equal" and len(nullable) == 1):

@@ -1,4 +1,4 @@
-"""Refuses a public text that DuckDB would reject or read differently, from version 3."""
+"""Refuses a public text that DuckDB would reject or read differently."""
 
 import re
 

@@ -118,9 +118,7 @@ class Compilation:
         self.schema = schema
         self.declarations = declarations
         self.binders = binders
-        self.inference = DomainInference(
-            declarations.parameter_domains, declarations.is_before_version_3
-        )
+        self.inference = DomainInference(declarations.parameter_domains)
         self.patient_type = ValueType("identifier", source=schema.privacy_unit)
         self.cardinalities = CardinalityAnalysis(self.inference, self.patient_type, schema)
         # By the id of the SELECT, so that two references to one CTE release it once.
@@ -132,7 +130,7 @@ class Compilation:
         self.nullable_sums: set[Column] = set()
         # The columns of the unions that stand for full joins.
         self.full_join_columns: set[Column] = set()
-        self.checks = ExpressionChecks(self.inference, declarations.is_before_version_3)
+        self.checks = ExpressionChecks(self.inference)
         # Expressions of patients' rows, and the more exact forms that replace them after inference.
         self.exact_forms: dict[Expression, Expression] = {}
         # The divisions that the SQL spells out, to which no exact form applies.
@@ -180,7 +178,8 @@ class QueryBlock:
         self.relation: Relation = SINGLE_ROW
         self.level: Level = "constant"
         self.fields: list[Field] = []
-        self.links = PatientLinks(self.compilation.is_patient_key, self.is_before_version_3)
+        self.links = PatientLinks(self.compilation.is_patient_key)
+        # The order of the rows of a sorted subquery, for a function that has no ORDER BY.
         self.order_by: tuple[SortKey, ...] = ()
         # The join to quote if the tables turn out not to be linked.
         self.unlinked_join_index = 0
@@ -201,18 +200,8 @@ class QueryBlock:
 
     @property
     def checks_overflow(self) -> bool:
-        """Whether overflow is refused. Cells are computed as doubles, and version 1 gives NULL."""
-        return self.level != "cells" and not self.compilation.declarations.is_version_1
-
-    @property
-    def is_before_version_3(self) -> bool:
-        """Whether the statistic must keep a release that an earlier compiler gave it."""
-        return self.compilation.declarations.is_before_version_3
-
-    @property
-    def input_order(self) -> tuple[SortKey, ...]:
-        """The order of the rows of a sorted subquery, for a function that has no ORDER BY."""
-        return () if self.is_before_version_3 else self.order_by
+        """Whether overflow is refused. Cells are computed as doubles."""
+        return self.level != "cells"
 
     def bind(self, node: exp.Expr) -> Expression:
         """Return the expression for `node`, which may still read ungrouped columns."""

@@ -75,13 +75,13 @@ def _bind_output_reference(
     block: QueryBlock, node: exp.Expr, items: Sequence[SelectItem], fields: Sequence[Field]
 ) -> Expression:
     """Bind a term of ORDER BY or DISTINCT ON, in which output columns take precedence."""
-    if isinstance(node, exp.PositionalColumn) and not block.is_before_version_3:
+    if isinstance(node, exp.PositionalColumn):
         node = node.this
     item = find_item(items, node) or next((item for item in items if item.node == node), None)
     if item is None:
         return block.bind_final(node)
     # The items of a set operation are equal if their names are.
-    index = items.index(item) if block.is_before_version_3 else list(map(id, items)).index(id(item))
+    index = list(map(id, items)).index(id(item))
     return fields[index].expression
 
 
@@ -94,7 +94,7 @@ def bind_order_by(
     for term in order.expressions if order else ():
         if isinstance(term.this, exp.Var) and term.this.name.upper() == "ALL":
             values = [item.expression for item in fields]
-        elif len(nodes := get_row_items(term.this)) > 1 and not block.is_before_version_3:
+        elif len(nodes := get_row_items(term.this)) > 1:
             values = list(map(block.bind_final, nodes))
         else:
             values = [_bind_output_reference(block, node, items, fields) for node in nodes]
@@ -112,7 +112,7 @@ def _apply_distinct(
     else:
         keys = [item.expression for item in fields]
         is_ordered = distinct.parent and distinct.parent.args.get("order")
-        if not is_ordered or all(key.expression in keys for key in block.input_order):
+        if not is_ordered or all(key.expression in keys for key in block.order_by):
             return remove_duplicates(block, fields)
         # Each distinct row takes the position of the first of its duplicates.
         block.require_per_patient(keys, _DISTINCT_ADVICE)

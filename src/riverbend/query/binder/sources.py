@@ -135,7 +135,7 @@ def list_select_items(block: QueryBlock, select: exp.Expr) -> list[SelectItem]:
             with locate_refusals(node):
                 items += _expand_star(block, star, node.text("table").lower())
         elif isinstance(node, exp.Alias):
-            items.append(SelectItem(node.alias, node.this, not block.is_before_version_3))
+            items.append(SelectItem(node.alias, node.this, overrides_name=True))
             block.aliases[node.alias.lower()] = node.this
         else:
             name = node.name if isinstance(node, exp.Column) else format_node(node)

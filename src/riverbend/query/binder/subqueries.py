@@ -190,7 +190,7 @@ def _bind_simple_subquery(
         return replace(subquery, inner=None)
     if has_limit:
         order_by = bind_order_by(inner, select, items, subquery.fields)
-        return subquery.take_first_row(order_by or inner.input_order)
+        return subquery.take_first_row(order_by or inner.order_by)
     return subquery
 
 

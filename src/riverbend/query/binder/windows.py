@@ -59,7 +59,7 @@ class _Specification(NamedTuple):
         )
         order_by = self.order_by
         if is_ordered and not function.function.endswith("rank"):
-            order_by = order_by or self.block.input_order
+            order_by = order_by or self.block.order_by
         return self.block.add_window(function, self.partition_by, order_by)
 
     def count_rows(self) -> Column:
@@ -186,7 +186,7 @@ def require_public_count(block: QueryBlock, value: Expression, description: str)
 def _lower_shift(window: _Specification, call: AggregateCall) -> Expression:
     value, defaults = call.arguments[0], call.arguments[2:]
     kinds = {item.type.kind for item in (value, *defaults)}
-    if kinds <= {"boolean", *build.NUMERIC_KINDS} and not window.block.is_before_version_3:
+    if kinds <= {"boolean", *build.NUMERIC_KINDS}:
         defaults = tuple(build.make_cast(item, value.type) for item in defaults)
     distance = call.arguments[1] if call.arguments[1:] else build.ONE
     distance = require_public_count(window.block, distance, "the offset")

@@ -31,7 +31,7 @@ from riverbend.query import builders as build
 from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.join_search import is_searched
-from riverbend.query.limits import MAX_EXPRESSION_NODES, MAX_INLINED_NODES_BEFORE_VERSION_3
+from riverbend.query.limits import MAX_EXPRESSION_NODES
 from riverbend.query.optimizer.match_aggregates import (
     IDEMPOTENT_AGGREGATES,
     MatchAggregates,
@@ -63,16 +63,7 @@ def _expand_distance(test: Expression) -> Expression:
 class PairRewriter:
     """Rewrites one aggregation."""
 
-    def __init__(
-        self,
-        cardinalities: CardinalityAnalysis,
-        inference: DomainInference,
-        is_before_version_3: bool,
-    ) -> None:
-        self._is_before_version_3 = is_before_version_3
-        self._max_inlined_nodes = (
-            MAX_INLINED_NODES_BEFORE_VERSION_3 if is_before_version_3 else MAX_EXPRESSION_NODES
-        )
+    def __init__(self, cardinalities: CardinalityAnalysis, inference: DomainInference) -> None:
         self._cardinalities = cardinalities
         self._inference = inference
         self._numbers = itertools.count()
@@ -113,8 +104,6 @@ class PairRewriter:
 
         In a key, a value or a negation, a test also tells something about the rows that fail it.
         """
-        if self._is_before_version_3:
-            return substitute_part(parts, dict.fromkeys(tests, build.TRUE))
 
         def remove_tests(node: Expression, field_name: str) -> Expression:
             if field_name != "condition":
@@ -189,7 +178,7 @@ class PairRewriter:
                 consumer, {item.output: item.expression for item in project.definitions}
             )
             # Each projection that reads a column twice doubles the size.
-            if count_nodes(consumer) > self._max_inlined_nodes:
+            if count_nodes(consumer) > MAX_EXPRESSION_NODES:
                 return
         for join in joins:
             yield consumer, MatchAggregates(join, self._inference, self._numbers)
