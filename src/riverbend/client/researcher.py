@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import logging
 import numbers
 import os
 import sys
@@ -15,7 +14,6 @@ from typing import TYPE_CHECKING
 import msgspec
 from msgspec.structs import replace
 
-from riverbend.aggregator.cutoffs import list_version_notices
 from riverbend.client import models
 from riverbend.client.revoked_signers import compute_revocation_digest
 from riverbend.client.run_reader import RunReader
@@ -28,7 +26,12 @@ from riverbend.model.request_file import (
     parse_dataset_names,
 )
 from riverbend.model.schema import Schema
-from riverbend.model.statistic import check_count, encode_parameters, guess_encoding
+from riverbend.model.statistic import (
+    STATISTIC_VERSION,
+    check_count,
+    encode_parameters,
+    guess_encoding,
+)
 from riverbend.protocol import documents, hub_calls
 from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument, RunDocument
@@ -36,7 +39,6 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
-    RiverbendError,
     UnavailableError,
 )
 from riverbend.system.text import check_prose, quote_value
@@ -44,7 +46,6 @@ from riverbend.system.text import check_prose, quote_value
 if TYPE_CHECKING:
     from riverbend.client.estimates import DryRun, RequestCheck
 
-_logger = logging.getLogger(__name__)
 Epsilon = str | Decimal | int | float
 _MAX_OWN_RUN_COUNT = 1000
 _RUN_PAGE_SIZE = 1000
@@ -56,18 +57,13 @@ class ResearcherClient(RunReader):
     _has_submitted_run = False
 
     @functools.cached_property
-    def _version_notices(self) -> dict[str, list[str]]:
-        """The notices of the requests of version 2 that this client has compiled, by id."""
-        return {}
-
-    @functools.cached_property
-    def warned_request_ids(self) -> set[str]:
-        """The requests whose version notice the user has seen."""
-        return set()
 
     async def _load_draft(self, source: RequestSource) -> tuple[RequestDraft, dict[str, Schema]]:
-        """Return a draft and its distinct schemas, each under the first dataset that has it."""
         draft = load_request_draft(source)
+        return draft, await self._load_schemas(draft)
+
+    async def _load_schemas(self, draft: RequestDraft) -> dict[str, Schema]:
+        """Return the distinct schemas of draft, each under the first dataset that has it."""
         statuses = await self.call_hub(hub_calls.ListDatasets(list(draft.datasets)))
         schemas = {status.budget.dataset: status.schema for status in statuses}
         distinct_schemas: dict[str, Schema] = {}
@@ -78,7 +74,7 @@ class ResearcherClient(RunReader):
                 )
             if schemas[dataset] not in distinct_schemas.values():
                 distinct_schemas[dataset] = schemas[dataset]
-        return draft, distinct_schemas
+        return distinct_schemas
 
     def _build_request(self, draft: RequestDraft, schemas: dict[str, Schema]) -> RequestDocument:
         from riverbend.query.compiler import compile_statistic
@@ -134,9 +130,9 @@ class ResearcherClient(RunReader):
     async def _find_equivalent_request(
         self, draft: RequestDraft, schemas: dict[str, Schema]
     ) -> str | None:
-        """Return the id of the newest request that draft gave with other schemas, if it still runs.
+        """Return the id of the newest request of draft whose release is still the compiled one.
 
-        A document also depends on the order of the columns, and before version 3 on their number.
+        A document also depends on the order of the schema's columns and on the statistic's version.
         """
         from riverbend.query.compiler import compile_statistic
         from riverbend.query.release_equality import has_same_release
@@ -146,32 +142,43 @@ class ResearcherClient(RunReader):
                 None, self.name, None, None, 1000, draft.title[:200], list(draft.datasets)
             )
         )
-        for request_id in (item.id for item in summaries if item.title == draft.title):
-            document = await self.get_request_document(request_id)
+        for summary in (item for item in summaries if item.title == draft.title):
+            document = await self.get_request_document(summary.id)
             statistic = replace(draft.statistic, version=document.draft.statistic.version)
             if encode(document.draft) != encode(replace(draft, statistic=statistic)):
+                continue
+            is_unapprovable = summary.state == "pending" and statistic != draft.statistic
+            if statistic.is_before_version_3 or is_unapprovable:
                 continue
             with contextlib.suppress(InvalidRequestError):
                 plans = (compile_statistic(statistic, schema) for schema in schemas.values())
                 if all(has_same_release(p, document.release, document.columns_read) for p in plans):
-                    return request_id
+                    return summary.id
         return None
 
     async def submit_request(self, source: RequestSource) -> models.Request:
         """Submit a request file or dict. The same content again returns the same request."""
         self._require_role("submit requests", "researcher")
         with locate_sql_errors(source):
-            draft, schemas = await self._load_draft(source)
-            # Earlier releases made other documents of the same file, whose outcomes still stand.
-            for version in (msgspec.UNSET, 2):
-                statistic = replace(draft.statistic, version=version)
-                with contextlib.suppress(InvalidRequestError, NotFoundError):
-                    earlier = self._build_request(replace(draft, statistic=statistic), schemas)
-                    return await self.get_request(documents.compute_request_id(encode(earlier)))
-            with contextlib.suppress(NotFoundError):
-                if request_id := await self._find_equivalent_request(draft, schemas):
-                    return await self.get_request(request_id)
-            document = self._build_request(draft, schemas)
+            return await self._submit_draft(*await self._load_draft(source))
+
+    async def resubmit_request(self, request_id: str) -> models.Request:
+        """Submit a request's content as one's own, under the present SQL rules and schemas.
+
+        As with submit_request, one's own request is returned unchanged if it can still run.
+        """
+        self._require_role("submit requests", "researcher")
+        draft = (await self.get_request(request_id)).document.draft
+        draft = replace(draft, statistic=replace(draft.statistic, version=STATISTIC_VERSION))
+        return await self._submit_draft(draft, await self._load_schemas(draft))
+
+    async def _submit_draft(
+        self, draft: RequestDraft, schemas: dict[str, Schema]
+    ) -> models.Request:
+        with contextlib.suppress(NotFoundError):
+            if request_id := await self._find_equivalent_request(draft, schemas):
+                return await self.get_request(request_id)
+        document = self._build_request(draft, schemas)
         signed = self.credentials.sign("request", encode(document))
         await self.call_hub(hub_calls.SubmitRequest(signed))
         request_id = documents.compute_request_id(signed.payload)
@@ -242,27 +249,6 @@ class ResearcherClient(RunReader):
         limits.check_run(run)
         return run
 
-    async def _load_version_notices(self, request_id: str) -> list[str]:
-        """Return the notice of a request whose SQL the present rules may compile differently."""
-        draft = (await self._load_request(request_id))[1].request.draft
-        notices = self._version_notices.get(request_id, list_version_notices(draft.statistic))
-        if notices and not draft.statistic.is_version_1 and request_id not in self._version_notices:
-            from riverbend.client.reviews import has_current_plan
-
-            # A paid result is shown, with the notice, even if the schemas are unavailable.
-            with contextlib.suppress(RiverbendError):
-                schemas = [item.schema for item in await self.list_datasets(draft.datasets)]
-                is_current = await asyncio.to_thread(has_current_plan, draft.statistic, schemas)
-                notices = self._version_notices[request_id] = [] if is_current else notices
-        return notices
-
-    async def _log_version_notices(self, request_id: str) -> None:
-        """Warn once per request. Without a handler, logging prints to standard error."""
-        notices = await self._load_version_notices(request_id)
-        if notices and request_id not in self.warned_request_ids:
-            self.warned_request_ids.add(request_id)
-            _logger.warning("request %s: %s", request_id, *notices)
-
     async def _send_run(
         self, run: RunDocument, started_at: float, is_key_new: bool, non_text_names: Sequence[str]
     ) -> hub_calls.RunStatus:
@@ -301,7 +287,6 @@ class ResearcherClient(RunReader):
                 guess = msgspec.structs.replace(run, parameters=encoded)
                 return await self._send_run(guess, started_at, is_key_new, non_text_names)
         run = await self._complete_run(run, parameters)
-        await self._log_version_notices(run.request_id)
         return await self._send_run(run, started_at, is_key_new, ())
 
     async def submit_run(
