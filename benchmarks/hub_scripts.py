@@ -20,6 +20,7 @@ from riverbend.deploy.provisioning import get_profile_path
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.schema import Schema
 from riverbend.protocol import hub_calls
+from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.documents import (
     DecisionDocument,
@@ -28,7 +29,6 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.ledger import Policy
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import HUB_GROUP, NodeConfig, Profile, load_config
 from riverbend.system.errors import OverloadedError
@@ -78,7 +78,7 @@ class ScriptedOwner:
         self._credentials = Credentials(config)
         self._hub = GroupClient(config.hub_addresses, self._credentials, HUB_GROUP)
         self._dataset = f"{name}/{load_default_schema().table}"
-        self._budgets = [hub_calls.BudgetStatus(self._dataset, 2027, Policy())]
+        self._budgets = [BudgetStatus(self._dataset, 2027, Policy())]
         self._answers: list[hub_calls.Answer] = []
         self._has_answers = asyncio.Event()
         self._session, self._report_numbers = 0, itertools.count(1)
@@ -107,7 +107,9 @@ class ScriptedOwner:
     async def publish_dataset(self, schema: Schema) -> None:
         """Report the hospital's dataset."""
         await self._open_session()
-        await self._send_report(schemas={self._dataset: schema}, is_complete=True)
+        await self._send_report(
+            schemas={self._dataset: schema}, is_complete=True, ledger_origin=b"origin"
+        )
 
     async def approve_requests(self, request_ids: Sequence[str]) -> None:
         """Report an approval of each request. Only real owners check its signatures."""

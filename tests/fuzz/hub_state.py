@@ -18,9 +18,9 @@ from riverbend.migrations import hub_schema
 from riverbend.model.request_file import validate_draft
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol import hub_calls
+from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits, compute_request_id
 from riverbend.protocol.encoding import Name, Signed, decode, decode_union, encode
-from riverbend.protocol.ledger import Policy
 from riverbend.protocol.network_records import MembershipDocument
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.errors import NotFoundError, RiverbendError
@@ -149,7 +149,7 @@ def build_report(rng, session, dataset, request_ids, run_ids):
         endorsements=[corpus.build_endorsement(rng.choice(request_ids), dataset, kind)],
         answers=answers,
         schemas={dataset: load_default_schema()},
-        budgets=[hub_calls.BudgetStatus(dataset, 2027, Policy())],
+        budgets=[BudgetStatus(dataset, 2027, Policy())],
         number=1,
         first_position=rng.randrange(3),
         vetoes=[(2, veto)] * (rng.random() < 0.1),
@@ -263,7 +263,12 @@ def run_case(rng):
     pair.apply_command(commands.OpenStore(STORE, 0, 1))
     for owner, dataset in zip(OWNERS, DATASETS, strict=True):
         pair.apply_command(commands.StartSession(build_leader(owner), b""))
-        apply_report(owner, schemas={dataset: load_default_schema()}, is_complete=True)
+        apply_report(
+            owner,
+            schemas={dataset: load_default_schema()},
+            is_complete=True,
+            ledger_origin=b"origin",
+        )
     pair.apply_command(sign_documents(commands.AddRequest(Unsigned("request", REQUESTS[0]), 1)))
     for owner, dataset in zip(OWNERS, DATASETS, strict=True):
         endorsement = corpus.build_endorsement(REQUEST_IDS[0], dataset, "approve")

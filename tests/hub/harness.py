@@ -116,7 +116,7 @@ class HubHarness:
 
     def reconnect(self, owner, **fields):
         self.open_session(owner)
-        return self.report(owner, is_complete=True, **fields)
+        return self.report(owner, is_complete=True, ledger_origin=b"origin", **fields)
 
     def build_report(self, owner, **fields):
         number = self.state.owners.records[owner].report_number + 1

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.protocol import hub_calls
+from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.documents import (
     DecisionDocument,
@@ -19,7 +20,6 @@ from riverbend.protocol.documents import (
 )
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import Answer, Outcome
-from riverbend.protocol.ledger import Policy
 from riverbend.protocol.network_records import MembershipDocument, NetworkRecords
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.errors import UnavailableError
@@ -71,7 +71,7 @@ class ScriptedHospital:
             first_position or position + 1,
             schemas={self.dataset: load_default_schema()},
             publication_ids={self.dataset: "first"},
-            budgets=[hub_calls.BudgetStatus(self.dataset, 2027, Policy())],
+            budgets=[BudgetStatus(self.dataset, 2027, Policy())],
             is_complete=True,
             ledger_origin=self.name.encode(),
         )

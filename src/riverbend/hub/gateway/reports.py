@@ -53,12 +53,12 @@ def move_items(builder: BlobBuilder, logged: _Logged) -> _Logged:
 
 
 def _is_urgent(logged: _Logged) -> bool:
-    """Return whether unanswered claims hold half of their owner's escrow window.
+    """Return whether an owner holds more debits than its escrow window lets it send.
 
     The owner's throughput is then bound by the time until this report's reply.
     """
     budgets = logged.report.budgets if isinstance(logged, LoggedReport) else []
-    return any(2 * item.held > item.policy.get_escrow_window() for item in budgets)
+    return any(item.held > item.policy.get_escrow_window() for item in budgets)
 
 
 class ReportApi:

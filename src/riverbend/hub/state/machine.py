@@ -288,7 +288,8 @@ class HubState:
             self._apply_ledger_changes(logged)
             adopted_items.append(logged.receipt)
             record.report_number = report.number
-            record.records_version = max(record.records_version, report.records_version)
+            if record.has_returned_records:
+                record.records_version = max(record.records_version, report.records_version)
             self.owners.unsaved_names.add(owner)
         inbox = self.runs.inboxes[owner]
         open_run_count = len(inbox)
@@ -305,10 +306,13 @@ class HubState:
         owner, report = logged.owner, logged.report
         if report.schemas and any(get_owner(name) != owner for name in report.schemas):
             raise PermissionDeniedError(f"{owner} reported another hospital's dataset")
-        records, is_synced = _list_decision_records(owner, report), self.owners.is_synced(owner)
+        records = _list_decision_records(owner, report)
         if logged.receipt is not None:
             self.receipts.add_receipt(owner, logged.receipt)
-            if not is_synced:
+            if self.owners.is_synced(owner) and not self.owners.records[owner].origins:
+                # The first receipts of a ledger are no whole copy of it until is_complete.
+                self.owners.set_copy_state(owner, "rebooted")
+            if not self.owners.is_synced(owner):
                 self.votes.delete_records(owner, report.first_position)
         for dataset, schema in report.schemas.items():
             self.owners.set_schema(dataset, schema)
