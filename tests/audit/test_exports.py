@@ -13,8 +13,7 @@ from riverbend.audit.verify import verify_export
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.ledger import compute_record_hash
-from riverbend.protocol.owner_calls import ReadLedger
-from riverbend.system.errors import ConflictError, InvalidRequestError, PermissionDeniedError
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
 from riverbend.transport.identity import Verifier
 from tests.console.studies import approve_study, restore_hospital_afterward, run_study, submit_study
 
@@ -175,7 +174,7 @@ def test_other_authorities_versions_and_files_are_refused(history, tmp_path):
     for content, cause in (
         (b"", "not a Riverbend export"),
         (history.ledger_path.read_text().encode("utf-16"), "UTF-8"),
-        (b'{"format": "riverbend-ledger", "version": 4}', "format version 4"),
+        (b'{"format": "riverbend-ledger", "version": 5}', "format version 5"),
     ):
         path.write_bytes(content)
         with pytest.raises(InvalidRequestError, match=cause):
@@ -212,21 +211,6 @@ def test_an_edited_version_excuses_no_interval_of_a_new_request(history, find_fa
     lines = read_lines(history.result_path)
     lines[0]["version"], lines[-1]["intervals"]["visits"] = 2, [-1.5, 1.5]
     assert find_failure(lines).line_number == len(lines)
-
-
-def test_an_export_starts_again_if_a_refund_erases_its_values(cluster, history, tmp_path):
-    with cluster.connect("hospital-01-owner-1") as owner:
-        call_hospital, errors = owner.asynchronous.call_hospital, [ConflictError("a refund")]
-
-        async def refuse_first_page(call):
-            if errors and isinstance(call, ReadLedger):
-                raise errors.pop()
-            return await call_hospital(call)
-
-        owner.asynchronous.call_hospital = refuse_first_page
-        export_ledger(owner, tmp_path / "ledger.jsonl")
-    assert not errors
-    assert verify_export(tmp_path / "ledger.jsonl", history.ca_path).release_count == 2
 
 
 def test_partial_of_another_run_is_refused(history, find_failure, tmp_path):

@@ -11,9 +11,9 @@ from riverbend.client.request_text import diff_requests
 from riverbend.model.release import validate_release
 from riverbend.model.request_file import validate_draft
 from riverbend.protocol import hub_calls
+from riverbend.protocol.budgets import Policy
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.ledger import Policy
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.errors import InvalidRequestError
 from tests.fuzz import corpus

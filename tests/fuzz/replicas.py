@@ -10,8 +10,8 @@ COMMAND_COUNT = 60
 
 
 def dump_tables(database):
-    """Return every row, except the record of a refused nonce."""
-    query = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name != 'nonces'"
+    """Return every row, except the record of a refused call."""
+    query = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name != 'attempts'"
     names = [name for (name,) in database.execute(query)]
     return {name: database.execute(f"SELECT * FROM {name}").fetchall() for name in names}
 

@@ -38,6 +38,10 @@ REQUEST = {
 }
 
 
+def is_query(answer):
+    return not (answer.partial or answer.decline_reason)
+
+
 class Scenario:
     """Three requests: approved by both hospitals, by the target alone, and by the other alone."""
 
@@ -55,7 +59,11 @@ class Scenario:
                 self.request_ids[approvers] = request_id
                 self.requests[approvers] = rika.run_coroutine(call)
             result = rika.wait_for_result(rika.submit_run(self.request_ids["12"]).id)
+            status = rika.run_coroutine(
+                rika.asynchronous.call_hub(hub_calls.GetRunStatus(result.run.id))
+            )
         assert result.state == "complete"
+        self.released_partial = status.partials[0]
         self.released_run = result.signed_run
         with self.cluster.connect(f"{TARGET}-owner-1") as owner:
             while owner.get_budget(f"{TARGET}/visits").held:
@@ -102,29 +110,41 @@ class Scenario:
         run_id, sequence = decode(run.payload, RunDocument).compute_id(), time.time_ns() // 1000
 
         async def open_session(*_):
-            return hub_calls.Session(1, None, 0)
+            return hub_calls.Session(1, 1, "confirmed")
+
+        async def exchange_records(_, call):
+            return call.records
+
+        async def ignore_records(*_):
+            return None
+
+        async def fetch_run_records(_, call):
+            return [None] * len(call.run_ids)
 
         async def pull_work(caller, call):
             await asyncio.sleep(0.05)
             is_new = caller.group == TARGET and call.run_sequence < sequence
             runs = [hub_calls.OpenRun(sequence, 100.0, run)] if is_new else []
-            return hub_calls.Work(runs, [], 0, 0.05, time.time(), None)
+            return hub_calls.Work(runs, 0.05, time.time())
 
         async def get_integration(*_):
             return integration
 
         async def apply_report(_, report):
             for answer in report.answers:
-                if answer.run_id == run_id and not (answer.is_query or answered.done()):
+                if answer.run_id == run_id and not (is_query(answer) or answered.done()):
                     answered.set_result(answer)
             outcomes = hub_calls.Outcome
-            return [outcomes.OPEN if a.is_query else outcomes.ACCEPTED for a in report.answers]
+            return [outcomes.OPEN if is_query(a) else outcomes.ACCEPTED for a in report.answers]
 
         def accept(connection):
             connections.append(connection)
             connection.on_message = lambda *message: service.dispatch(connection.peer, *message)
 
         service.register(hub_calls.OpenSession, ["owner"], open_session)
+        service.register(hub_calls.ExchangeNetworkRecords, ["owner"], exchange_records)
+        service.register(hub_calls.ReturnRecords, ["owner"], ignore_records)
+        service.register(hub_calls.FetchRunRecords, ["owner"], fetch_run_records)
         service.register(hub_calls.PullWork, ["owner"], pull_work)
         service.register(hub_calls.GetIntegration, ["owner"], get_integration)
         service.register(hub_calls.Report, ["owner"], apply_report)
@@ -186,8 +206,12 @@ def test_a_request_altered_by_one_byte_releases_nothing(scenario):
     assert_declined(scenario.feed_run(scenario.create_run("1"), integration), "not_integrated")
 
 
-def test_a_replayed_run_releases_nothing(scenario):
-    assert_declined(scenario.feed_run(scenario.released_run), "already_answered")
+def test_a_replayed_run_releases_nothing_new(scenario):
+    answer, new_debit_count = scenario.feed_run(scenario.released_run)
+    assert (answer.partial, new_debit_count) == (scenario.released_partial, 0)
+    run = decode(scenario.released_run.payload, RunDocument)
+    run = msgspec.structs.replace(run, epsilon=run.epsilon // 2, defaults=())
+    assert_declined(scenario.feed_run(scenario.sign("rika", "run", run)), "already_answered")
 
 
 def test_an_altered_or_unauthorized_run_releases_nothing(scenario):
@@ -220,7 +244,7 @@ def test_a_profile_cannot_act_in_another_role_or_for_another_hospital(scenario):
         for call in [
             owner_calls.Decide(scenario.sign(name, "decision", decision)),
             owner_calls.Decide(own_decision),
-            owner_calls.SetPolicy(bytes(16), dataset, {"budget": 10**12}),
+            owner_calls.SetPolicy(bytes(32), dataset, {"budget": 10**12}),
             owner_calls.ListDebits(dataset, None, None, None, 10),
             tasks.RunTask(
                 0, tasks.ComputePartials(dataset, "0" * 64, [scenario.released_run], bytes(32))
@@ -230,7 +254,7 @@ def test_a_profile_cannot_act_in_another_role_or_for_another_hospital(scenario):
                 asyncio.run(call_target(name, call))
     for name, call in [
         (f"{TARGET}-owner-2", owner_calls.Decide(own_decision)),
-        (f"{TARGET}-owner-1", owner_calls.RemoveDataOwner(bytes(16), f"{TARGET}-owner-2")),
+        (f"{TARGET}-owner-1", owner_calls.RemoveDataOwner(bytes(32), f"{TARGET}-owner-2")),
         (f"{TARGET}-owner-1", owner_calls.GetBudget("hospital-02/visits")),
         ("admin", calls.RemoveMember(f"{TARGET}-2")),
     ]:

@@ -11,7 +11,7 @@ from opendp.mod import enable_features
 
 from riverbend.model.epsilon import MAX_EPSILON_UNITS, parse_epsilon, to_decimal
 from riverbend.privacy.accountant import compute_cap, compute_cost, convert_to_epsilon
-from riverbend.protocol.ledger import Policy
+from riverbend.protocol.budgets import Policy
 
 BUDGET = parse_epsilon(10)
 

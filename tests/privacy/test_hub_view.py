@@ -1,7 +1,6 @@
 """What the hub stores must not let it test a guess of a hospital's rows."""
 
 import json
-from base64 import b64decode
 
 from riverbend.audit.export import export_ledger
 from riverbend.storage.snapshot import open_snapshot
@@ -37,14 +36,13 @@ def test_no_hash_of_the_rows_reaches_the_hub(create_cluster, tmp_path):
         assert rika.wait_for_result(rika.submit_run(request.id).id).state == "complete"
         export_ledger(data_owner, tmp_path / "ledger.jsonl")
     lines = [json.loads(line) for line in (tmp_path / "ledger.jsonl").read_text().splitlines()]
-    salts = [b64decode(line["salt"]) for line in lines if line.get("type") == "salted_dataset"]
-    labels = [line["snapshot_id"] for line in lines if line.get("type") == "debit"]
+    labels = [line["publication_id"] for line in lines if line.get("type") == "debit"]
     # Equal labels would tell the hub that no patient was added between two publications.
-    assert len(set(labels)) == len(salts) == 2
+    assert len(set(labels)) == 2
 
     hub_bytes = read_files(cluster.directory.glob("data/hub-*"))
     assert all(label.encode() in hub_bytes for label in labels)
-    secrets = [bytes.fromhex(snapshot.id), snapshot.row_digest, *salts]
+    secrets = [bytes.fromhex(snapshot.id), snapshot.row_digest]
     assert [item for item in secrets if item in hub_bytes or item.hex().encode() in hub_bytes] == []
 
     log_bytes = read_files(cluster.directory.glob("data/hospital-*/consensus"))
