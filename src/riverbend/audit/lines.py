@@ -17,6 +17,7 @@ import msgspec
 from riverbend.client.models import convert_time
 from riverbend.model.epsilon import format_epsilon, parse_epsilon
 from riverbend.model.request_file import RequestDraft
+from riverbend.model.schema import Schema
 from riverbend.protocol import documents
 from riverbend.protocol.budgets import Policy
 from riverbend.protocol.encoding import Signed, decode, encode
@@ -216,6 +217,8 @@ class Codec:
             return self._write_signed(_SIGNED_FIELDS[name], value)
         if name == "endorsements":
             return [self.write_field("endorsement", item) for item in value]
+        if name == "schema" and isinstance(value, msgspec.Raw):
+            value = decode(bytes(value), Schema)
         return value if isinstance(value, str | int) else msgspec.to_builtins(value)
 
     def read_field(self, name: str, value: Any, field_type: Any = Any) -> Any:
@@ -237,7 +240,7 @@ class Codec:
             return self._read_signed(_SIGNED_FIELDS[name], value)
         if name == "endorsements":
             return [self.read_field("endorsement", item) for item in value]
-        return msgspec.convert(value, field_type)
+        return msgspec.convert(value, Schema if name == "schema" else field_type)
 
     def _write_signed(self, document_type: type[documents.Document], signed: Signed) -> Line:
         label = self._label_certificate(signed.certificate)
