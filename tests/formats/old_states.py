@@ -17,10 +17,12 @@ import msgspec
 
 from riverbend.consensus.database import open_memory_database
 from riverbend.hub.state.machine import HubState
+from riverbend.migrations.format3.owner.commands import PrepareSession
 from riverbend.migrations.hub_conversion import HUB_MIGRATION
-from riverbend.migrations.machine import MigratingState
+from riverbend.migrations.machine import ApplyOldCommand, MigratingState
 from riverbend.migrations.owner_conversion import OWNER_MIGRATION
 from riverbend.owner.state.machine import OwnerState
+from riverbend.protocol.encoding import encode
 
 STATE_TYPES = {"hub": (HubState, HUB_MIGRATION), "owner": (OwnerState, OWNER_MIGRATION)}
 
@@ -61,9 +63,10 @@ class MemoryReplica:
         return MemoryReplica(self.kind, self.database.serialize("main"))
 
     def migrate(self):
-        """Apply a leader's first entry, and a second Migrate if the state was not ready."""
+        """Apply a leader's first entry, and convert the state even if it was not ready."""
         self.machine.apply_first_command(self.machine.first_command, 0)
         if self.machine.get_migration_problem():
+            self.machine.apply(0, encode(ApplyOldCommand(encode(PrepareSession(bytes(32))))))
             self.machine.apply(0, self.machine.first_command)
         self.machine.flush()
         return self

@@ -1,7 +1,7 @@
 """Converts the hub's tables from format 3 to format 4.
 
-The conversion ends generation 0, as a reboot would: final runs keep their results, open ones are
-interrupted, and every hospital must sync. Old receipts and archives stay as they are.
+The conversion ends generation 0: final runs keep their results, and open ones are interrupted.
+Old receipts and archives stay as they are.
 """
 
 import apsw
@@ -15,10 +15,14 @@ from riverbend.hub.state.votes import DecisionRecord
 from riverbend.migrations import hub_schema
 from riverbend.migrations.format3.hub.commands import Admission as OldAdmission
 from riverbend.migrations.format3.hub.machine import HubState as OldHubState
+from riverbend.migrations.format3.hub_calls import BudgetStatus as OldBudgetStatus
 from riverbend.migrations.machine import Migration
+from riverbend.migrations.old_budgets import convert_budget
 from riverbend.migrations.schema import replace_tables
 from riverbend.protocol.closures import DELIVERED
+from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
+from riverbend.protocol.hub_calls import CopyState
 from riverbend.protocol.network_records import MembershipDocument
 
 _KEPT_TABLES = (
@@ -58,10 +62,10 @@ def _convert_tables(old: OldHubState, database: apsw.Connection, _epoch: int) ->
     with replace_tables(database, hub_schema.TABLES, _KEPT_TABLES, _KEPT_SETTINGS):
         new = HubState()
         new.open(database)
-        for name, record in sorted(old.owners.records.items()):
-            is_lost = is_loss_known and not record.is_synced
-            new.owners.set_copy_state(name, "lost" if is_lost else "rebooted")
         new.begin_epoch(is_history_lost=False)
+        unsynced_state: CopyState = "lost" if is_loss_known else "rebooted"
+        for name, record in sorted(old.owners.records.items()):
+            new.owners.set_copy_state(name, "confirmed" if record.is_synced else unsynced_state)
         for membership in memberships:
             new.owners.merge_membership(Signed(encode(membership), b"", b""))
         _convert_datasets(new)
@@ -95,7 +99,9 @@ def _list_memberships(old: OldHubState) -> list[MembershipDocument]:
 
 def _convert_datasets(new: HubState) -> None:
     new.store.execute("INSERT INTO datasets (name, owner, schema) SELECT * FROM old_datasets")
-    new.store.execute("INSERT INTO budgets SELECT * FROM old_budgets ORDER BY dataset")
+    for dataset, encoded in new.store.execute("SELECT * FROM old_budgets ORDER BY dataset"):
+        budget = convert_budget(decode(encoded, OldBudgetStatus))
+        new.owners.set_budget(get_owner(dataset), dataset, budget)
 
 
 def _convert_requests(new: HubState) -> None:

@@ -122,6 +122,15 @@ class MigratingState(Generic[OldState]):
         """Return why the state cannot be read, or "" if it can."""
         return "" if self._is_migrated else _PENDING_MESSAGE
 
+    def find_unready_state(self) -> OldState | None:
+        """Return old_state if a Migrate has found that it needs preparation."""
+        return None if self._find_migration_epoch() is None else self.old_state
+
+    def _find_migration_epoch(self) -> int | None:
+        query = "SELECT value FROM settings WHERE name = 'migration_epoch'"
+        epoch: int | None = self._settings.fetch_value(query)
+        return epoch
+
     def apply_first_command(self, command: bytes, epoch: int) -> None:
         """Apply the Migrate that starts a term."""
         _check_version(decode(command, Migrate).version)
@@ -139,8 +148,7 @@ class MigratingState(Generic[OldState]):
         """Apply one command by the rules of the release that proposed it."""
         if self._is_migrated:
             return self._state.apply(index, command)
-        query = "SELECT value FROM settings WHERE name = 'migration_epoch'"
-        if (epoch := self._settings.fetch_value(query)) is None:
+        if (epoch := self._find_migration_epoch()) is None:
             return self._open_old_state().apply(index, command)
         try:
             step = decode_union(command, ApplyOldCommand | Migrate)
