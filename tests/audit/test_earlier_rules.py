@@ -24,7 +24,7 @@ def convert_entry(entry):
 class EarlierForgery(Forgery):
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.prefix, debit = list(map(convert_entry, self.prefix)), self.debit
+        self.prefix, debit = [ledger.UpgradeEntry(3), *map(convert_entry, self.prefix)], self.debit
         *_, self.approval, self.integration = self.prefix
         self.revocation = convert_entry(self.revocation)
         self.debit = ledger.HoldEntry(

@@ -96,7 +96,7 @@ def test_a_fetch_asks_a_silent_peer_last():
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="copies are counted only before the commit"
 )
-def test_an_import_counts_the_copies_again_after_a_concurrent_removal(monkeypatch):
+def test_an_import_counts_the_copies_again_after_a_concurrent_removal():
     state = OwnerHarness().state
     entry = next(iter(state.governance.datasets.values()))
     members = [Member(name, f"{name}:1", f"{name}:2") for name in "abcde"]
@@ -110,9 +110,9 @@ def test_an_import_counts_the_copies_again_after_a_concurrent_removal(monkeypatc
         )
         for member in members[1:]
     ]
-    record_command = mock.AsyncMock(side_effect=lambda *_: members.pop(2))
-    monkeypatch.setattr("riverbend.owner.dataset_api.record_command", record_command)
-    api = DatasetApi("a", state, replica, snapshots, peers, None, mock.AsyncMock())
+    owner_api = mock.AsyncMock()
+    owner_api.commit_change.side_effect = lambda *_: members.pop(2)
+    api = DatasetApi("a", state, replica, snapshots, peers, None, owner_api)
     call = PublishDataset(bytes(16), entry.dataset, entry.snapshot_id, 1)
     with pytest.raises(riverbend.UnavailableError, match="only 2 of the 4 replicas"):
         asyncio.run(api._publish_dataset(mock.Mock(group=entry.dataset.split("/")[0]), call))

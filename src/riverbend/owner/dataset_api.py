@@ -11,7 +11,7 @@ from riverbend.consensus.replica import Replica
 from riverbend.model.epsilon import validate_epsilon
 from riverbend.model.request_file import check_dataset_name
 from riverbend.model.schema import validate_schema
-from riverbend.node.base import record_command
+from riverbend.node.base import get_unix_milliseconds
 from riverbend.node.service import Service
 from riverbend.owner.api import OwnerApi, check_own_dataset
 from riverbend.owner.compute import tasks
@@ -20,9 +20,8 @@ from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
-from riverbend.owner.state.publications import WITHDRAWN_SCHEMA_ID
+from riverbend.owner.state.publications import Publication
 from riverbend.protocol import owner_calls
-from riverbend.protocol.ledger import SaltedDatasetEntry
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import Member
 from riverbend.system.errors import ConflictError, UnavailableError
@@ -109,8 +108,7 @@ class DatasetApi:
         """Require a majority for the current snapshots in checked_ids, or for all if it is None."""
         governance = self._state.governance
         for dataset, entry in governance.datasets.items():
-            is_needed = dataset not in governance.outdated_datasets
-            if is_needed and (checked_ids is None or entry.snapshot_id in checked_ids):
+            if checked_ids is None or entry.snapshot_id in checked_ids:
                 copy_count = sum(entry.snapshot_id in (ids or ()) for ids in ids_by_name.values())
                 if copy_count <= len(ids_by_name) // 2:
                     raise UnavailableError(
@@ -123,12 +121,8 @@ class DatasetApi:
         self, _caller: Identity, call: owner_calls.GetDatasetSchema
     ) -> owner_calls.DatasetSchema | None:
         await self._replica.read_barrier()
-        governance, end_position = self._state.governance, self._state.ledger.position + 1
-        replacement_id = governance.outdated_datasets.get(call.dataset)
-        current = None if replacement_id else governance.datasets.get(call.dataset)
-        may_be_stale = self._state.restoration.confirmed_epoch < self._replica.epoch
-        may_be_stale |= replacement_id == WITHDRAWN_SCHEMA_ID
-        if entry := current or governance.find_import(call.dataset, end_position):
+        may_be_stale = not self._state.ledger.is_confirmed
+        if entry := self._state.governance.publications.get(call.dataset):
             return owner_calls.DatasetSchema(entry.schema, may_be_stale)
         # A recovery may still add the dataset.
         return owner_calls.DatasetSchema(load_default_schema(), True) if may_be_stale else None
@@ -140,7 +134,9 @@ class DatasetApi:
         self._snapshots.touch_snapshot(call.snapshot_id)
         return await self._snapshots.install_snapshot(call.snapshot_id)
 
-    async def _publish_dataset(self, caller: Identity, call: owner_calls.PublishDataset) -> None:
+    async def _publish_dataset(
+        self, caller: Identity, call: owner_calls.PublishDataset
+    ) -> int | None:
         check_own_dataset(caller, call.dataset)
         check_dataset_name(call.dataset)
         validate_epsilon(call.budget, "budget", allow_zero=True)
@@ -153,19 +149,12 @@ class DatasetApi:
             raise UnavailableError(f"no majority of replicas has snapshot {call.snapshot_id}")
         schema = self._snapshots.get_manifest(call.snapshot_id).schema
         validate_schema(schema)
-        entry = SaltedDatasetEntry(
-            caller.name, call.dataset, call.snapshot_id, schema, os.urandom(16)
+        publication_id = os.urandom(8).hex()
+        publication = Publication(
+            caller.name, call.dataset, publication_id, schema, call.snapshot_id
         )
-        fields = (
-            call.nonce,
-            entry,
-            call.budget,
-            caller.serial_number,
-            caller.public_key,
-            caller.group,
-        )
-        await record_command(self._replica, commands.PublishDataset, *fields)
-        await self._api.wait_for_receipt(call.nonce)
+        fields = (get_unix_milliseconds(), caller, call.nonce, publication, call.budget)
+        return await self._api.commit_change(commands.PublishDataset(*fields))
 
     async def _run_task(self, _caller: Identity, call: tasks.RunTask) -> msgspec.Raw:
         task = call.task
@@ -191,7 +180,6 @@ class DatasetApi:
             time.time(),
             self._workers.memory_shares,
             self._peers.reaches_hub(),
-            self._peers.list_own_unsent_positions(),
         )
 
     async def _read_chunk(self, _caller: Identity, call: tasks.ReadSnapshotChunk) -> bytes:

@@ -8,7 +8,8 @@ from pathlib import Path
 
 from riverbend.consensus.witness import Witness
 from riverbend.migrations.machine import MigratingState
-from riverbend.migrations.owner_conversion import OWNER_MIGRATION
+from riverbend.migrations.owner_conversion import OWNER_MIGRATION, list_upgrade_warnings
+from riverbend.migrations.owner_preparation import LedgerPreparation
 from riverbend.node.base import Node
 from riverbend.node.children import ChildTemplate
 from riverbend.node.service import limit_connection
@@ -22,15 +23,15 @@ from riverbend.owner.compute.tasks import FetchSnapshots
 from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
-from riverbend.owner.leader.hub_copies import CopyFetcher, list_fetch_problems, list_fetch_warnings
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.runs import RUN_RESULTS
 from riverbend.owner.leader.session import HubSession
+from riverbend.owner.leader.years import UptimeClock
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state.machine import OwnerState
+from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.calls import AddMember, RemoveMember
-from riverbend.protocol.hub_calls import BudgetStatus
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import PermissionDeniedError, RiverbendError
@@ -77,7 +78,7 @@ class OwnerNode(Node):
         )
         self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
         self.peers.reaches_hub = self._reaches_hub
-        self.peers.list_own_unsent_positions = self.debit_queue.list_unsent_positions
+        self._uptime_clock = UptimeClock()
         self._api = OwnerApi(self.state, self.replica, self.credentials)
         self._api.register_calls(self.service)
         self._dataset_api = DatasetApi(
@@ -118,6 +119,9 @@ class OwnerNode(Node):
         self.start_task(self._remove_replaced_snapshots())
         self.start_task(self.debit_queue.commit_batches())
         self.start_task(self.hub.maintain_connections())
+        link = HubLink(self.hub)
+        preparation = LedgerPreparation(self._migrating_state, self.replica, link, self.credentials)
+        self.start_task(preparation.run_until_migrated())
         self._handle_role_change()
 
     async def drain_work(self) -> None:
@@ -145,6 +149,8 @@ class OwnerNode(Node):
         self.debit_queue.needs_report.set()
         self.debit_queue.check_refusals()
         self.compute.cancel_obsolete_work()
+        now = asyncio.get_running_loop().time()
+        self._uptime_clock.read_milliseconds(self.state.budgets.elapsed_until, now)
         if self._list_missing_snapshots():
             self._lacks_snapshot.set()
 
@@ -171,7 +177,8 @@ class OwnerNode(Node):
             problems.append(f"the hub has not answered for {silence_seconds:.0f} s")
         elif self._leader_tasks:
             problems += self._session.list_problems()
-        problems += list_fetch_problems(self.state, self.replica.epoch)
+        if not self.state.ledger.is_confirmed:
+            problems.append("the ledger has not been compared with the hub's receipts")
         if (stall_seconds := self.compute.get_stall_seconds()) > _MAX_STALL_SECONDS:
             problems.append(f"runs have made no progress for {stall_seconds:.0f} s")
         if (age_seconds := self.compute.get_queue_age_seconds()) > _MAX_QUEUE_AGE_SECONDS:
@@ -179,14 +186,20 @@ class OwnerNode(Node):
         return problems
 
     def get_warnings(self) -> list[str]:
-        """Add the datasets whose escrow allowance is low, and those that release 0.1 imported."""
+        """Add what a data owner or an operator should do about each dataset."""
         warnings = super().get_warnings() + list_escrow_warnings(self._list_current_budgets())
-        warnings += list_fetch_warnings(self.state)
-        clock_year, year = self.debit_queue.clock_year, self.state.budgets.year
-        if self._leader_tasks and 0 < clock_year < year:
+        warnings += list_upgrade_warnings(self.state)
+        budgets, names = self.state.budgets, self.state.governance.list_dataset_names()
+        warnings += [
+            f"the hospital and the hub may both have lost debits of {name}, so its runs are "
+            "declined until a data owner runs `riverbend dataset confirm-budget`"
+            for name in filter(budgets.needs_confirmation, names)
+        ]
+        if self._leader_tasks and (year := self._session.blocked_year) > budgets.year:
             warnings.append(
-                f"the hub's clock or most others are in {clock_year}, so the spending of "
-                f"{clock_year} to {year} counts against one budget; check the clocks"
+                f"the clocks have reached {year}, but the hospital's uptime has not, so runs "
+                f"use the budget of {budgets.year}; if the clocks are right, a data owner can run "
+                "`riverbend dataset open-year`"
             )
         return warnings + [
             f"{name} was imported by Riverbend 0.1, which misread some files; import it again"
@@ -196,7 +209,7 @@ class OwnerNode(Node):
         ]
 
     def _list_current_budgets(self) -> list[BudgetStatus]:
-        is_current = self.state.restoration.are_budgets_current(self.replica.epoch)
+        is_current = self.state.ledger.is_confirmed
         datasets = self.state.governance.list_dataset_names() if is_current else []
         return [self.state.budgets.get_budget(dataset) for dataset in datasets]
 
@@ -250,9 +263,7 @@ class OwnerNode(Node):
             transfer = self.peers.transfer_when_cut_off(
                 lambda: (self.get_hub_silence_seconds() or 0) > _MAX_HUB_SILENCE_SECONDS
             )
-            fetch = CopyFetcher(self.state, self.replica, HubLink(self.hub)).fetch_copies()
-            planning = self.compute.plan_statistics()
-            coroutines = (self._serve_sessions(), watch, transfer, planning, fetch)
+            coroutines = (self._serve_sessions(), watch, transfer)
             self._leader_tasks = list(map(self.start_task, coroutines))
         elif not self.replica.is_leader:
             for task in self._leader_tasks:
@@ -268,6 +279,7 @@ class OwnerNode(Node):
             self.compute,
             self.debit_queue,
             self.peers,
+            self._uptime_clock,
             self._run_results,
             answered_at,
         )
@@ -338,7 +350,8 @@ class OwnerNode(Node):
             await asyncio.sleep(_SNAPSHOT_GRACE_SECONDS)
             for snapshot_id in replaced_ids & self.state.governance.list_replaced_snapshots():
                 is_old = self.snapshots.get_age_seconds(snapshot_id) > _SNAPSHOT_GRACE_SECONDS
-                if is_old and self.replica.is_active and not self._list_missing_snapshots():
+                is_current = self.replica.is_active and self.state.ledger.is_confirmed
+                if is_old and is_current and not self._list_missing_snapshots():
                     await self.snapshots.remove_snapshot(snapshot_id)
                     self.compute.update_workers()
 

@@ -26,6 +26,13 @@ from riverbend.transport.identity import Credentials
 _logger = logging.getLogger(__name__)
 
 
+def read_receipt(credentials: Credentials, signed: Signed) -> ReceiptDocument:
+    """Return the document of a receipt that the hospital of credentials has signed."""
+    if credentials.verifier.verify("receipt", signed).group != credentials.identity.group:
+        raise PermissionDeniedError("the hub sent another hospital's receipt")
+    return decode(signed.payload, ReceiptDocument)
+
+
 @dataclass
 class LedgerSync:
     """No run is served and no receipt is sent before start_session has returned."""
@@ -80,7 +87,7 @@ class LedgerSync:
     ) -> tuple[recovery.Copies, list[bytes]]:
         """Also return the records of the hub's copy that follow the common ones."""
         ledger, hub_state = self._state.ledger, session.copy_state
-        head = session.receipt and self._read_receipt(session.receipt)
+        head = session.receipt and read_receipt(self._credentials, session.receipt)
         hub_position = common_position = 0
         records: list[bytes] = []
         if head and (chain := await self._fetch_chain(head, session.receipt_sequence)):
@@ -112,17 +119,11 @@ class LedgerSync:
     async def _iterate_records_backward(self, sequence: int) -> AsyncIterator[bytes]:
         while page := await self._link.call_hub(hub_calls.ListReceipts(sequence)):
             for _, signed in page:
-                if (receipt := self._read_receipt(signed)).format_version < 3:
+                if (receipt := read_receipt(self._credentials, signed)).format_version < 3:
                     return
                 for record in reversed(receipt.records):
                     yield record
             sequence = max(page[-1][0] - 1, 0)
-
-    def _read_receipt(self, signed: Signed) -> ReceiptDocument:
-        signer = self._credentials.verifier.verify("receipt", signed)
-        if signer.group != self._credentials.identity.group:
-            raise PermissionDeniedError("the hub sent another hospital's receipt")
-        return decode(signed.payload, ReceiptDocument)
 
     async def _merge_copies(self, copies: recovery.Copies, hub_records: list[bytes]) -> int:
         """Return the last position that both copies then have."""

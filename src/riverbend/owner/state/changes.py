@@ -107,7 +107,7 @@ class Changes:
 
     def is_overtaken(self, command: commands.Change) -> bool:
         """A delayed change would undo a later one of its subject."""
-        return get_nonce_position(command.nonce) < self._get_change_position(_get_subject(command))
+        return get_nonce_position(command.nonce) < self.get_change_position(_get_subject(command))
 
     def check_refusal(self, change_id: bytes) -> None:
         """Raise the refusal that an earlier copy of a call got, if any."""
@@ -127,12 +127,13 @@ class Changes:
             self._store.execute("REPLACE INTO attempts VALUES (?, NULL, ?)", row)
             raise
 
-    def _get_change_position(self, subject: str) -> int:
+    def get_change_position(self, subject: str) -> int:
+        """Return the position of the last change of subject, or 0."""
         return self._ledger.values.get(f"changed_at/{subject}", 0)
 
     def compute_policy_version(self, dataset: str) -> str:
         """Return a text that differs after each change of a policy, also to its earlier values."""
-        position = self._get_change_position(f"policy/{dataset}")
+        position = self.get_change_position(f"policy/{dataset}")
         policy = self._budgets.get_budget(dataset).policy.clear_move()
         fields = (self._ledger.find_record_hash(position), policy)
         return hashlib.sha256(encode(fields)).hexdigest()[:16]
