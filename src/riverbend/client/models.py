@@ -154,18 +154,17 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     submitted_at: datetime.datetime
     # The request's title. Only list_runs sets it.
     title: str = ""
-    # By owner: "pending", "accepted" (not yet delivered), "delivered", or the reason for its
-    # exclusion. list_runs leaves it empty.
+    # By owner: "pending", "delivered", or the reason for its exclusion. list_runs leaves it empty.
     owners: dict[str, str] = {}
 
     def get_exclusions(self) -> dict[str, str]:
         """Return the reason for each excluded owner."""
-        progress = ("pending", "accepted", "delivered")
+        progress = ("pending", "delivered")
         return {name: answer for name, answer in self.owners.items() if answer not in progress}
 
     def list_awaited_owners(self) -> list[str]:
         """Return the owners that have neither delivered nor been excluded."""
-        return [name for name, answer in self.owners.items() if answer in ("pending", "accepted")]
+        return [name for name, answer in self.owners.items() if answer == "pending"]
 
     def _repr_html_(self) -> str:
         return render_notebook("", [Fields(msgspec.structs.asdict(self))])

@@ -100,6 +100,7 @@ class Client:
     find_earlier_run = _wrap_method(AsyncClient.find_earlier_run)
     is_key_used = _wrap_method(AsyncClient.is_key_used)
     list_runs = _wrap_method(AsyncClient.list_runs)
+    resume_run = _wrap_method(AsyncClient.resume_run)
     get_run = _wrap_method(AsyncClient.get_run)
     wait_for_result = _wrap_method(AsyncClient.wait_for_result)
     decide_request = _wrap_method(AsyncClient.decide_request)
