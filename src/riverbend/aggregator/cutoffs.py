@@ -13,11 +13,11 @@ VERSION_1_NOTICE = (
     "This request was written for Riverbend 0.1, which does not count the patients whom "
     "max_rows_per_patient, [bounds] or the join limit cut off, so any value may be biased, far "
     "beyond its interval. The intervals also leave out rounding, overflow and the errors of 0.1's "
-    "SQL compiler. To correct this, submit it with a higher revision."
+    "SQL compiler. To correct this, use `riverbend request resubmit`."
 )
 VERSION_2_NOTICE = (
     "This request keeps the rules of Riverbend 0.2, under which its SQL can give another result "
-    "than DuckDB, beyond its intervals. To correct this, submit it with a higher revision."
+    "than DuckDB, beyond its intervals. To correct this, use `riverbend request resubmit`."
 )
 # The probability that noise alone makes a result state that it is biased.
 _FALSE_DETECTION_RATE = 1e-4

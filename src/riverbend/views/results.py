@@ -30,6 +30,13 @@ _EXCLUSION_DESCRIPTIONS = {
     "removed": "It has left the network.",
     "not_upgraded": "It has not upgraded from release 0.1 yet.",
     "not_integrated": "Its schema has changed, or it could not verify the approvals.",
+    "needs_revision": (
+        "The request has SQL rules that this release has corrected. "
+        "Submit it again with `riverbend request resubmit ID`."
+    ),
+    "needs_import": (
+        "Its operator must import or confirm rows that an earlier release may have misread."
+    ),
     "invalid_run": "Its own check of the run failed.",
     "unknown_dataset": "It no longer has the dataset.",
     "max_runs": "It has already answered the request's maximum number of runs.",
