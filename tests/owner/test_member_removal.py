@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 
 import riverbend
+from riverbend.consensus.file_quorum import FileQuorum
 from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.node import OwnerNode
 from riverbend.protocol.owner_calls import PublishDataset
@@ -93,14 +94,12 @@ def test_a_fetch_asks_a_silent_peer_last():
     node.snapshots.fetch_snapshot.assert_awaited_once_with("id", answering.endpoint)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="copies are counted only before the commit"
-)
 def test_an_import_counts_the_copies_again_after_a_concurrent_removal(monkeypatch):
     state = OwnerHarness().state
     entry = next(iter(state.governance.datasets.values()))
     members = [Member(name, f"{name}:1", f"{name}:2") for name in "abcde"]
     replica, snapshots, peers = mock.AsyncMock(members=members), mock.AsyncMock(), mock.AsyncMock()
+    replica.get_file_quorum = lambda: FileQuorum({m.name for m in members}, 5 - len(members))
     snapshots.get_manifest = lambda _: entry
     snapshots.list_snapshot_ids = lambda: {entry.snapshot_id}
     peers.list_peers = lambda: [

@@ -85,6 +85,10 @@ class NodeProcess(Process):
         if isinstance(self.node.state, WriteBackState):
             self.node.state.flush()
 
+    def observe_membership(self, index):
+        if self._group_name == HUB_GROUP:
+            self.node.state.observe_membership(index)
+
     def begin_epoch(self, is_history_lost):
         self.activate()
         self.node.state.begin_epoch(is_history_lost)

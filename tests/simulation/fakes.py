@@ -12,6 +12,7 @@ from functools import partial
 from types import SimpleNamespace
 from unittest import mock
 
+from riverbend.consensus.file_quorum import UNAPPLIED_INDEX, FileQuorum
 from riverbend.model.schema import Column, Schema
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.configuration import Member
@@ -87,6 +88,10 @@ class ReplicaAdapter:
 
     def propose(self, command, timeout_seconds=5.0):
         return self._submit(partial(self._replica.propose, command), timeout_seconds)
+
+    def get_file_quorum(self):
+        node = self._replica.node
+        return node.get_file_quorum() if node else FileQuorum(frozenset(), UNAPPLIED_INDEX)
 
     async def read_barrier(self, timeout_seconds=5.0):
         await self._submit(self._replica.read_barrier, timeout_seconds)

@@ -99,10 +99,12 @@ class Leadership:
         core.append_entry(Entry(index, core.term, command, proposal_id))
         return index
 
-    def _append_membership(self, members: tuple[Member, ...], is_provisional: bool) -> None:
+    def _append_membership(
+        self, members: tuple[Member, ...], is_provisional: bool, leaving_name: str
+    ) -> None:
         core = self._core
         index = core.log.last_index + 1
-        core.append_entry(Entry(index, core.term, members=members, is_provisional=is_provisional))
+        core.append_entry(Entry(index, core.term, None, 0, members, is_provisional, leaving_name))
         self._membership_time = core.clock.now
         for name in core.voter_names:
             self._announce_commit(name, index)
@@ -496,7 +498,8 @@ class Leadership:
         third voter could elect a leader as the earlier group.
         """
         if self._can_change_membership() and not self.list_uninformed_voters():
-            self._append_membership(self._core.members, is_provisional=False)
+            leaving_name = self._core.log.memberships[-1].leaving_name
+            self._append_membership(self._core.members, False, leaving_name)
 
     def _is_awaiting_growth(self) -> bool:
         """Return whether a running voter may be about to complete a provisional membership."""
@@ -518,8 +521,13 @@ class Leadership:
                 core.send(key[0], messages.MembershipResponse(key[1], membership_index, error))
             elif request.membership_index != membership_index:
                 del self._membership_requests[key]
+            elif request.is_announcement:
+                if self._keeps_majority_without(request.name):
+                    self._change_members(core.members, leaving_name=request.name)
             elif request.new_member is None:
                 self._remove_member(request.name)
+            elif request.new_member in core.members:
+                self._change_members(core.members)
             elif self._has_joined(request.new_member) and self._prepare_growth(request.new_member):
                 self._change_members((*core.members, request.new_member))
             else:
@@ -533,7 +541,8 @@ class Leadership:
         """Return "" if the request is satisfied, the reason if it is refused, and else None."""
         core = self._core
         existing = next((item for item in core.members if item.name == request.name), None)
-        if existing == request.new_member:
+        is_leaving = core.log.memberships[-1].leaving_name == request.name
+        if request.is_announcement if is_leaving else existing == request.new_member:
             return ""
         if request.known_index is not None and request.known_index < core.log.memberships[-1].index:
             return "the members have changed since this call started; see `riverbend group status`"
@@ -550,6 +559,8 @@ class Leadership:
             is_known = not core.clock.is_recent(self._start_time, CONTACT_TIMEOUT_SECONDS)
             if is_known and not self._keeps_majority_without(request.name):
                 return f"without {request.name}, no majority of the members would be active"
+        elif existing == request.new_member:
+            return None
         elif existing:
             return f"{request.name} is already a member, with other addresses or another role"
         elif len(core.members) >= MAX_MEMBER_COUNT:
@@ -600,14 +611,14 @@ class Leadership:
         else:
             self._change_members(tuple(item for item in core.members if item.name != name))
 
-    def _change_members(self, members: tuple[Member, ...]) -> None:
+    def _change_members(self, members: tuple[Member, ...], leaving_name: str = "") -> None:
         core = self._core
         previous_count = len(core.voter_names)
         voter_count = sum(not item.is_learner for item in members)
         is_provisional = core.log.memberships[-1].is_provisional
         if voter_count != previous_count:
             is_provisional = previous_count == MIN_VOTER_COUNT < voter_count
-        self._append_membership(members, is_provisional)
+        self._append_membership(members, is_provisional, leaving_name)
 
     def _prepare_growth(self, member: Member) -> bool:
         """Return whether member can be added. For a fourth voter, request NAME.membership first.

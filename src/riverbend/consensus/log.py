@@ -81,7 +81,8 @@ class RaftLog:
         self._cache[entry.index] = entry
         self.cached_byte_count += entry.get_size()
         if entry.members:
-            self.memberships.append(Membership(entry.index, entry.members, entry.is_provisional))
+            fields = (entry.members, entry.is_provisional, entry.leaving_name)
+            self.memberships.append(Membership(entry.index, *fields))
 
     def _truncate(self, last_index: int) -> None:
         for index in range(max(last_index, self._evicted_index) + 1, self.last_index + 1):

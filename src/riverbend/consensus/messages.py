@@ -136,6 +136,8 @@ class MembershipRequest(Message, tag=15):
     name: str
     new_member: Member | None
     known_index: int | None
+    # True to mark name as leaving, and not yet remove it. Adding it again clears the mark.
+    is_announcement: bool = False
 
 
 class MembershipResponse(Message, tag=16):

@@ -10,10 +10,11 @@ from dataclasses import dataclass
 from riverbend.consensus import messages
 from riverbend.consensus.core import RaftCore
 from riverbend.consensus.epochs import get_epoch, is_history_lost
+from riverbend.consensus.file_quorum import FileQuorum, compute_file_quorum
 from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.records import DiskStatus, SnapshotInfo, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
-from riverbend.consensus.state_machine import EpochObserver, StateMachine
+from riverbend.consensus.state_machine import EpochObserver, MembershipObserver, StateMachine
 from riverbend.consensus.status import describe_problem
 from riverbend.consensus.timing import (
     MAX_TICK_SECONDS,
@@ -73,6 +74,11 @@ class ConsensusNode:
         self._last_tick_time = monotonic_time
         self._applied_term = stored.snapshot.position.term
         self._state_machine = state_machine
+        self._observe_membership = (
+            state_machine.observe_membership
+            if isinstance(state_machine, MembershipObserver)
+            else None
+        )
         self._requests = RequestTracker(self.core)
         self._subscriber_count = 0
         # An index that is not yet both synced and applied, and the time since which that holds.
@@ -122,13 +128,19 @@ class ConsensusNode:
         timeout_seconds: float,
         complete: Completion,
         known_index: int | None = None,
+        is_announcement: bool = False,
     ) -> None:
         """Add new_member or, if that is None, remove name. See MembershipRequest."""
         if self._admit_request(complete):
             deadline = self.clock.monotonic_time + timeout_seconds
             self._requests.add_membership_change(
-                (name, new_member, known_index), deadline, complete
+                (name, new_member, known_index, is_announcement), deadline, complete
             )
+
+    def get_file_quorum(self) -> FileQuorum:
+        """Return the replicas that must store a file before a command refers to it."""
+        core = self.core
+        return compute_file_quorum(core.voter_names, core.log.memberships[-1], self.applied_index)
 
     def add_subscriber(self) -> bool:
         """Learn of each commit at once, until remove_subscriber. Return whether a flush is due."""
@@ -252,6 +264,8 @@ class ConsensusNode:
         if is_new_epoch and isinstance(self._state_machine, EpochObserver):
             self._state_machine.begin_epoch(is_history_lost(entry.term))
         if entry.command is not None:
+            if self._observe_membership:
+                self._observe_membership(self.core.log.get_membership(entry.index).index)
             result = self._state_machine.apply(entry.index, entry.command)
         self.applied_index = entry.index
         self._applied_term = entry.term

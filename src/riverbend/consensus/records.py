@@ -52,6 +52,7 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     members: tuple[Member, ...] = ()
     # See Membership.
     is_provisional: bool = False
+    leaving_name: str = ""
 
     def get_size(self) -> int:
         """Return the approximate number of bytes, for flow control and cache limits."""
@@ -90,6 +91,8 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
     members: tuple[Member, ...] = ()
     # Whether the last voter was added to three, of which one may not have stored the addition.
     is_provisional: bool = False
+    # The member whose removal has begun, or "". It still votes. See file_quorum.py.
+    leaving_name: str = ""
 
 
 class SnapshotInfo(msgspec.Struct, frozen=True, array_like=True):

@@ -7,7 +7,7 @@ import logging
 import os
 import random
 import time
-from collections.abc import Callable, Collection, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
@@ -15,6 +15,7 @@ from typing import Any, NoReturn
 import apsw
 
 from riverbend.consensus import messages
+from riverbend.consensus.file_quorum import FileQuorum
 from riverbend.consensus.files import DamagedStorageError
 from riverbend.consensus.log_writer import LogWriter
 from riverbend.consensus.membership_witness import MembershipWitness
@@ -34,7 +35,7 @@ from riverbend.consensus.storage import Storage
 from riverbend.consensus.witness import Witness
 from riverbend.protocol.replica_status import ReplicaStatus
 from riverbend.system.configuration import Member, NodeConfig, split_address
-from riverbend.system.errors import InvalidRequestError, UnavailableError
+from riverbend.system.errors import ConflictError, InvalidRequestError, UnavailableError
 from riverbend.system.futures import complete_future
 from riverbend.system.timers import Timer
 from riverbend.transport.identity import Credentials
@@ -195,6 +196,10 @@ class Replica:
         """The voters and learners. A joining replica may know none until it has been added."""
         return list(self._network.members)
 
+    def get_file_quorum(self) -> FileQuorum:
+        """Return the replicas that must store a file before a command refers to it."""
+        return self._node.get_file_quorum()
+
     def get_status(self) -> ReplicaStatus:
         """Return this replica's view of itself and its group."""
         return build_status(
@@ -209,7 +214,13 @@ class Replica:
         """Return what needs an operator, although the group makes progress."""
         leadership = self._node.core.leadership
         warning = leadership.describe_incomplete_growth() if leadership else ""
-        return [warning] if warning else []
+        warnings = [warning] if warning else []
+        if leadership and (name := self._node.core.log.memberships[-1].leaving_name):
+            warnings.append(
+                f"the removal of {name} is incomplete; repeat `group remove`, or cancel it with "
+                "`group add`. Until then new data needs a majority of the other voters"
+            )
+        return warnings
 
     def propose(self, command: bytes, timeout_seconds: float = 5.0) -> "asyncio.Future[object]":
         """Replicate an idempotent command, and resolve with the result of applying it here.
@@ -281,17 +292,27 @@ class Replica:
             "address, and that the replica is running"
         )
 
-    async def remove_member(self, name: str, known_index: int | None = None) -> None:
-        """Remove a member, if it is one. Raise ConflictError if too few voters would remain."""
-        await self._submit(
-            partial(
-                self._node.change_membership,
-                name,
-                None,
-                _REMOVAL_TIMEOUT_SECONDS,
-                known_index=known_index,
-            )
-        )
+    async def remove_member(
+        self,
+        name: str,
+        known_index: int | None = None,
+        check_copies: Callable[[str], Awaitable[None]] | None = None,
+    ) -> None:
+        """Remove a member, if it is one. Raise ConflictError if too few voters would remain.
+
+        check_copies(name) raises unless the other voters have the files. See file_quorum.py.
+        """
+        node = self._node
+        request = partial(node.change_membership, name, None, _REMOVAL_TIMEOUT_SECONDS)
+        if check_copies:
+            await self._submit(partial(request, known_index=known_index, is_announcement=True))
+            membership = node.core.log.get_membership(node.applied_index)
+            is_member = any(member.name == name for member in membership.members)
+            if is_member and membership.leaving_name != name:
+                raise ConflictError(f"another change has cancelled the removal of {name}")
+            known_index = membership.index
+            await check_copies(name)
+        await self._submit(partial(request, known_index=known_index))
 
     async def vouch(self, operator_name: str, running_names: Collection[str] = ()) -> None:
         """Make this recovering replica active, on an operator's word that its disk is current."""

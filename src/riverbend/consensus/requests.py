@@ -17,8 +17,8 @@ _QUERY_RETRY_SECONDS = 0.3
 
 # Called once, with a result and None, or with None and an error.
 Completion: TypeAlias = Callable[[object, RiverbendError | None], None]
-# The name, new_member and known_index of a MembershipRequest.
-MembershipChange: TypeAlias = tuple[str, Member | None, int | None]
+# The name, new_member, known_index and is_announcement of a MembershipRequest.
+MembershipChange: TypeAlias = tuple[str, Member | None, int | None, bool]
 
 
 @dataclass(slots=True)
@@ -171,7 +171,7 @@ class RequestTracker:
         if query is None or query.is_answered:
             return
         query.is_answered = True
-        if query.change and query.change[:2] == (self._core.name, None):
+        if query.change and query.change[:2] == (self._core.name, None) and not query.change[3]:
             # A removed replica receives no further entries.
             self._core.is_removed = True
             index = 0

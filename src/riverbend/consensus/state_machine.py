@@ -37,6 +37,14 @@ class WriteBackState(Protocol):
 
 
 @runtime_checkable
+class MembershipObserver(Protocol):
+    """A state machine whose commands refer to files. See file_quorum.py."""
+
+    def observe_membership(self, index: int) -> None:
+        """Called before each apply, with the index of the last membership entry before it."""
+
+
+@runtime_checkable
 class EpochObserver(Protocol):
     """A state machine that must know where its log may have lost committed entries."""
 

@@ -288,6 +288,7 @@ def _list_referenced_blobs(storage: Storage, stored: StoredState) -> list[_Refer
         if get_epoch(entry.term) != get_epoch(log.get_position(index - 1).term):
             state.begin_epoch(is_history_lost(entry.term))
         if entry.command is not None:
+            state.observe_membership(log.get_membership(index).index)
             state.apply(index, entry.command)
     collect_blobs(is_required=True)
     return list(blobs.values())

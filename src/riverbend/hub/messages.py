@@ -53,7 +53,9 @@ class StoreMap(_NodeMessage):
     incarnation: int
     # Changes whenever the state may have released a blob, which can then not be extended.
     generation: int
+    # The members outside the FileQuorum, which voter_count omits. One may be a leaving voter.
     learner_names: frozenset[str] = frozenset()
+    membership_index: int = 0
 
 
 class SetOutage(_NodeMessage):

@@ -178,11 +178,11 @@ class HubNode(Node):
     def _publish_settings(self) -> None:
         members, incarnation = self.replica.members, self._proposer.get_incarnation()
         addresses = {member.name: str(member.address) for member in members}
-        voter_count = sum(not member.is_learner for member in members)
+        names, membership_index = self.replica.get_file_quorum()
         self._feed.publish_setting(messages.SetRevocations(self.state.store.revocations))
-        learner_names = frozenset(member.name for member in members if member.is_learner)
+        generation, other_names = self.state.blobs.generation, frozenset(addresses) - names
         store_map = messages.StoreMap(
-            addresses, voter_count, incarnation, self.state.blobs.generation, learner_names
+            addresses, len(names), incarnation, generation, other_names, membership_index
         )
         self._feed.publish_setting(store_map)
         is_opening = self._opening and not self._opening.done()
@@ -254,7 +254,7 @@ class HubNode(Node):
         if not call.member.is_learner:
             await self.replica.read_barrier()
             try:
-                await self._check_blob_copies(removed_name="")
+                await self.check_copies(removed_name="")
             except UnavailableError as error:
                 raise UnavailableError(f"{call.member.name} is added, but {error}") from None
 
@@ -272,12 +272,8 @@ class HubNode(Node):
         await super()._check_progress(caller, call)
         await self._call_maintenance(messages.CheckStore())
 
-    async def _remove_member(self, caller: Identity, call: calls.RemoveMember) -> None:
-        self._check_operator(caller)
-        await self._check_blob_copies(call.name)
-        await super()._remove_member(caller, call)
-
-    async def _check_blob_copies(self, removed_name: str) -> None:
+    async def check_copies(self, removed_name: str) -> None:
+        """Count the verified copies of each blob."""
         voters = [member for member in self.replica.members if not member.is_learner]
         names = [member.name for member in voters if member.name != removed_name]
         await self._call_maintenance(messages.CheckRemoval(names, len(names) // 2 + 1))

@@ -91,6 +91,10 @@ class Node(abc.ABC):
     async def start_serving(self) -> None:
         """Start the listeners and children. The replica has started."""
 
+    @abc.abstractmethod
+    async def check_copies(self, removed_name: str) -> None:
+        """Raise UnavailableError unless most voters other than removed_name have each file."""
+
     async def drain_work(self) -> None:
         """Before an orderly stop, finish what another replica could not take over in time."""
         return
@@ -244,7 +248,7 @@ class Node(abc.ABC):
 
     async def _remove_member(self, caller: Identity, call: calls.RemoveMember) -> None:
         self._check_operator(caller)
-        await self.replica.remove_member(call.name, call.known_index)
+        await self.replica.remove_member(call.name, call.known_index, self.check_copies)
 
     async def _vouch(self, caller: Identity, call: calls.Vouch) -> None:
         self._check_operator(caller)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from riverbend.consensus.file_quorum import UNAPPLIED_INDEX, FileQuorum
 from riverbend.consensus.replica import Replica
 from riverbend.model.epsilon import validate_epsilon
 from riverbend.model.request_file import check_dataset_name
@@ -146,11 +147,7 @@ class DatasetApi:
         validate_epsilon(call.budget, "budget", allow_zero=True)
         if not await self._snapshots.install_snapshot(call.snapshot_id):
             raise UnavailableError(f"{self._name} lacks snapshot {call.snapshot_id}")
-        await self._peers.refresh_statuses()
-        statuses = [peer.status for peer in self._peers.list_peers() if peer.status]
-        copy_count = 1 + sum(call.snapshot_id in status.snapshot_ids for status in statuses)
-        if copy_count <= len(self._replica.members) // 2:
-            raise UnavailableError(f"no majority of replicas has snapshot {call.snapshot_id}")
+        quorum = await self._check_import_copies(call.snapshot_id)
         schema = self._snapshots.get_manifest(call.snapshot_id).schema
         validate_schema(schema)
         entry = SaltedDatasetEntry(
@@ -165,7 +162,25 @@ class DatasetApi:
             caller.group,
         )
         await record_command(self._replica, commands.PublishDataset, *fields)
+        if self._replica.get_file_quorum() != quorum:
+            # The members' change may have counted copies before this commit. The replicas now fetch
+            # the snapshot, so a repetition of the call succeeds.
+            await self._check_import_copies(call.snapshot_id)
         await self._api.wait_for_receipt(call.nonce)
+
+    async def _check_import_copies(self, snapshot_id: str) -> FileQuorum:
+        """Return the current quorum, or raise UnavailableError if too few of it have the rows."""
+        ids_by_name = await self._list_copies()
+        quorum = self._replica.get_file_quorum()
+        if quorum.membership_index == UNAPPLIED_INDEX:
+            raise UnavailableError("a change of the hospital's replicas awaits its commit")
+        copy_count = sum(snapshot_id in (ids_by_name.get(name) or ()) for name in quorum.names)
+        if copy_count <= len(quorum.names) // 2:
+            raise UnavailableError(
+                f"no majority of replicas has snapshot {snapshot_id}: only {copy_count} of the "
+                f"{len(quorum.names)} replicas"
+            )
+        return quorum
 
     async def _run_task(self, _caller: Identity, call: tasks.RunTask) -> msgspec.Raw:
         task = call.task

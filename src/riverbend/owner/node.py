@@ -27,7 +27,7 @@ from riverbend.owner.leader.session import HubSession
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state.machine import OwnerState
-from riverbend.protocol.calls import AddMember, RemoveMember
+from riverbend.protocol.calls import AddMember
 from riverbend.protocol.hub_calls import BudgetStatus
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.cores import count_cores
@@ -219,10 +219,9 @@ class OwnerNode(Node):
         await super()._add_member(caller, call)
         await self._dataset_api.check_addition(call.member.name)
 
-    async def _remove_member(self, caller: Identity, call: RemoveMember) -> None:
-        self._check_operator(caller)
-        await self._dataset_api.check_removal(call.name)
-        await super()._remove_member(caller, call)
+    async def check_copies(self, removed_name: str) -> None:
+        """Count the copies of each dataset's rows."""
+        await self._dataset_api.check_removal(removed_name)
 
     def _reaches_hub(self) -> bool:
         """One hub replica that answers pings may itself be cut off from the others."""

@@ -270,7 +270,7 @@ class BlobStore:
         )
         self._open_blob = blob if blob.byte_count < MAX_EXTENDED_BYTES else None
         quorum_count = self._map.voter_count // 2 + 1
-        store_names = sorted(candidates)
+        store_names, membership_index = sorted(candidates), self._map.membership_index
         writes: dict[asyncio.Task[int], str] = {}
 
         def start_copy(name: str) -> None:
@@ -304,7 +304,13 @@ class BlobStore:
                 else:
                     raise UnavailableError(f"{name} cannot extend blob {blob.id:016x}")
         return StoredBlob(
-            blob.id, blob.byte_count, store_names, incarnations, quorum_count, call.offset
+            blob.id,
+            blob.byte_count,
+            store_names,
+            incarnations,
+            quorum_count,
+            call.offset,
+            membership_index,
         )
 
     def _finish_copy(self, blob_id: int, write: "asyncio.Task[int]") -> None:

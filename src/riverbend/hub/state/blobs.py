@@ -38,6 +38,8 @@ class BlobTable:
         self._stores = {name: decode(record, StoreRecord) for name, record in rows}
         # An archive is committed only in the generation in which it was planned.
         self.generation = store.get_setting("blob_generation")
+        # That of the command being applied; see consensus/file_quorum.py.
+        self.membership_index = 0
 
     def advance_generation(self) -> None:
         """Invalidate every archive that has been planned."""
@@ -81,6 +83,8 @@ class BlobTable:
 
     def check_quorum(self, blob: StoredBlob) -> None:
         """Raise UnavailableError if too many of the stores that synced blob may have lost it."""
+        if blob.membership_index not in (None, self.membership_index):
+            raise UnavailableError("the hub's members have changed since the blob was written")
         current_count = sum(
             self.get_store(name).incarnation == incarnation
             for name, incarnation in blob.incarnations.items()

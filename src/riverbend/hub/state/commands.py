@@ -33,6 +33,8 @@ class StoredBlob(_Record, frozen=True):
     incarnations: dict[Name, Count]
     quorum_count: Count
     start_offset: Count = 0
+    # That of the FileQuorum in which the copies were counted. Release 0.3 logged none.
+    membership_index: int | None = None
 
 
 class Admission(_Record, frozen=True):

@@ -100,6 +100,10 @@ class HubState:
             store, self.runs, self.owners, self.notices, self.blobs, self.rules, self.lost_results
         )
 
+    def observe_membership(self, index: int) -> None:
+        """Accept only the blobs whose copies were counted under the membership at index."""
+        self.blobs.membership_index = index
+
     def begin_epoch(self, is_history_lost: bool = False) -> None:
         """Distrust the log: a majority of the disks may have returned to a backup.
 
