@@ -3,10 +3,11 @@
 The owner holds the write end of the watchdog's stdin. End of file means that the owner is gone.
 """
 
-import shutil
 import subprocess
 import sys
 from pathlib import Path
+
+_MODULE_NAME = "riverbend.deploy.local.watchdog_process"
 
 
 class Watchdog:
@@ -15,7 +16,7 @@ class Watchdog:
     def __init__(self, directory: Path, is_temporary: bool) -> None:
         action = "delete" if is_temporary else "stop"
         self._process = subprocess.Popen(
-            [sys.executable, "-P", "-m", __name__, action, str(directory)],
+            [sys.executable, "-P", "-m", _MODULE_NAME, action, str(directory)],
             stdin=subprocess.PIPE,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
@@ -27,17 +28,3 @@ class Watchdog:
         """End the watchdog without any effect on the cluster."""
         with self._process:
             self._process.kill()
-
-
-def _guard_cluster(action: str, directory: Path) -> None:
-    sys.stdin.buffer.read()
-    from riverbend.deploy.local.cluster import LocalCluster
-
-    if LocalCluster.exists(directory):
-        LocalCluster(directory).stop_cluster(force=True)
-    if action == "delete":
-        shutil.rmtree(directory, ignore_errors=True)
-
-
-if __name__ == "__main__":
-    _guard_cluster(sys.argv[1], Path(sys.argv[2]))
