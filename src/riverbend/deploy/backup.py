@@ -32,6 +32,7 @@ from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
     NotFoundError,
+    PermissionDeniedError,
     UnavailableError,
 )
 from riverbend.system.files import hash_file, sync_path, try_lock_file
@@ -127,6 +128,7 @@ def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
 
 def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescription, Path | None]:
     """Restore a stopped replica. Return the backup's description, and where the old state went."""
+    _check_node_user(config)
     data_directory = Path(config.data_directory)
     data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with (
@@ -152,6 +154,18 @@ def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescrip
         copy.rename(target)
         sync_path(data_directory)
     return description, replaced_path
+
+
+def _check_node_user(config: NodeConfig) -> None:
+    """Refuse any other user, such as root, since the node could not open the restored files."""
+    # The node creates the first. On a new disk, only its key shows its user.
+    paths = (config.lock_path, Path(config.data_directory), Path(config.private_key))
+    path = next(filter(Path.exists, paths), None)
+    if path and (user_id := path.stat().st_uid) != os.geteuid():
+        raise PermissionDeniedError(
+            f"{path} belongs to user {user_id}, and this command runs as user {os.geteuid()}; "
+            f"run it as the node's user, for example with sudo -u '#{user_id}'"
+        )
 
 
 @contextlib.contextmanager
