@@ -7,6 +7,7 @@ import re
 import statistics
 import tempfile
 import time
+import warnings
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -94,8 +95,12 @@ def measure_memory(cluster: LocalCluster) -> dict[str, float]:
     megabytes: dict[str, float] = {}
     for pid, usage in sample_processes(cluster).items():
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            summary = Path(f"/proc/{pid}/smaps_rollup").read_text()
-            if match := re.search(r"Pss_Anon:\s*(\d+) kB", summary):
+            try:
+                summary = Path(f"/proc/{pid}/smaps_rollup").read_text()
+            except PermissionError:
+                warnings.warn("without root, a page counts in each fork that has it", stacklevel=1)
+                summary = Path(f"/proc/{pid}/status").read_text()
+            if match := re.search(r"(?:Pss_Anon|RssAnon):\s*(\d+) kB", summary):
                 megabytes[usage.node] = megabytes.get(usage.node, 0) + int(match[1]) * 1024 / 1e6
     return megabytes
 

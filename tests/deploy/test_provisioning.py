@@ -59,12 +59,16 @@ def test_directory_for_other_machines_can_be_moved(tmp_path):
 def test_existing_snapshot_is_linked_and_environment_reaches_the_nodes(create_cluster, tmp_path):
     snapshot_id = create_synthetic_snapshot(load_default_schema(), 100, 0, tmp_path)
     cluster = create_cluster(
-        hospital_count=1, snapshot_paths=[str(tmp_path / snapshot_id)], environment={"MARK": "1"}
+        hospital_count=1,
+        snapshot_paths=[str(tmp_path / snapshot_id)],
+        environment={"PYTHONPROFILEIMPORTTIME": "1"},
     )
     linked_path = cluster.get_snapshot_path("hospital-01") / "manifest.json"
     assert linked_path.samefile(tmp_path / snapshot_id / "manifest.json")
-    pid = cluster.find_leader("hospital-01").pid
-    assert b"MARK=1" in Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")
+    log_path = cluster.get_config_path(cluster.find_leader("hospital-01").name).with_name(
+        "node.log"
+    )
+    assert "import time:" in log_path.read_text()
 
 
 def test_node_that_cannot_start_is_reported_with_its_cause(tmp_path):

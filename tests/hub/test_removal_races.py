@@ -65,11 +65,13 @@ def test_a_result_that_is_stored_during_a_removal_has_a_majority(create_cluster,
         wait_until((tmp_path / "counted").exists)
         (tmp_path / "stalled").touch()
         run = rika.submit_run(request.id)
-        with pytest.raises(UnavailableError, match="has no result"):
-            rika.wait_for_result(run.id, timeout_seconds=3)
-        (tmp_path / "resumed").touch()
+        try:
+            with pytest.raises(UnavailableError, match="has no result"):
+                rika.wait_for_result(run.id, timeout_seconds=3)
+        finally:
+            (tmp_path / "resumed").touch()
+            (tmp_path / "stalled").unlink()
         removal.result()
-        (tmp_path / "stalled").unlink()
         expected_rows = rika.wait_for_result(run.id).rows
     cluster.stop("hub-1", "hub-2", "hub-5", force=True)
     for name in ("hub-1", "hub-2"):

@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import os
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from riverbend.deploy.authority import CertificateAuthority, write_certificate
+from riverbend.system.files import try_lock_file
 from riverbend.transport.identity import Credentials, load_certificate, read_identity
 from riverbend.transport.sockets import dial
 from tests.deploy.waiting import wait_until
@@ -52,20 +54,25 @@ def test_gateway_presents_a_renewed_certificate_after_sighup(cluster):
 
 @pytest.mark.parametrize("name", NODE_NAMES)
 def test_no_child_keeps_a_lock_of_its_node(cluster, name):
-    def list_locked_names(pid):
-        names = set()
-        for path in Path(f"/proc/{pid}/fdinfo").glob("*"):
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                if "FLOCK" in path.read_text():
-                    names.add(Path(f"/proc/{pid}/fd/{path.name}").readlink().name)
-        return names
+    def count_locks():
+        pid_path = cluster.get_config_path(name).with_name("node.pid")
+        with pid_path.open() as pid_file, cluster.load_node_config(name).lock_path.open() as file:
+            return sum(not try_lock_file(item.fileno()) for item in (pid_file, file))
 
     node_pid = cluster.get_pid(name)
-    assert {"node.pid", cluster.load_node_config(name).lock_path.name} <= list_locked_names(
-        node_pid
-    )
     child_pids = list_child_pids(node_pid)
-    assert child_pids and not any(map(list_locked_names, child_pids))
+    assert child_pids and count_locks() == 2
+    # Without this member the group would be orphaned, and the kernel would resume the children.
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, process_group=node_pid):
+        os.killpg(node_pid, signal.SIGSTOP)
+        try:
+            os.kill(node_pid, signal.SIGKILL)
+            wait_until(lambda: not count_locks())
+            assert set(child_pids) < set(list_child_pids(node_pid))
+        finally:
+            os.killpg(node_pid, signal.SIGKILL)
+    cluster.start(name)
+    cluster.wait_until_ready([name])
 
 
 @pytest.mark.parametrize("name", NODE_NAMES)

@@ -17,6 +17,7 @@ import click
 
 from riverbend.cli.command_group import CommandGroup
 from riverbend.protocol.version import SOFTWARE_VERSION
+from riverbend.system.core_dumps import disable_core_dumps
 from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
@@ -103,6 +104,7 @@ def _exit_on_signal(signal_number: int, _frame: object) -> None:
 
 def main() -> None:
     """Run the process's command line."""
+    disable_core_dumps()
     # Without a stderr, print would send notes to stdout.
     sys.stderr = sys.stderr or open(os.devnull, "w", errors="replace")  # noqa: SIM115
     if isinstance(sys.stdout, io.TextIOWrapper):

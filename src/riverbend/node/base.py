@@ -204,7 +204,12 @@ class Node(abc.ABC):
         self.credentials.adopt_revocations(self._state.store.revocations)
         await self.start_serving()
         await start_monitoring(
-            self.config.metrics_address, self.collect_metrics, self.get_problems, self.get_warnings
+            self.config.metrics_address,
+            self.collect_metrics,
+            self.get_problems,
+            self.get_warnings,
+            self._template.list_process_ids,
+            has_rows=self.config.group != HUB_GROUP,
         )
         self.start_task(self._wait_until_caught_up())
         self.start_task(release_memory_when_idle())

@@ -20,6 +20,7 @@ import uvloop
 
 from riverbend.node.memory import release_memory_when_idle
 from riverbend.system.configuration import NodeConfig, load_config
+from riverbend.system.core_dumps import disable_core_dumps
 from riverbend.system.monitoring import configure_logging
 from riverbend.system.processes import ForkServer, serve_forks
 from riverbend.transport.identity import Credentials
@@ -57,6 +58,11 @@ class ChildTemplate:
         """Return the process id of the child at connection."""
         return self._process_ids[connection]
 
+    def list_process_ids(self) -> list[int]:
+        """Return the process ids of the template and of the connected children."""
+        child_ids = [value for key, value in self._process_ids.items() if not key.is_closed]
+        return [self._server.get_process_id(), *child_ids]
+
     def kill_child(self, connection: Connection) -> None:
         """End a child that no longer reads its connection."""
         self._send_signal(connection, signal.SIGKILL)
@@ -93,6 +99,7 @@ def run_template(set_up_child: ChildSetup) -> NoReturn:
         await attach_socket(streams[0], set_up)
         await release_memory_when_idle()
 
+    disable_core_dumps()
     gc.set_threshold(_GC_THRESHOLD)
     config = load_config(sys.argv[1], NodeConfig)
     configure_logging(config.name)

@@ -10,6 +10,7 @@ from pathlib import Path
 import uvloop
 
 from riverbend.system.configuration import NodeConfig, load_config
+from riverbend.system.core_dumps import disable_core_dumps
 from riverbend.system.errors import InvalidRequestError, RiverbendError
 from riverbend.system.files import try_lock_file
 from riverbend.system.monitoring import configure_logging
@@ -29,6 +30,7 @@ def run_node(class_name: str, child_module: str) -> None:
         return int(await pkgutil.resolve_name(class_name)(fork_server, config).run_until_stopped())
 
     try:
+        disable_core_dumps()
         config_path = str(Path(sys.argv[1]).absolute())
         config = load_config(config_path, NodeConfig)
         configure_logging(config.name)

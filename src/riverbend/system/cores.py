@@ -6,6 +6,9 @@ import os
 import platform
 import struct
 import sys
+from pathlib import Path
+
+from riverbend.system.control_groups import read_cpu_quota
 
 _NICENESS = 15
 _TIME_SLICE_NANOSECONDS = 100_000_000
@@ -15,11 +18,11 @@ _SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}
 _SCHED_ATTR = struct.Struct("=IIQiIQQQ")
 
 
-def count_cores() -> int:
-    """Return how many cores this process may run on. macOS has no CPU affinity."""
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
+def count_cores(root: Path = Path("/")) -> int:
+    """Return how many whole cores the CPU affinity and quota allow, and at least 1."""
+    # macOS has no CPU affinity.
+    count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
+    return max(int(min(count or 1, read_cpu_quota(root))), 1)
 
 
 def read_core_wait_seconds() -> float:

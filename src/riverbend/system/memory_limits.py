@@ -7,26 +7,16 @@ import resource
 from collections.abc import Iterable
 from pathlib import Path
 
-# By the controllers of a line of /proc/self/cgroup, which version 2 leaves empty.
-_CGROUP_FILES = {"": ("", "memory.max"), "memory": ("memory", "memory.limit_in_bytes")}
+from riverbend.system.control_groups import read_memory_limit
+
 # The field of /proc/self/statm that each resource limit applies to.
 _STATM_INDEXES = {resource.RLIMIT_AS: 0, resource.RLIMIT_DATA: 5}
 
 
 def read_memory_bytes(root: Path = Path("/")) -> int:
     """Return the physical memory, or the lowest limit of a control group that holds the process."""
-    byte_counts = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
-    with contextlib.suppress(OSError):
-        for line in (root / "proc/self/cgroup").read_text().splitlines():
-            _, controllers, name = line.split(":", 2)
-            if controllers in _CGROUP_FILES:
-                (mount, file_name), group = _CGROUP_FILES[controllers], Path(name.lstrip("/"))
-                for directory in (group, *group.parents):
-                    # A group without a limit has "max", and a container mounts only its own.
-                    with contextlib.suppress(OSError, ValueError):
-                        path = root / "sys/fs/cgroup" / mount / directory / file_name
-                        byte_counts.append(int(path.read_text()))
-    return min(byte_counts)
+    physical_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return int(min(physical_bytes, read_memory_limit(root)))
 
 
 def read_available_bytes(process_ids: Iterable[int], root: Path = Path("/")) -> float:

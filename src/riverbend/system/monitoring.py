@@ -124,11 +124,13 @@ async def start_monitoring(
     collect_metrics: Callable[[], list[Metric]],
     get_problems: Callable[[], list[str]],
     get_warnings: Callable[[], list[str]] = list,
+    list_child_ids: Callable[[], list[int]] = list,
+    has_rows: bool = False,
 ) -> Callable[[], Awaitable[None]] | None:
     """Serve /metrics and /health at address, and return the coroutine function that stops them.
 
     The callbacks run on the event loop, so a blocked loop also fails the health check.
-    An empty address starts nothing and returns None.
+    An empty address starts nothing and returns None. has_rows coarsens the children's usage.
     """
     if not address:
         return None
@@ -137,9 +139,11 @@ async def start_monitoring(
     import prometheus_client
     from aiohttp import web
 
+    from riverbend.system.process_metrics import ProcessTreeCollector
+
     registry = prometheus_client.CollectorRegistry()
     registry.register(_Collector(collect_metrics))
-    prometheus_client.ProcessCollector(registry=registry)
+    registry.register(ProcessTreeCollector(list_child_ids, has_rows))
 
     async def get_metrics(_: web.Request) -> web.Response:
         return web.Response(

@@ -65,6 +65,10 @@ class ForkServer:
             self._timeout_seconds = _FORK_TIMEOUT_SECONDS
             return process_id, parent_end.dup()
 
+    def get_process_id(self) -> int:
+        """Return the id of the template process."""
+        return self._process.pid
+
     def stop(self) -> None:
         """End the template process."""
         self._control.close()

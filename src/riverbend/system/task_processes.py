@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from riverbend.system.core_dumps import disable_core_dumps
 from riverbend.system.errors import InvalidRequestError
 
 Task = TypeVar("Task")
@@ -72,6 +73,7 @@ def serve_tasks(task_type: type[Task], execute: Callable[[Task, ProgressCallback
         sys.stdout.buffer.write(msgspec.json.encode(_Message(**fields)) + b"\n")
         sys.stdout.buffer.flush()
 
+    disable_core_dumps()
     for task in map(msgspec.json.Decoder(task_type).decode, sys.stdin.buffer):
         try:
             send_message(result=execute(task, lambda count: send_message(progress=count)))
