@@ -99,6 +99,10 @@ class NodeProcess(Process):
     def flush(self):
         self._machine.flush()
 
+    def observe_membership(self, index):
+        if self._group_name == HUB_GROUP:
+            self.node.state.observe_membership(index)
+
     def begin_epoch(self, is_history_lost):
         self.activate()
         self._machine.begin_epoch(is_history_lost)

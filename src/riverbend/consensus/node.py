@@ -10,11 +10,13 @@ from functools import partial
 
 from riverbend.consensus import messages
 from riverbend.consensus.core import RaftCore
+from riverbend.consensus.file_quorum import FileQuorum, compute_file_quorum
 from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.records import DiskStatus, SnapshotInfo, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
 from riverbend.consensus.state_machine import (
     ExternallyCopiedState,
+    MembershipObserver,
     StateMachine,
     VersionedState,
     apply_entry,
@@ -89,6 +91,11 @@ class ConsensusNode:
         self._last_tick_time = monotonic_time
         self._applied_term = stored.snapshot.position.term
         self._state_machine = state_machine
+        self._observe_membership = (
+            state_machine.observe_membership
+            if isinstance(state_machine, MembershipObserver)
+            else None
+        )
         self._requests = RequestTracker(self.core)
         self._subscriber_count = 0
         # An index that is not yet both synced and applied, and the time since which that holds.
@@ -149,13 +156,19 @@ class ConsensusNode:
         timeout_seconds: float,
         complete: Completion,
         known_index: int | None = None,
+        is_announcement: bool = False,
     ) -> None:
         """Add new_member or, if that is None, remove name. See MembershipRequest."""
         if self._admit_request(complete):
             deadline = self.clock.monotonic_time + timeout_seconds
             self._requests.add_membership_change(
-                (name, new_member, known_index), deadline, complete
+                (name, new_member, known_index, is_announcement), deadline, complete
             )
+
+    def get_file_quorum(self) -> FileQuorum:
+        """Return the replicas that must store a file before a command refers to it."""
+        core = self.core
+        return compute_file_quorum(core.voter_names, core.log.memberships[-1], self.applied_index)
 
     def add_subscriber(self) -> bool:
         """Learn of each commit at once, until remove_subscriber. Return whether a flush is due."""
@@ -274,6 +287,8 @@ class ConsensusNode:
     def apply_next_entry(self) -> int:
         """Apply one entry, while applied_index is below core.commit_index. Return its size."""
         entry = self.core.log.get_entry(self.applied_index + 1)
+        if self._observe_membership and entry.command is not None:
+            self._observe_membership(self.core.log.get_membership(entry.index).index)
         result = apply_entry(self._state_machine, entry, self._applied_term)
         self.applied_index = entry.index
         self._applied_term = entry.term

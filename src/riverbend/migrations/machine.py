@@ -20,6 +20,7 @@ import apsw
 from riverbend.consensus.state_machine import (
     EpochObserver,
     ExternallyCopiedState,
+    MembershipObserver,
     StateMachine,
     WriteBackState,
 )
@@ -81,6 +82,8 @@ class MigratingState(Generic[OldState]):
         self.has_external_copy = (
             isinstance(state, ExternallyCopiedState) and state.has_external_copy
         )
+        if isinstance(state, MembershipObserver):
+            self.observe_membership = state.observe_membership
         self.old_state: OldState | None = None
         self._state = state
         self._migration = migration

@@ -95,6 +95,10 @@ class Node(abc.ABC):
     async def start_serving(self) -> None:
         """Start the listeners and children. The replica has started."""
 
+    @abc.abstractmethod
+    async def check_copies(self, removed_name: str) -> None:
+        """Raise UnavailableError unless most voters other than removed_name have each file."""
+
     async def drain_work(self) -> None:
         """Before an orderly stop, finish what another replica could not take over in time."""
         return
@@ -209,7 +213,12 @@ class Node(abc.ABC):
         self.credentials.adopt_revocations(self._state.get_revocations())
         await self.start_serving()
         await start_monitoring(
-            self.config.metrics_address, self.collect_metrics, self.get_problems, self.get_warnings
+            self.config.metrics_address,
+            self.collect_metrics,
+            self.get_problems,
+            self.get_warnings,
+            self._template.list_process_ids,
+            has_rows=self.config.group != HUB_GROUP,
         )
         self.start_task(self._wait_until_caught_up())
         self.start_task(release_memory_when_idle())
@@ -253,7 +262,7 @@ class Node(abc.ABC):
 
     async def _remove_member(self, caller: Identity, call: calls.RemoveMember) -> None:
         self._check_operator(caller)
-        await self.replica.remove_member(call.name, call.known_index)
+        await self.replica.remove_member(call.name, call.known_index, self.check_copies)
 
     async def _vouch(self, caller: Identity, call: calls.Vouch) -> None:
         self._check_operator(caller)
