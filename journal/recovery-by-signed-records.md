@@ -54,8 +54,8 @@ from 8,195 to about 7,450 lines.
 - Network records were to be sent whenever their digest differed. A lagging gateway could then have
   replaced a hospital's acknowledged copy by an older one. They now have a version.
 - With votes counted at each sync, a rejection made after a withdrawal won if its hospital came back
-  first. A withdrawal's veto now outranks a rejection, every undecided hospital is asked for one,
-  and no outcome is derived in the first 5 s while one of the request's hospitals is unsynced.
+  first. A withdrawal's veto now outranks a rejection, and `rejected` is not derived while a member
+  may hold such a veto. So the outcome is a function of the votes alone.
 - Refusing every membership of a revoked admin would have undone all removals after a key rotation
   and a loss. A hospital whose copy is lost may now return her removals, but not her admissions.
 - The random histories found that a gateway kept offering a run after a returned closure had ended
@@ -93,12 +93,11 @@ others. So, until a holder returns:
 - A removal that only absent hospitals have stored is not in force.
 - The hub's count of `max_runs` lacks the runs on absent hospitals alone. Each hospital still
   enforces the limit on its own dataset.
-- A request with both a veto and a rejection can show `rejected` in place of `withdrawn`. If the two
-  raced, the reverse can happen even with every hospital present, since no ledger has their order.
-  Neither can become `integrated`.
+- If the admin removes the hospital that holds a withdrawal's veto, a request that also has a
+  rejection can show `rejected` in place of `withdrawn`. Neither can become `integrated`.
 
-0.3 refused the first three and most of the fourth after `node restore`, by waiting for every
-hospital. That is the price of ending the wait.
+After `node restore`, 0.3 avoided these by waiting for every hospital. They are the price of ending
+that wait.
 
 **A rollback that no hospital shows.** Images of all machines are equal to their disks after a power
 loss. After 5 s without a hospital, reads show the images' state.

@@ -14,9 +14,7 @@ from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.state import commands
 from riverbend.protocol.encoding import encode
 from tests.hub.harness import HubHarness, build_run, wrap_document
-from tests.simulation.event_loop import SimulatedLoop
-from tests.simulation.fakes import install_fakes
-from tests.simulation.scheduler import Simulation
+from tests.hub.node_harness import VirtualTimeLoop
 
 
 @pytest.mark.parametrize(
@@ -45,19 +43,20 @@ def test_the_period_is_long_only_for_many_old_runs_on_a_busy_machine(
 
 
 def test_a_batch_starts_at_once_when_idle_and_early_for_an_urgent_input():
-    simulation, batches = Simulation(0), []
+    loop, batches = VirtualTimeLoop(0), []
 
     async def process_batch(values):
-        batches.append((round(simulation.now, 1), values))
+        batches.append((round(loop.time(), 1), values))
         return values
 
-    with install_fakes(simulation):
-        loop = SimulatedLoop(simulation, simulation.schedule)
-        loop.activate()
+    async def submit_inputs():
         batcher = Batcher(process_batch, 10)
         for time, is_urgent in [(0, False), (1, False), (2, False), (10.5, False), (11, True)]:
             loop.call_later(time, batcher.submit_input, time, is_urgent)
-        simulation.run_for(30)
+        await asyncio.sleep(30)
+
+    loop.run_until_complete(submit_inputs())
+    loop.close()
     assert batches == [(0, [0]), (10, [1, 2]), (12, [10.5, 11])]
 
 

@@ -1,11 +1,14 @@
 """The blob stores and archives of a running hub. The tests share one cluster, in order."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
-from riverbend import ConflictError, PermissionDeniedError
+from riverbend import PermissionDeniedError
+from riverbend.deploy.provisioning import get_profile_path
+from riverbend.system.configuration import Profile, load_config
 from tests.deploy.waiting import wait_until
 from tests.hub.test_skipped_work import REQUEST
 
@@ -43,7 +46,14 @@ def results(cluster):
         return results
 
 
+def delete_stored_results(cluster):
+    """Make rika's clients read from the hub, and not from their own copies."""
+    profile = load_config(get_profile_path(cluster.directory, "rika"), Profile)
+    shutil.rmtree(Path(profile.private_key).with_name("rika.results"))
+
+
 def assert_results_are_served(cluster, name, results):
+    delete_stored_results(cluster)
     address = cluster.load_node_config(name).get_own_member().address
     with cluster.connect("rika", address) as rika:
         for result in results:
@@ -86,7 +96,7 @@ def test_a_damaged_blob_is_read_from_a_peer_and_replaced(cluster, results):
     wait_until(lambda: read_blobs(cluster, "hub-2") == read_blobs(cluster, "hub-1"))
 
 
-def test_an_archived_item_that_is_damaged_everywhere_loses_only_its_run(cluster, results):
+def test_an_archived_item_that_is_damaged_everywhere_is_returned_by_its_hospital(cluster, results):
     cluster.stop(*HUB_NODES)
     for name in HUB_NODES:
         paths = cluster.load_node_config(name).blob_directory.iterdir()
@@ -94,7 +104,5 @@ def test_an_archived_item_that_is_damaged_everywhere_loses_only_its_run(cluster,
             archive.write(bytes(100))
     for name in HUB_NODES:
         cluster.start(name)
-    with cluster.connect("rika") as rika, pytest.raises(ConflictError):
-        rika.wait_for_result(results[0].run.id)
     cluster.wait_until_ready(HUB_NODES)
-    assert_results_are_served(cluster, "hub-2", results[1:])
+    assert_results_are_served(cluster, "hub-2", results)

@@ -92,6 +92,12 @@ BUGS = {
         return_constant(True),
         votes.test_an_uncommitted_vote_in_an_image_is_replaced_by_its_ledger,
     ),
+    "rejects_before_a_possible_veto": (
+        "state.votes.VoteTable.may_hide_withdrawal",
+        return_constant(False),
+        votes.test_a_withdrawal_outranks_a_later_rejection_that_returns_first,
+        *("node restore", 60),
+    ),
     "counts_the_last_decision": (
         "state.votes.derive_vote",
         lambda kinds: "rejected" if "block" in kinds else "approved" if kinds else None,

@@ -65,18 +65,6 @@ def test_the_hub_counts_the_lost_runs_of_an_absent_hospital_toward_max_runs(netw
         network.start_run("third", names="a")
 
 
-@mark_limit(ABSENT_HOLDER)
-def test_a_withdrawal_outranks_a_later_rejection_while_its_veto_is_absent(pending_network):
-    network = pending_network
-    network.b.session = None
-    network.withdraw_request()
-    network.b.decide("reject")
-    network.restore("pending")
-    network.sync("bc")
-    with contextlib.suppress(UnavailableError):
-        assert network.get_request_state() == "withdrawn"
-
-
 @mark_limit("without a hospital, a rollback looks like a power loss", NotFoundError)
 def test_a_read_after_a_rollback_finds_a_result_although_no_hospital_returns(network):
     run, _ = finish_run(network)

@@ -120,15 +120,52 @@ def test_an_outcome_and_its_decisions_survive(network, backup_name, loss, names,
     assert network.get_request_status().decisions == expected.decisions
 
 
-def test_a_withdrawal_outranks_a_later_rejection_that_returns_first(network):
+@pytest.mark.parametrize(("loss", "absence_seconds"), [("node restore", 60), ("machine image", 3)])
+def test_a_withdrawal_outranks_a_later_rejection_that_returns_first(network, loss, absence_seconds):
     network.b.session = None
     network.withdraw_request()
     network.b.decide("reject")
-    network.restore("pending")
+    network.restore("pending", loss)
     network.sync("bc")
-    network.hub.run_for(3)
+    network.hub.run_for(absence_seconds)
     network.sync("a")
     assert network.get_request_state() == "withdrawn"
+
+
+def test_a_rejection_that_races_with_a_veto_gives_the_same_outcome_after_a_restore(network):
+    network.a.session = network.b.session = None
+    with pytest.raises(UnavailableError):
+        network.withdraw_request()
+    network.a.append_record(hub_calls.Cancellation(network.request_id, "a/visits", "withdrawn"))
+    network.b.decide("reject")
+    network.sync("b")
+    assert network.get_request_state() == "pending"
+    network.sync("a")
+    assert network.get_request_state() == "withdrawn"
+    network.restore("empty")
+    network.sync("bca")
+    assert network.get_request_state() == "withdrawn"
+
+
+def test_a_withdrawal_does_not_replace_a_rejection_that_the_hub_has_lost(network):
+    network.b.decide("reject")
+    assert network.get_request_state() == "rejected"
+    network.restore("pending")
+    network.sync("ac")
+    with pytest.raises(UnavailableError, match="b has not connected"):
+        network.withdraw_request()
+    network.pull_work()
+    network.sync("b")
+    assert network.get_request_state() == "rejected"
+
+
+def test_a_removal_ends_the_wait_of_a_rejection_for_a_lost_veto(network):
+    network.b.decide("reject")
+    network.restore("pending")
+    network.sync("bc")
+    assert find_request_state(network) is None
+    network.set_membership("a", is_removed=True)
+    assert network.get_request_state() == "rejected"
 
 
 def test_one_hospitals_integration_lets_runs_start_without_the_other(network):

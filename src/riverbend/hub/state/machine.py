@@ -138,7 +138,7 @@ class HubState:
             case commands.AddRequest():
                 self._add_request(command)
             case commands.StartWithdrawal():
-                self.votes.cancel_request(command.request_id, "withdrawn")
+                self._withdraw_request(command.request_id)
             case commands.OpenStore():
                 self.blobs.open_store(command)
                 self.generations.start_generation(command.incarnation)
@@ -225,6 +225,13 @@ class HubState:
         if approvals:
             self.votes.adopt_integration(request_id, approvals)
 
+    def _withdraw_request(self, request_id: str) -> None:
+        # A veto would outrank a rejection that the hub has shown and lost.
+        error = self.generations.find_omission_error(self.votes.get_votes(request_id))
+        if error and self.requests.find_state(request_id) == "pending":
+            raise error
+        self.votes.cancel_request(request_id, "withdrawn")
+
     def _open_session(self, index: int, command: commands.StartSession) -> Session:
         """Return the session without its receipt."""
         if not self.generations.current:
@@ -244,8 +251,7 @@ class HubState:
         number = decode(signed.payload, MembershipDocument).number
         if number > self.store.get_setting("last_change_number"):
             raise ConflictError(STALE_MEMBERSHIP_MESSAGE)
-        if (membership := self.owners.merge_membership(signed)).is_removed:
-            self.verdicts.exclude_removed_owner(membership.owner)
+        self.generations.merge_membership(signed)
 
     def _store_revocations(self, revocations: RevocationList) -> None:
         previous_number = self.store.revocations.number

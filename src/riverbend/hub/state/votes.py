@@ -156,11 +156,14 @@ class VoteTable:
 
     def cancel_request(self, request_id: str, cause: CancellationCause) -> None:
         """Ask the undecided hospitals of a pending request for a veto. The first cause stays."""
-        if self._execute(
-            "UPDATE requests SET cancellation = ?"
-            " WHERE id = ? AND state = 'pending' AND cancellation IS NULL RETURNING 1",
-            (cause, request_id),
-        ).fetchall():
+        if (
+            request_id not in self.tentative_outcomes
+            and self._execute(
+                "UPDATE requests SET cancellation = ?"
+                " WHERE id = ? AND state = 'pending' AND cancellation IS NULL RETURNING 1",
+                (cause, request_id),
+            ).fetchall()
+        ):
             self._notify_owners(request_id)
 
     def _notify_owners(self, request_id: str) -> None:
@@ -198,19 +201,35 @@ class VoteTable:
         """Return False while owner's own ledger may replace the hub's copy of its votes."""
         return self._owners.is_synced(owner)
 
+    def may_hide_withdrawal(self, owner: str, cancellation: str | None) -> bool:
+        """Return whether owner, whose vote is not known, may have vetoed for a withdrawal."""
+        owners = self._owners
+        if owner in owners.removed_names:
+            return False
+        if cancellation == "withdrawn" or owner not in owners.records:
+            return True
+        # Otherwise the hub would have to have lost the withdrawal.
+        is_early = owner in owners.unsynced_names and self._store.get_setting("is_sync_window_open")
+        return bool(is_early) or owners.records[owner].copy_state == "lost"
+
     def _count_votes(self, request_id: str) -> None:
-        votes = self.get_votes(request_id)
-        if self.is_cancelled(request_id):
+        query = "SELECT state, cancellation FROM requests WHERE id = ?"
+        state, cancellation = self._execute(query, (request_id,)).fetchone()
+        votes = {
+            owner: vote if self.is_vote_counted(owner) else None
+            for owner, vote in self.get_votes(request_id).items()
+        }
+        if cancellation:
             self._notify_owners(request_id)
             if all(votes.values()):
                 self._execute("UPDATE requests SET cancellation = NULL WHERE id = ?", (request_id,))
-        state = self._store.fetch_value("SELECT state FROM requests WHERE id = ?", request_id)
-        # The hospital that reconnects first may have only a rejection that followed a withdrawal.
-        is_early = self._store.get_setting("is_sync_window_open") and (
-            not self._owners.unsynced_names.isdisjoint(votes)
-        )
-        counted = {vote if self.is_vote_counted(owner) else None for owner, vote in votes.items()}
-        if state == "pending" and not is_early and (outcome := derive_outcome(counted)):
+        outcome = derive_outcome(votes.values()) if state == "pending" else None
+        # A later hub that reads all the votes must find the same outcome.
+        if outcome == "rejected" and any(
+            self.may_hide_withdrawal(owner, cancellation) for owner in votes if not votes[owner]
+        ):
+            return
+        if outcome:
             self.tentative_outcomes.setdefault(request_id, outcome)
 
     def recount_votes(self, owner: str) -> None:

@@ -8,7 +8,7 @@ from riverbend.hub.state.recovery.results import ResultRecovery
 from riverbend.hub.state.verdicts import VerdictRule
 from riverbend.hub.state.votes import VoteTable
 from riverbend.node.store import Store
-from riverbend.protocol.encoding import decode
+from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.network_records import MembershipDocument
 from riverbend.system.errors import UnavailableError
 
@@ -107,10 +107,15 @@ class Generations:
             if self._trusts_holder(holder, decode(signed.payload, MembershipDocument))
         ]
         for signed in (*command.memberships, *unverified):
-            if (membership := owners.merge_membership(signed)).is_removed:
-                self._verdicts.exclude_removed_owner(membership.owner)
+            self.merge_membership(signed)
         record.has_returned_records = True
         owners.unsaved_names.add(holder)
+
+    def merge_membership(self, signed: Signed) -> None:
+        """Apply a MembershipDocument, and stop waiting for its hospital if that is then removed."""
+        if (membership := self._owners.merge_membership(signed)).is_removed:
+            self._verdicts.exclude_removed_owner(membership.owner)
+            self._votes.recount_votes(membership.owner)
 
     def _trusts_holder(self, holder: str, membership: MembershipDocument) -> bool:
         """Return whether a membership without a valid signature is taken on holder's word."""
