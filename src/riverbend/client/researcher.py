@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import numbers
 import os
 import sys
@@ -55,8 +54,6 @@ class ResearcherClient(RunReader):
     """The calls of the researcher role."""
 
     _has_submitted_run = False
-
-    @functools.cached_property
 
     async def _load_draft(self, source: RequestSource) -> tuple[RequestDraft, dict[str, Schema]]:
         draft = load_request_draft(source)
