@@ -16,8 +16,7 @@ from riverbend.audit.verify import verify_export
 from riverbend.client.accountants import compare_accountants
 from riverbend.client.forecasts import describe_forecast, get_utc_date
 from riverbend.client.models import build_spending
-from riverbend.protocol.hub_calls import BudgetStatus
-from riverbend.protocol.ledger import Policy
+from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.owner_calls import SpendingRows
 from tests.console.actions import click_button, click_link
 from tests.console.studies import approve_study, restore_hospital_afterward, run_study, submit_study
@@ -61,8 +60,8 @@ def test_forecast_follows_the_recent_rate(by_day, today, expected_text):
 
 def test_the_hint_states_the_default_escrow_allowance():
     template = importlib.resources.files("riverbend.console") / "templates" / "policy.html"
-    assert "Empty: a quarter of the budget" in template.read_text()
-    assert Policy(budget=400).get_escrow_allowance() == 100
+    assert "Empty: a twentieth of the budget" in template.read_text()
+    assert Policy(budget=400).get_escrow_window() == 20
 
 
 def test_policy_is_set_in_the_console_and_limits_the_cost(

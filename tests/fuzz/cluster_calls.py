@@ -34,7 +34,7 @@ class CallGenerator:
 
     def __init__(self, cluster, request_id, credentials):
         self.session = 0
-        self.nonce = bytes(16)
+        self.nonce = bytes(32)
         self._datasets = tuple(cluster.datasets)
         self._snapshot_id = cluster.get_snapshot_path(HOSPITAL).name
         self._request_id = request_id
@@ -154,7 +154,9 @@ class CallGenerator:
             owner_calls.GetDecisions(self._request_id, DATASET),
             owner_calls.GetIntegratedRequest(self._request_id),
             owner_calls.GetLedgerHead(),
-            owner_calls.StartChange(rng.randbytes(16)),
+            owner_calls.StartChange(),
+            owner_calls.ConfirmBudget(nonce, DATASET, 10**9),
+            owner_calls.OpenYear(nonce, 2027),
             owner_calls.ReadLedger(1, 100),
         ]
         operator_calls = [

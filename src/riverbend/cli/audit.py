@@ -134,7 +134,9 @@ def _print_fields(report: msgspec.Struct, *omitted_names: str) -> None:
 def _print_ledger_report(report: LedgerReport) -> None:
     _print_fields(report, "budgets", "notes")
     rows = [msgspec.structs.asdict(budget) for budget in report.budgets]
-    print_table(rows, ["dataset", "year", "accountant", "limit", "spent", "held", "remaining"])
+    print_table(
+        rows, ["dataset", "year", "accountant", "limit", "spent", "held", "reserved", "remaining"]
+    )
     exception = " The notes list the exceptions." if report.notes else ""
     print_text(
         "\nVerified: the chain is whole, each released partial has one debit and an earlier "

@@ -92,7 +92,9 @@ _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
 )
 @click.option("--dry-run", is_flag=True, help="Check only; no profile.")
 @click.option("--allow-empty", is_flag=True, help="Publish files that have only a header.")
-@click.option("--budget", default="10", metavar="EPSILON", help="Of a new dataset only.")
+@click.option(
+    "--budget", default="10", metavar="EPSILON", help="Of the hospital's first dataset only."
+)
 @click.option(
     "--work-directory",
     type=Path,
@@ -169,6 +171,11 @@ def import_dataset(
             client.upload_snapshot(Path(directory, report.snapshot_id), on_upload)
             previous = _get_schema(client, dataset)
             client.publish_dataset(dataset, report.snapshot_id, budget)
+            if not previous and not client.get_budget(dataset).limit:
+                report.notes.append(
+                    f"{dataset} has a budget of 0 until a data owner sets one with "
+                    f"`riverbend dataset policy {dataset} --budget EPSILON`"
+                )
             if previous and previous.schema != schema:
                 report.notes.append(
                     f"the schema of {dataset} changed, so a run excludes it unless its request "

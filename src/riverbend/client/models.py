@@ -364,7 +364,7 @@ class Debit(msgspec.Struct, frozen=True, kw_only=True):
     noised_omitted_count: int | None = None
     # False if a restore of the hospital could still undo the debit, or its refund.
     is_confirmed: bool = True
-    # Every envelope now travels with its claim.
+    # Always True: every envelope travels with its claim.
     is_escrow: bool = True
 
 

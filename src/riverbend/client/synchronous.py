@@ -113,6 +113,8 @@ class Client:
     get_budget = _wrap_method(AsyncClient.get_budget)
     get_spending = _wrap_method(AsyncClient.get_spending)
     set_policy = _wrap_method(AsyncClient.set_policy)
+    confirm_budget = _wrap_method(AsyncClient.confirm_budget)
+    open_year = _wrap_method(AsyncClient.open_year)
     list_debits = _wrap_method(AsyncClient.list_debits)
     get_release = _wrap_method(AsyncClient.get_release)
     label_debit = _wrap_method(AsyncClient.label_debit)

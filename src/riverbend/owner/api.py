@@ -237,7 +237,7 @@ class OwnerApi:
             return None
         return (await self._confirm_budgets([self._get_budget(command.dataset)]))[0]
 
-    async def _open_year(self, caller: Identity, call: owner_calls.OpenYear) -> bool:
+    async def _open_year(self, caller: Identity, call: owner_calls.OpenYear) -> object:
         fields = (get_unix_milliseconds(), caller, call.nonce, call.year)
         return await self.commit_change(commands.OpenYearManually(*fields))
 

@@ -43,14 +43,19 @@ class RecordFetcher:
     # The schedule has the runs whose verdict is at most here.
     _position = 0
     _is_returning = False
-    # Whether the hub has been asked for all that was missing when the session started.
-    has_caught_up = False
+    _has_fetched_runs = False
+
+    @property
+    def has_caught_up(self) -> bool:
+        """Tell whether the hub has been asked for all that was missing when the session started."""
+        return self._has_fetched_runs and self._request_fetch.done()
 
     async def fetch_records(self) -> None:
         """Store whatever is missing, until cancelled."""
+        request_ids = self._state.kept_requests.list_missing_ids()
+        self._request_fetch = self._link.tasks.create_task(self.fetch_requests(request_ids))
         await self._fetch_due_runs()
-        await self.fetch_requests(self._state.kept_requests.list_missing_ids())
-        self.has_caught_up = True
+        self._has_fetched_runs = True
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             await self._fetch_due_runs()
@@ -98,7 +103,7 @@ class RecordFetcher:
                 for debit, record in zip(debits, reply, strict=False)
                 if record and record.closure
             }
-            if records and (is_awaited or with_partials or not self.has_caught_up):
+            if records and (is_awaited or with_partials or not self._has_fetched_runs):
                 fields = (get_unix_milliseconds(), self._state.session_id)
                 await commit_command(self._replica, Settle(*fields, run_records=records))
             elif records:
