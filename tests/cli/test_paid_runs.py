@@ -96,7 +96,7 @@ def test_warnings_cover_the_schema_of_every_hospital(cli, create_cluster, tmp_pa
         (tmp_path / "visits.csv").write_text(f"patient_id,sex\n1,{values[0]}\n")
         profile = cluster.get_profile_path(f"{hospital}-operator")
         options = ("--schema", tmp_path / "schema.toml", "--profile", profile)
-        cli.run("dataset", "import", tmp_path / "visits.csv", *options)
+        cli.run("dataset", "import", tmp_path / "visits.csv", "--allow-shrink", *options)
     (tmp_path / "request.toml").write_text(
         f'title = "Women"\npurpose = "Sizing"\ndatasets = {cluster.datasets}\nepsilon = 1\n'
         "max_runs = 1\nmax_rows_per_patient = 1\n"

@@ -40,7 +40,7 @@ def import_columns(cli, hospitals, researcher, tmp_path):
         (tmp_path / "visits.csv").write_text(f"{','.join(columns)}\n{','.join(values)}\n")
         profile = hospitals.get_profile_path(f"{hospitals.hospitals[index]}-operator")
         options = ("--schema", schema_path, "--profile", profile)
-        cli.run("dataset", "import", tmp_path / "visits.csv", *options)
+        cli.run("dataset", "import", tmp_path / "visits.csv", "--allow-shrink", *options)
         expected, names = load_schema(schema_path).columns, [hospitals.datasets[index]]
         wait_until(lambda: researcher.list_datasets(names)[0].schema.columns == expected)
 

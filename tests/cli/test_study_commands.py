@@ -264,7 +264,7 @@ def test_import_replaces_the_rows_and_resets_no_budget(cli, study, tmp_path):
     assert sum(row["visits"] for row in cli.read_json(*submit)["rows"]) > 1500
 
     operator = study.get_profile("hospital-03-operator")
-    command = ("dataset", "import", path, "--column=age=years")
+    command = ("dataset", "import", path, "--column=age=years", "--allow-shrink")
     assert "line 302" in cli.read_error(3, *command, operator)
     assert "only an operator" in cli.read_error(5, *command, study.owner)
     assert cli.read_json(*command, "--on-invalid=skip", "--dry-run")["snapshot_id"] is None

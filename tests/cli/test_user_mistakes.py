@@ -211,6 +211,7 @@ def test_changed_schema_is_named_by_the_import_and_by_the_check(cli, create_clus
     )
     (tmp_path / "rows.csv").write_text("id,other\n1,2\n")
     command = ("dataset", "import", tmp_path / "rows.csv", "--schema", tmp_path / "schema.toml")
+    command += ("--allow-shrink",)
     outcome = cli.run(*command, f"--profile={cluster.get_profile_path('hospital-02-operator')}")
     assert "the schema of hospital-02/visits changed" in outcome.stderr
     request = REQUEST | {"datasets": cluster.datasets, "sql": "SELECT AVG(age) FROM visits"}

@@ -88,6 +88,7 @@ def check_upgrade(tmp_path, commit, version, exclusion_reason):
             network.run_commands(
                 "hospital-01-owner-1", f"riverbend request approve {request_id} --yes"
             )
+            network.run_commands(OPERATOR, "riverbend dataset confirm")
             run = rika.submit_run(request_id, deadline_seconds=120)
             assert rika.wait_for_result(run.id).state == "complete"
             assert network.get_spent() == 2 * earlier.run.epsilon

@@ -78,7 +78,7 @@ def test_a_restored_hospital_repeats_its_partial_or_declines(create_cluster, tmp
             cluster.wait_until_reachable(name)
         operator.upload_snapshot(tmp_path / snapshot_id)
         with pytest.raises(riverbend.UnavailableError, match="in force"):
-            operator.publish_dataset(DATASET, snapshot_id)
+            operator.publish_dataset(DATASET, snapshot_id, allow_shrink=True)
     assert read_outcome() == ({}, {HOSPITAL: "restored"}, 0)
 
 

@@ -101,14 +101,13 @@ def test_a_cluster_reads_its_stored_state_and_runs_on_it(directory, expected):
             assert declined.excluded == {"hospital-01": "needs_revision"}
             assert data_owner.list_debits(DATASET) == [debit]
             request = data_owner.approve_request(rika.resubmit_request(request.id).id)
+            with cluster.connect("hospital-01-operator") as operator:
+                assert operator.confirm_dataset(DATASET)
         assert rika.submit_request(fixture.REQUEST).id == request.id
         assert data_owner.approve_request(request.id).state == "integrated"
         result = rika.wait_for_result(rika.submit_run(request.id, fixture.PARAMETERS).id)
         assert (result.state, result.rows) == ("complete", expected["rows"])
         assert sum(row["visit_count"] for row in result.rows) == fixture.ROW_COUNT
-        with cluster.connect("hospital-01-operator") as operator:
-            status = str(operator.get_group_status())
-        assert ("imported by Riverbend 0.1" in status) == is_version_1
         wait_until(lambda: not data_owner.get_budget(DATASET).held)
         export_ledger(data_owner, directory / "continued.jsonl")
     report = verify_export(directory / "continued.jsonl", directory / "authority" / "ca.pem")

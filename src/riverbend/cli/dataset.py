@@ -71,6 +71,35 @@ def show_schema(profile: Path, name: str | None, output_format: OutputFormat) ->
 command.add_command(import_dataset)
 
 
+@command.command("confirm")
+@profile_option
+@dataset_argument
+def confirm_dataset(profile: Path, name: str | None) -> None:
+    """Declare that release 0.1 or 0.2 imported a dataset correctly.
+
+    Runs exclude such a dataset until you confirm it or import it again. The changelog lists the
+    files that those releases misread.
+    """
+    with connect(profile) as client, show_progress("Calling the hospital"):
+        name = resolve_dataset_name(client, name)
+        has_confirmed = client.confirm_dataset(name)
+    print_note(f"Runs now use {name}." if has_confirmed else f"{name} needs no confirmation.")
+
+
+@command.command("snapshots")
+@profile_option
+@format_option
+def list_snapshots(profile: Path, output_format: OutputFormat) -> None:
+    """List each replica's snapshots, and when replaced ones are deleted."""
+    with connect(profile) as client, show_progress("Calling the replicas"):
+        copies = client.list_snapshots()
+    rows = [msgspec.structs.asdict(item) for item in copies]
+    if output_format == "table":
+        for row in rows:
+            row["snapshot_id"] = row["snapshot_id"] and row["snapshot_id"][:12]
+    print_rows(rows, ["replica", "snapshot_id", "state", "datasets", "deletes_at"], output_format)
+
+
 @command.command("budget")
 @profile_option
 @dataset_argument

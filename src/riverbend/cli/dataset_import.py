@@ -92,6 +92,7 @@ _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
 )
 @click.option("--dry-run", is_flag=True, help="Check only; no profile.")
 @click.option("--allow-empty", is_flag=True, help="Publish files that have only a header.")
+@click.option("--allow-shrink", is_flag=True, help="Let a table lose over 20% of its rows.")
 @click.option("--budget", default="10", metavar="EPSILON", help="Of a new dataset only.")
 @click.option(
     "--work-directory",
@@ -117,6 +118,7 @@ def import_dataset(
     on_invalid: Literal["stop", "skip"],
     dry_run: bool,
     allow_empty: bool,
+    allow_shrink: bool,
     budget: str,
     work_directory: Path | None,
     output_format: OutputFormat,
@@ -160,6 +162,11 @@ def import_dataset(
             expected_rows=expected_rows,
             on_progress=lambda phase, *counts: on_progress(_PHASES[phase], *counts),
         )
+        # Files without any row need --allow-empty instead. A refusal precedes the upload, so that
+        # it leaves no rows on the replicas.
+        if client and _is_hospital_operator(client) and report.row_count and not allow_shrink:
+            name = dataset or f"{client.group}/{schema.table}"
+            client.check_row_counts(name, report.table_row_counts)
         if client and dataset and report.snapshot_id:
             if not report.row_count and not allow_empty:
                 raise InvalidRequestError(
@@ -168,7 +175,7 @@ def import_dataset(
             on_upload = functools.partial(on_progress, "Uploading bytes")
             client.upload_snapshot(Path(directory, report.snapshot_id), on_upload)
             previous = _get_schema(client, dataset)
-            client.publish_dataset(dataset, report.snapshot_id, budget)
+            client.publish_dataset(dataset, report.snapshot_id, budget, allow_shrink=True)
             if previous and previous.schema != schema:
                 report.notes.append(
                     f"the schema of {dataset} changed, so a run excludes it unless its request "

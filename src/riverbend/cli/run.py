@@ -117,7 +117,7 @@ def submit_run(
         if run is None or is_keyed or not _offer_earlier_run(run, reuse):
             if run and is_keyed:
                 _note_earlier_run(run)
-            _confirm_warnings(client, request_id, is_confirmed)
+            _confirm_warnings(client, request_id, parameters, is_confirmed)
             key = stack.enter_context(_advise_repetition(idempotency_key))
             arguments = (request_id, parameters, names, epsilon, deadline_seconds, key)
             with show_progress("Submitting the run"):
@@ -154,12 +154,18 @@ def _connect_for_result(profile: Path) -> Iterator["Client"]:
             yield client
 
 
-def _confirm_warnings(client: "Client", request_id: str, is_confirmed: bool) -> None:
-    """Importing the compiler doubles the command's time, so a script checks only a first run."""
+def _confirm_warnings(
+    client: "Client", request_id: str, parameters: dict[str, str], is_confirmed: bool
+) -> None:
+    """The compiler's import doubles the command's time, so a script repeats no check."""
+    from riverbend.client.run_checks import has_unlisted_texts
+
     request = client.get_request(request_id)
-    if request.run_count and not is_interactive():
+    has_new_texts = has_unlisted_texts(request.document.draft.statistic)
+    if request.run_count and not is_interactive() and not has_new_texts:
         return
-    if print_sql_warnings(client, request) and is_interactive():
+    has_warnings = print_sql_warnings(client, request, parameters if has_new_texts else None)
+    if has_warnings and is_interactive():
         require_confirmation("Spend the budget on this run?", is_confirmed)
 
 

@@ -9,12 +9,17 @@ if TYPE_CHECKING:
     from riverbend.client.synchronous import Client
 
 
-def print_sql_warnings(client: "Client", request: "Request") -> bool:
-    """Print the warnings of request, and return whether there are any."""
+def print_sql_warnings(
+    client: "Client", request: "Request", parameters: dict[str, str] | None = None
+) -> bool:
+    """Print the warnings of request and a run's parameters, and return whether there are any."""
     from riverbend.client.reviews import review_request
 
     with show_progress("Checking the SQL"):
         review = review_request(request, client.list_datasets(request.datasets), client.group)
-    for warning in review.warnings:
+        warnings = review.warnings + (
+            client.check_run(request.id, parameters) if parameters else []
+        )
+    for warning in dict.fromkeys(warnings):
         print_note(f"Warning: {warning}")
-    return bool(review.warnings)
+    return bool(warnings)

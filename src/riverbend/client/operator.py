@@ -1,8 +1,10 @@
 """The calls of operators and of the consortium's admin."""
 
 import asyncio
+import contextlib
+import itertools
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -12,10 +14,17 @@ from riverbend.client.base import BaseClient
 from riverbend.client.changes import make_change
 from riverbend.client.membership import change_membership
 from riverbend.client.researcher import Epsilon
+from riverbend.client.row_loss import check_row_loss
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import check_dataset_name, parse_dataset_names
 from riverbend.protocol import calls, hub_calls, owner_calls
 from riverbend.protocol.calls import Call, Reply
+from riverbend.protocol.snapshot_calls import (
+    GetPublication,
+    GetRowCounts,
+    ListSnapshots,
+    SnapshotCopy,
+)
 from riverbend.storage.format import MANIFEST_NAME
 from riverbend.system.configuration import HUB_GROUP, Member
 from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
@@ -173,14 +182,65 @@ class OperatorClient(BaseClient):
         finally:
             installation.cancel()
 
-    async def publish_dataset(self, dataset: str, snapshot_id: str, budget: Epsilon = 10) -> None:
-        """Switch a dataset to an uploaded snapshot. budget applies only if the dataset is new."""
+    async def check_row_counts(self, dataset: str, table_row_counts: Mapping[str, int]) -> None:
+        """Raise InvalidRequestError if an import with table_row_counts would need allow_shrink."""
+        if publication := await self.call_hospital(GetPublication(dataset)):
+            current_counts = await self.call_hospital(GetRowCounts(publication.snapshot_id))
+            check_row_loss(dataset, current_counts or {}, table_row_counts)
+
+    async def publish_dataset(
+        self, dataset: str, snapshot_id: str, budget: Epsilon = 10, *, allow_shrink: bool = False
+    ) -> None:
+        """Switch a dataset to an uploaded snapshot. budget applies only if the dataset is new.
+
+        Without allow_shrink, no table may lose more than 20% of its rows.
+        """
         check_dataset_name(dataset)
         units = parse_epsilon(budget, "budget", allow_zero=True)
+        self._require_role("publish datasets", "operator")
+        if not allow_shrink:
+            row_counts = await self.call_hospital(GetRowCounts(snapshot_id))
+            if row_counts is None:
+                raise UnavailableError(f"no reachable replica has snapshot {snapshot_id}")
+            await self.check_row_counts(dataset, row_counts)
         await make_change(
             self.call_hospital,
             lambda nonce: owner_calls.PublishDataset(nonce, dataset, snapshot_id, units),
         )
+
+    async def confirm_dataset(self, dataset: str) -> bool:
+        """Declare that release 0.1 or 0.2 imported dataset's rows correctly, so that runs use them.
+
+        Return False, and change nothing, if dataset needs no confirmation.
+        """
+        check_dataset_name(dataset)
+        self._require_role("confirm datasets", "operator")
+        has_confirmed = False
+        # A first publication directly after an upgrade from 0.1 can count as the upgrade's own.
+        while publication := await self.call_hospital(GetPublication(dataset)):
+            if not publication.needs_confirmation:
+                return has_confirmed
+            await self.publish_dataset(dataset, publication.snapshot_id)
+            has_confirmed = True
+        raise NotFoundError(f"{self.group} has no rows of {dataset}; import them")
+
+    async def list_snapshots(self) -> list[SnapshotCopy]:
+        """Return the snapshots on each replica's disk, with the time of each scheduled deletion."""
+        self._require_role("list snapshots", "operator")
+        self._get_hospital()
+        statuses = await self.get_group_status()
+        members = (m for status in filter(None, statuses.values()) for m in status.replica.members)
+        names = {member.address: member.name for member in members}
+
+        async def list_copies(address: str) -> list[SnapshotCopy]:
+            if statuses[address]:
+                with contextlib.suppress(UnavailableError):
+                    call = ListSnapshots()
+                    return await self._call_node(call, address, self.group, _CHECK_TIMEOUT_SECONDS)
+            return [SnapshotCopy(names.get(address, address), None, "unreachable")]
+
+        copies = itertools.chain(*await asyncio.gather(*map(list_copies, statuses)))
+        return sorted(copies, key=lambda item: (item.replica, item.state))
 
     async def publish_revocation_list(self, path: str | os.PathLike[str]) -> None:
         """Distribute the CA's revocation list to every node."""

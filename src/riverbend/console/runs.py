@@ -10,6 +10,7 @@ from aiohttp import web
 from riverbend.audit.export import format_result
 from riverbend.client.models import Run
 from riverbend.client.result import Result
+from riverbend.client.run_checks import has_unlisted_texts
 from riverbend.console.pages import (
     PAGE_SIZE,
     Notice,
@@ -95,6 +96,13 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
         return page.build_redirect(f"runs/{run.id}", Notice("warning", text, [remedy]))
     deadline = parse_decimal(form.get("deadline") or DEFAULT_DEADLINE_SECONDS, "the deadline")
     check_deadline(float(deadline), "the deadline in seconds")
+    statistic = (await page.client.get_request(request_id)).document.draft.statistic
+    needs_check = "ignore_warnings" not in form and has_unlisted_texts(statistic)
+    if needs_check and (warnings := await page.client.check_run(request_id, parameters)):
+        form_id = page.console.run_forms.add_value({**form, "has_warnings": "true"})
+        remedy = "Correct the value, or tick “Run despite the warnings”."
+        notice = Notice("warning", "No run was started.", [*warnings, remedy])
+        return page.build_redirect(f"requests/{request_id}?form={form_id}", notice)
     run = await page.client.submit_run(*question, float(deadline), key)
     return page.build_redirect(f"runs/{run.id}")
 

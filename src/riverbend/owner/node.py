@@ -25,6 +25,8 @@ from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.runs import RUN_RESULTS
 from riverbend.owner.leader.session import HubSession
 from riverbend.owner.peers import Peers
+from riverbend.owner.snapshot_api import SnapshotApi
+from riverbend.owner.snapshot_origins import needs_confirmation
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.calls import AddMember
@@ -51,8 +53,6 @@ _PEER_STATUS_AGE_SECONDS = 5.0
 _DRAIN_TIMEOUT_SECONDS, _DRAIN_COMMIT_SECONDS = 60.0, 1.0
 # How often a replica looks for damage that no scan has reported.
 _SNAPSHOT_RECHECK_SECONDS = 2.0
-# A replaced snapshot is deleted after this long, unless it has just been uploaded again.
-_SNAPSHOT_GRACE_SECONDS = 600.0
 
 
 class OwnerNode(Node):
@@ -87,6 +87,10 @@ class OwnerNode(Node):
             self._api,
         )
         self._dataset_api.register_calls(self.service)
+        self._snapshot_api = SnapshotApi(
+            config.name, self.state, self.replica, self.snapshots, self.peers
+        )
+        self._snapshot_api.register_calls(self.service)
         self._run_results = dict.fromkeys(RUN_RESULTS, 0)
         self._leader_tasks: list[asyncio.Task[None]] = []
         self._lacks_snapshot = asyncio.Event()
@@ -112,7 +116,7 @@ class OwnerNode(Node):
         for index in range(self.workers.worker_count):
             self.start_task(self.workers.supervise_worker(index))
         self.start_task(self._maintain_snapshots())
-        self.start_task(self._remove_replaced_snapshots())
+        self.start_task(self._snapshot_api.delete_replaced_snapshots(self.compute.update_workers))
         self.start_task(self.debit_queue.commit_batches())
         self.start_task(self.hub.maintain_connections())
         self._handle_role_change()
@@ -176,7 +180,7 @@ class OwnerNode(Node):
         return problems
 
     def get_warnings(self) -> list[str]:
-        """Add the datasets whose escrow allowance is low, and those that release 0.1 imported."""
+        """Add the datasets whose escrow allowance is low, and those that need a confirmation."""
         warnings = super().get_warnings() + list_escrow_warnings(self._list_current_budgets())
         warnings += list_fetch_warnings(self.state)
         clock_year, year = self.debit_queue.clock_year, self.state.budgets.year
@@ -186,10 +190,10 @@ class OwnerNode(Node):
                 f"{clock_year} to {year} counts against one budget; check the clocks"
             )
         return warnings + [
-            f"{name} was imported by Riverbend 0.1, which misread some files; import it again"
+            f"runs exclude {name}, since it was imported by Riverbend 0.1 or 0.2, which misread "
+            f"some files; import it again, or run `riverbend dataset confirm {name}`"
             for name, entry in self.state.governance.datasets.items()
-            if self.snapshots.has_snapshot(entry.snapshot_id)
-            and self.snapshots.get_manifest(entry.snapshot_id).format_version == 1
+            if needs_confirmation(self.state.ledger, entry)
         ]
 
     def _list_current_budgets(self) -> list[BudgetStatus]:
@@ -327,16 +331,6 @@ class OwnerNode(Node):
                     with contextlib.closing(self.peers.create_endpoint(address)) as endpoint:
                         await self.snapshots.fetch_snapshot(snapshot_id, endpoint)
         self.compute.update_workers()
-
-    async def _remove_replaced_snapshots(self) -> None:
-        while True:
-            replaced_ids = self.state.governance.list_replaced_snapshots()
-            await asyncio.sleep(_SNAPSHOT_GRACE_SECONDS)
-            for snapshot_id in replaced_ids & self.state.governance.list_replaced_snapshots():
-                is_old = self.snapshots.get_age_seconds(snapshot_id) > _SNAPSHOT_GRACE_SECONDS
-                if is_old and self.replica.is_active and not self._list_missing_snapshots():
-                    await self.snapshots.remove_snapshot(snapshot_id)
-                    self.compute.update_workers()
 
     async def _obtain_snapshot(self, snapshot_id: str) -> bool:
         with contextlib.suppress(RiverbendError):

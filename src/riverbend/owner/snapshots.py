@@ -45,6 +45,27 @@ def _parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
     return manifest
 
 
+async def _read_chunks(
+    snapshot_id: str, file_name: str, peer: Endpoint
+) -> AsyncIterator[WriteSnapshotChunk]:
+    for offset in itertools.count(0, SNAPSHOT_CHUNK_BYTES):
+        call = tasks.ReadSnapshotChunk(snapshot_id, file_name, offset)
+        data = await peer.call(call, _CHUNK_TIMEOUT_SECONDS)
+        yield WriteSnapshotChunk(snapshot_id, file_name, offset, data)
+        if len(data) < SNAPSHOT_CHUNK_BYTES:
+            return
+
+
+async def fetch_manifest(snapshot_id: str, peer: Endpoint) -> tuple[bytes, Manifest | None]:
+    """Return the bytes of peer's manifest, and the manifest or None if they are damaged."""
+    chunks = _read_chunks(snapshot_id, MANIFEST_NAME, peer)
+    content = b"".join([chunk.data async for chunk in chunks])
+    try:
+        return content, _parse_manifest(content, snapshot_id)
+    except (ValueError, msgspec.DecodeError):
+        return content, None
+
+
 class SnapshotStore:
     """File operations run in threads, so they never delay consensus."""
 
@@ -67,6 +88,15 @@ class SnapshotStore:
         """Return the ids of the verified snapshots."""
         return frozenset(self._manifests)
 
+    def list_stored_ids(self) -> set[str]:
+        """Return the ids of the installed snapshots, also of unverified and damaged ones."""
+        return {path.name for path in self._directory.glob(_SNAPSHOT_ID_PATTERN)}
+
+    def list_staged_ids(self) -> list[str]:
+        """Return the ids of the snapshots whose upload or fetch has not finished."""
+        paths = self._directory.glob(f"{_STAGING_PREFIX}*")
+        return sorted(path.name.removeprefix(_STAGING_PREFIX) for path in paths)
+
     def get_manifest(self, snapshot_id: str) -> Manifest:
         """Return the manifest of a verified snapshot."""
         if snapshot_id not in self._manifests:
@@ -75,8 +105,7 @@ class SnapshotStore:
 
     async def verify_installed_snapshots(self) -> None:
         """Verify what is on disk, newest first, before the replica knows which it needs."""
-        snapshot_ids = [path.name for path in self._directory.glob(_SNAPSHOT_ID_PATTERN)]
-        for snapshot_id in sorted(snapshot_ids, key=self.get_age_seconds):
+        for snapshot_id in sorted(self.list_stored_ids(), key=self.get_age_seconds):
             with contextlib.suppress(UnavailableError):
                 await self.install_snapshot(snapshot_id)
 
@@ -200,22 +229,11 @@ class SnapshotStore:
 
     async def fetch_snapshot(self, snapshot_id: str, peer: Endpoint) -> bool:
         """Copy a snapshot from a peer, and tell whether it is now here."""
-
-        async def read_chunks(file_name: str) -> AsyncIterator[WriteSnapshotChunk]:
-            for offset in itertools.count(0, SNAPSHOT_CHUNK_BYTES):
-                call = tasks.ReadSnapshotChunk(snapshot_id, file_name, offset)
-                data = await peer.call(call, _CHUNK_TIMEOUT_SECONDS)
-                yield WriteSnapshotChunk(snapshot_id, file_name, offset, data)
-                if len(data) < SNAPSHOT_CHUNK_BYTES:
-                    return
-
-        content = b"".join([chunk.data async for chunk in read_chunks(MANIFEST_NAME)])
-        try:
-            manifest = _parse_manifest(content, snapshot_id)
-        except (ValueError, msgspec.DecodeError):
+        content, manifest = await fetch_manifest(snapshot_id, peer)
+        if manifest is None:
             return False
         for segment in manifest.segments:
-            async for chunk in read_chunks(segment.file_name):
+            async for chunk in _read_chunks(snapshot_id, segment.file_name, peer):
                 # No later copy would shorten the staged file.
                 if chunk.offset + len(chunk.data) > segment.size:
                     return False

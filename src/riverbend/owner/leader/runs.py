@@ -13,11 +13,12 @@ from riverbend.owner.compute.scheduler import DeadlineError
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.integrations import Integrator
+from riverbend.owner.snapshot_origins import NEEDS_IMPORT, needs_confirmation
 from riverbend.owner.state import release
 from riverbend.owner.state.commands import Candidate, Hold, RunTerms
 from riverbend.owner.state.earlier_runs import compute_inputs_id
 from riverbend.owner.state.machine import OwnerState
-from riverbend.protocol.documents import RunDocument, get_owner
+from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import OpenRun
 from riverbend.system.errors import (
@@ -38,6 +39,7 @@ _ENVELOPE_MARGIN_SECONDS = 0.05
 RUN_RESULTS = (
     release.HELD,
     release.NOT_INTEGRATED,
+    NEEDS_IMPORT,
     *("already_answered", "budget_exhausted", "deadline", "failed", "invalid_run", "max_runs"),
     *("needs_revision", "request_cap", "researcher_cap", "restored", "revoked", "unknown_dataset"),
 )
@@ -124,6 +126,12 @@ class RunServer:
         self._queue.expects_holds = bool(self._run_ids)
         self._on_result(terms.run_id, result)
 
+    def _find_unconfirmed_reason(self, terms: RunTerms) -> str:
+        """A request that can never run again says so, whatever the dataset needs."""
+        payload = self._state.governance.read_integrated_request(terms.request_id, terms.dataset)
+        statistic = decode(payload, RequestDocument).draft.statistic
+        return _REASONS[NeedsRevisionError] if statistic.is_before_version_3 else NEEDS_IMPORT
+
     async def _try_run(
         self, open_run: OpenRun, run: RunDocument, terms: RunTerms, deadline: float
     ) -> str:
@@ -138,6 +146,8 @@ class RunServer:
             if await self._integrator.integrate_request(*arguments) is None:
                 raise UnavailableError(f"the integration of {run.request_id} was interrupted")
             result = state.release.find_obstacle(terms)
+        if result is None and needs_confirmation(state.ledger, entry):
+            return self._find_unconfirmed_reason(terms)
         if result is None:
             task = tasks.ComputePartials(dataset, entry.snapshot_id, [open_run.run], secret)
             candidate = await self._compute.compute_partial(task, run, deadline)

@@ -104,12 +104,18 @@ class Ledger:
         self, entry_types: tuple[type, ...], after_position: int
     ) -> list[LedgerRecord]:
         """Return the later records whose entry has exactly one of entry_types, in order."""
+        return list(self.iterate_records(entry_types, after_position))
+
+    def iterate_records(
+        self, entry_types: tuple[type, ...], after_position: int
+    ) -> Iterator[LedgerRecord]:
+        """Like list_records, but read no further than the caller iterates."""
         tags = [encode(entry_type.__name__) for entry_type in entry_types]
         condition = " OR ".join("instr(record, ?)" for _ in tags)
         query = f"SELECT record FROM ledger WHERE position > ? AND ({condition}) ORDER BY position"
         rows = self._store.execute(query, (after_position, *tags))
         records = (decode(record, LedgerRecord) for (record,) in rows)
-        return [record for record in records if type(record.entry) in entry_types]
+        return (record for record in records if type(record.entry) in entry_types)
 
     def list_unsent_ids(self) -> set[str]:
         """Return the runs whose refused envelope is known not to have left."""

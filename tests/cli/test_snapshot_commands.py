@@ -1,0 +1,73 @@
+"""The guard against a shrinking import, and the list of each replica's snapshots."""
+
+import datetime
+
+import pytest
+
+import riverbend
+from riverbend.client.row_loss import check_row_loss
+from riverbend.importing.importer import import_files
+from tests.data.samples import SCHEMA, format_csv, generate_records
+
+DATASET, OPERATOR = "hospital-01/visits", "hospital-01-operator"
+
+
+@pytest.mark.parametrize(
+    ("current", "new", "is_refused"),
+    [
+        ({"a": 1000}, {"a": 800}, False),
+        ({"a": 1000}, {"a": 799}, True),
+        ({"a": 1000}, {"renamed": 1000}, False),
+        ({"a": 1000}, {"a": 10, "b": 2000}, True),
+        ({"a": 1000, "b": 3}, {"a": 999, "b": 2}, False),
+        ({"a": 1000, "b": 1}, {"a": 1000, "b": 0}, True),
+        ({"a": 1000, "b": 20}, {"a": 9000, "b": 10}, True),
+        ({"a": 1000, "b": 20}, {"a": 9000}, True),
+        ({"a": 1000, "b": 0}, {"a": 1000}, False),
+    ],
+)
+def test_each_table_is_checked_for_lost_rows(current, new, is_refused):
+    if is_refused:
+        with pytest.raises(riverbend.InvalidRequestError, match="--allow-shrink"):
+            check_row_loss(DATASET, current, new)
+    else:
+        assert check_row_loss(DATASET, current, new) is None
+
+
+def test_a_shrinking_import_needs_allow_shrink_and_its_predecessor_is_listed(
+    cli, create_cluster, tmp_path
+):
+    cluster = create_cluster(hospital_count=1, total_rows=1000)
+    first_id, path = cluster.get_snapshot_path("hospital-01").name, tmp_path / "visits.csv"
+    path.write_text(format_csv(generate_records(100)))
+    profile = ("--profile", cluster.get_profile_path(OPERATOR))
+    command = ("dataset", "import", path, *profile)
+    for options in ((), ("--dry-run",), ("--allow-empty",)):
+        assert "from 1,000 to 100" in cli.read_error(3, *command, *options)
+    assert "100 rows" in cli.read_error(3, *command, "--allow-shrink", "--expected-rows", "101")
+    copies = cli.read_json("dataset", "snapshots", *profile)
+    assert [(item["snapshot_id"], item["state"]) for item in copies] == [(first_id, "current")] * 3
+    second_id = cli.read_json(*command, "--allow-shrink", "--expected-rows", "100")["snapshot_id"]
+
+    path.write_text(format_csv(generate_records(10)))
+    third_id = import_files([path], SCHEMA, tmp_path).snapshot_id
+    with cluster.connect(OPERATOR) as operator:
+        operator.upload_snapshot(tmp_path / third_id)
+        with pytest.raises(riverbend.InvalidRequestError, match="allow_shrink"):
+            operator.publish_dataset(DATASET, third_id)
+        copies = operator.list_snapshots()
+        expected = [(first_id, "replaced"), (second_id, "current"), (third_id, "unpublished")]
+        assert sorted((item.snapshot_id, item.state) for item in copies) == sorted(expected * 3)
+        now = datetime.datetime.now(datetime.UTC)
+        delays = [(item.deletes_at - now).total_seconds() for item in copies if item.deletes_at]
+        assert len(delays) == 3 and all(500 < delay <= 600 for delay in delays)
+        assert not operator.confirm_dataset(DATASET)
+
+        cluster.stop("hospital-01-3")
+        operator.publish_dataset(DATASET, third_id, allow_shrink=True)
+        copies = operator.list_snapshots()
+        assert (third_id, (DATASET,)) in [(item.snapshot_id, item.datasets) for item in copies]
+        assert [item.replica for item in copies if item.state == "unreachable"] == ["hospital-01-3"]
+    assert "unreachable" in cli.run("dataset", "snapshots", *profile).stdout
+    with cluster.connect("rika") as rika, pytest.raises(riverbend.PermissionDeniedError):
+        rika.list_snapshots()

@@ -1,0 +1,45 @@
+"""Runs use a snapshot of release 0.1 or 0.2 only after its operator has confirmed it."""
+
+import tarfile
+
+import pytest
+
+from riverbend.deploy.local.cluster import LocalCluster
+from tests.formats import fixture
+from tests.formats.test_stored_releases import ARCHIVE_DIRECTORY, replace_addresses
+
+DATASET, DATA_OWNER = "hospital-01/visits", "hospital-01-owner-1"
+
+
+@pytest.mark.parametrize(
+    ("version", "needs_confirmation"), [("0.1.0", True), ("0.2.0", True), ("0.3.0", False)]
+)
+def test_only_a_snapshot_before_0_3_needs_confirmation(tmp_path, version, needs_confirmation):
+    with tarfile.open(ARCHIVE_DIRECTORY / f"{version}.tar.xz") as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(tmp_path)
+    replace_addresses(tmp_path)
+    cluster = LocalCluster(tmp_path)
+    with (
+        cluster.run(),
+        cluster.connect("rika") as rika,
+        cluster.connect(DATA_OWNER) as data_owner,
+        cluster.connect("hospital-01-operator") as operator,
+    ):
+        request = rika.submit_request(fixture.REQUEST | {"revision": 7})
+        data_owner.approve_request(request.id)
+        rika.wait_for_request(request.id)
+
+        def execute_run():
+            return rika.wait_for_result(rika.submit_run(request.id, fixture.PARAMETERS).id)
+
+        assert ("dataset confirm" in str(operator.get_group_status())) == needs_confirmation
+        if needs_confirmation:
+            debits = data_owner.list_debits(DATASET)
+            assert execute_run().excluded == {"hospital-01": "needs_import"}
+            assert len(data_owner.list_debits(DATASET)) == len(debits)
+        assert operator.confirm_dataset(DATASET) == needs_confirmation
+        cluster.stop_cluster()
+        cluster.start_cluster()
+        assert sum(row["visit_count"] for row in execute_run().rows) == fixture.ROW_COUNT
+        assert "dataset confirm" not in str(operator.get_group_status())
