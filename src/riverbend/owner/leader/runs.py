@@ -17,7 +17,7 @@ from riverbend.owner.state import release
 from riverbend.owner.state.commands import Candidate, Hold, Resume, RunTerms
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
-from riverbend.protocol.documents import RunDocument, extract_signed_part, get_owner
+from riverbend.protocol.documents import RequestDocument, RunDocument, extract_signed_part, get_owner
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import RESTORED_REASON, OpenRun
 from riverbend.system.errors import (
@@ -35,11 +35,13 @@ _RETRY_SECONDS = 0.1
 _HOLD_MARGIN_SECONDS = 0.25
 # No envelope leaves this close to the deadline, or within the last twentieth of a shorter time.
 _ENVELOPE_MARGIN_SECONDS = 0.05
+NEEDS_IMPORT = "needs_import"
 # Metrics list each from the start, since a rate over a series misses its first sample.
 RUN_RESULTS = (
     release.HELD,
     release.NOT_INTEGRATED,
     *("budget_unconfirmed", "needs_approval"),
+    NEEDS_IMPORT,
     *("already_answered", "budget_exhausted", "deadline", "failed", "invalid_run", "max_runs"),
     *("needs_revision", "request_cap", "researcher_cap", "restored", "revoked", "unknown_dataset"),
 )
@@ -136,11 +138,19 @@ class RunServer:
             obstacle = state.release.find_obstacle(terms)
         if obstacle:
             return obstacle
+        if state.governance.datasets[terms.dataset].may_be_misread:
+            return self._find_unconfirmed_reason(terms)
         self._link.expiry_times[terms.run_id] = offer.expiry_time
         publication_id = state.governance.datasets[terms.dataset].publication_id
         fields = (terms, offer.signed, offer.run.parameters, publication_id)
         candidate = await self._compute_candidate(offer)
         return Hold(get_unix_milliseconds(), *fields, candidate, self._queue.sender.id)
+
+    def _find_unconfirmed_reason(self, terms: RunTerms) -> str:
+        """A request that can never run again says so, whatever the dataset needs."""
+        payload = self._state.governance.read_integrated_request(terms.request_id, terms.dataset)
+        statistic = decode(payload, RequestDocument).draft.statistic
+        return _REASONS[NeedsRevisionError] if statistic.is_before_version_3 else NEEDS_IMPORT
 
     async def _prepare_resume(self, offer: _Offer, debit: Debit) -> Resume | str:
         """Return the command for a run that has debit, or the obstacle to it."""
