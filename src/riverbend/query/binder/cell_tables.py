@@ -12,6 +12,7 @@ from sqlglot import exp
 from riverbend.model.bins import MAX_BIN_COUNT, choose_octave_bins
 from riverbend.model.expressions import (
     BOOLEAN,
+    DATE,
     DOUBLE,
     INTEGER,
     Column,
@@ -136,7 +137,10 @@ class CellTableBuilder:
         value_type = key.expression.type
         name = key.column_names[0] if key.column_names else format_node(key.node)
         if value_type.kind == "identifier":
-            raise RefusalError("an identifier cannot be a key of the result; count it instead")
+            raise RefusalError(
+                "an identifier cannot be a key of the result; count it instead, or add "
+                f"{self._compilation.schema.privacy_unit} to GROUP BY in a CTE"
+            )
         declared = self._compilation.declarations.keys.find_entry(key.column_names, key.node)
         declared = declared or KeyDomain()
         listed = expand_key_domain(declared, f"keys.{name}")
@@ -188,6 +192,8 @@ class CellTableBuilder:
         if call.is_distinct or not call.name.startswith(("sum", "avg", "var", "std", "quantile")):
             unit = self._compilation.schema.privacy_unit
             raise RefusalError(_ONE_PATIENT_ADVICE.format(unit=unit))
+        if call.name.startswith("quantile") and call.arguments[0].type == DATE:
+            return self._add_date_quantile(call, node, name or label, column_names)
         argument = build.require_number(call.arguments[0])
         clamped = self._clamp_value(argument, call, column_names)
         if call.name == "sum":
@@ -197,13 +203,9 @@ class CellTableBuilder:
             if may_lack_values:
                 self._compilation.nullable_sums.add(total)
             return total
-        argument_label = format_node(call.argument_nodes[0])
-        if isinstance(node, exp.Filter):
-            argument_label += f" {format_node(node.expression)}"
+        argument_label = _label_argument(call, node)
         if call.name.startswith("quantile"):
-            index = self._add_value_component("histogram", argument_label, clamped, call)
-            indexes = [self._register_row_count(index, clamped.entry_condition)]
-            quantile = self._add_measure(name or label, call.name, indexes, DOUBLE, call.fraction)
+            quantile = self._add_quantile(call, name or label, argument_label, clamped)
             keeps_type = call.name == "quantile_disc"
             return build.make_cast(quantile, argument.type if keeps_type else DOUBLE)
         count = Component("count", f"COUNT({argument_label})", self._max_rows)
@@ -218,6 +220,31 @@ class CellTableBuilder:
             return self._add_measure(name or label, function, indexes, DOUBLE)
         variance = self._add_measure(f"{function}({argument_label})", function, indexes, DOUBLE)
         return build.make_operation("sqrt", DOUBLE, variance)
+
+    def _add_quantile(
+        self, call: AggregateCall, name: str, argument_label: str, clamped: _ClampedValue
+    ) -> Column:
+        index = self._add_value_component("histogram", argument_label, clamped, call)
+        indexes = [self._register_row_count(index, clamped.entry_condition)]
+        return self._add_measure(name, call.name, indexes, DOUBLE, call.fraction)
+
+    def _add_date_quantile(
+        self, call: AggregateCall, node: exp.Expr, name: str, column_names: Sequence[str]
+    ) -> Expression:
+        """Return the earliest possible date, plus the quantile of the days since then."""
+        domain = self._infer_domain(call.arguments[0], call.condition)
+        bounds = self._compilation.declarations.bounds
+        has_range = domain.is_bounded and domain.low <= domain.high
+        if bounds.find_entry(column_names, call.argument_nodes[0]) or not has_range:
+            raise RefusalError(
+                "a date takes its range from the schema and the filters, not from [bounds]; write "
+                "WHERE x BETWEEN DATE '2020-01-01' AND DATE '2024-12-31'"
+            )
+        origin = Constant(int(domain.low), DATE)
+        days = self._clamp_value(build.make_subtract(call.arguments[0], origin), call, column_names)
+        quantile = self._add_quantile(call, name, _label_argument(call, node), days)
+        whole_days = build.make_operation("floor", DOUBLE, build.make_rounded_double(quantile, 6))
+        return build.make_add(origin, build.make_cast(whole_days, INTEGER))
 
     def _test_presence(self, value: Expression, call: AggregateCall) -> Expression | None:
         is_nullable = self._infer_domain(value, call.condition).is_nullable
@@ -331,19 +358,19 @@ class CellTableBuilder:
     ) -> int:
         width, divisor, octave_bins = clamped.upper - clamped.lower, 1, 0
         if kind == "histogram":
-            divisor, octave_bins = self._choose_bins(clamped)
+            divisor, octave_bins = self._choose_bins(clamped, call.arguments[0].type == DATE)
         elif kind == "centered_square":
             divisor = width * width // (MAX_SENSITIVITY // self._max_rows) + 1
         bins = divisor, octave_bins, clamped.is_rounded
         component = Component(kind, label, self._max_rows, *clamped[1:4], *bins)
         return self._add_component(component, Contribution(call.condition, clamped.value), clamped)
 
-    def _choose_bins(self, clamped: _ClampedValue) -> tuple[int, int]:
+    def _choose_bins(self, clamped: _ClampedValue, has_equal_bins: bool) -> tuple[int, int]:
         """Return the divisor and the octave_bins of the histogram of `clamped`."""
         width = clamped.upper - clamped.lower
         steps = (step * 10**power for power in range(10) for step in (1, 2, 5))
         divisor = next(step for step in steps if width // step < MAX_BIN_COUNT)
-        if divisor == 1:
+        if divisor == 1 or has_equal_bins:
             return divisor, 0
         affordable_count = min(MAX_BIN_COUNT, _HISTOGRAM_VALUE_BUDGET // self._cell_count)
         bin_count, min_width = max(affordable_count, width // divisor + 1), 1
@@ -433,6 +460,11 @@ class CellTableBuilder:
             self._compilation.cardinalities.cell_scans[column.name] = (self._cell_count, key_names)
         sources = (*(key.name for key in self._keys), *(measure.name for measure in measures))
         return Scan(columns, sources, list(aggregations).index(id(select)))
+
+
+def _label_argument(call: AggregateCall, node: exp.Expr) -> str:
+    label = format_node(call.argument_nodes[0])
+    return f"{label} {format_node(node.expression)}" if isinstance(node, exp.Filter) else label
 
 
 def check_constant_key(block: QueryBlock, key: GroupKey) -> None:
