@@ -20,6 +20,7 @@ from riverbend.hub.state.machine import HubState
 from tests.deploy.waiting import wait_until
 from tests.faults.injector import FaultyCluster
 from tests.formats import fixture
+from tests.formats.renewal import renew_request
 from tests.formats.test_stored_releases import replace_addresses
 from tests.fuzz.replicas import dump_tables
 
@@ -98,6 +99,7 @@ def test_the_hub_upgrades_first_although_power_fails_and_then_the_hospital(tmp_p
             assert rika.wait_for_result(expected["run_id"]).rows == expected["rows"]
             assert execute_run(deadline_seconds=0.5).excluded == {"hospital-01": "not_upgraded"}
             upgrade_group("hospital-01")
+            expected["request_id"] = renew_request(cluster, expected["request_id"])
             assert execute_run().rows == expected["rows"]
             epsilons = [debit.epsilon for debit in data_owner.list_debits(fixture.DATASET)]
         assert epsilons == 2 * [Decimal(fixture.REQUEST["epsilon"])]

@@ -8,6 +8,7 @@ from decimal import Decimal
 from riverbend.deploy.local.watchdog import Watchdog
 from tests.faults.injector import FaultyCluster
 from tests.formats import fixture
+from tests.formats.renewal import renew_request
 from tests.formats.test_stored_releases import directory, expected  # noqa: F401
 
 POWER_LOSS_COUNT = 6
@@ -41,5 +42,5 @@ def test_power_losses_during_the_first_starts_lose_nothing(directory, expected):
         assert rika.wait_for_result(expected["run_id"]).rows == expected["rows"]
         spent = owner.get_budget(fixture.DATASET, expected["year"]).spent
         assert spent == Decimal(fixture.REQUEST["epsilon"])
-        run = rika.submit_run(expected["request_id"], fixture.PARAMETERS)
+        run = rika.submit_run(renew_request(cluster, expected["request_id"]), fixture.PARAMETERS)
         assert rika.wait_for_result(run.id).rows == expected["rows"]
