@@ -47,3 +47,23 @@ def test_only_a_new_dataset_gets_the_row_limit_of_the_shipped_schema(cli, create
     assert cli.read_json(*command, "--schema", "visits") == report
     error = cli.read_error(3, *command, "--schema", "visits", "--dataset", "hospital-01/new")
     assert "patient_row_limit" in error
+
+
+def test_import_keeps_the_tie_order_and_names_a_shared_identifier(cli, create_cluster, tmp_path):
+    cluster = create_cluster(hospital_count=1, total_rows=100)
+    (tmp_path / "schema.toml").write_text("""table = "visits"
+        privacy_unit = "patient_id"
+        [columns]
+        patient_id = { type = "identifier" }
+        claim_id = { type = "identifier", belongs_to_patient = true }
+        visit_id = { type = "identifier", belongs_to_patient = true }""")
+    (tmp_path / "rows.csv").write_text("patient_id,claim_id,visit_id\n1,1,7\n2,2,7\n3,3,8\n4,4,8\n")
+    command = ("dataset", "import", tmp_path / "rows.csv", "--schema", tmp_path / "schema.toml")
+    command += ("--allow-shrink", "--profile", cluster.get_profile_path("hospital-01-operator"))
+    report = cli.read_json(*command)
+    assert "different patients have the same visit_id" in report["notes"][0]
+    assert cli.read_json(*command) == report | {"notes": report["notes"][:1]}
+    with cluster.connect("rika") as rika:
+        (dataset,) = rika.list_datasets()
+    assert dataset.schema.tie_order == ("visit_id",)
+    assert dataset.schema.list_patient_identifiers() == ["claim_id"]

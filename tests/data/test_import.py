@@ -120,7 +120,7 @@ EQUIVALENT_FILES = {
         rewrite_fields(patient_id="P{:0>6}".format, visit_id="{:0>2}".format)
     ),
     "prefixed identifiers": format_csv(
-        rewrite_fields(patient_id="MRN-{}".format, visit_id="V{}".format)
+        rewrite_fields(patient_id="MRN-{}".format, visit_id="V{:0>4}".format)
     ),
     "excel text formulas": format_csv(rewrite_fields(procedure_code='="{}"'.format)),
     "integers as floats": format_csv(rewrite_fields(**dict.fromkeys(FLOAT_COLUMNS, "{}.0".format))),

@@ -58,13 +58,14 @@ def draw_tables(patient_count=200):
         key = {"person_id": person_id}
         if source.random() < 0.8:
             rows["person"].append(key | {"birth_year": source.randint(1900, 2030)})
-        for visit_id in source.sample(range(20), source.choice([0, 1, 5])):
+        visit_ids = range(first_id := source.getrandbits(40), first_id + 20)
+        for visit_id in source.sample(visit_ids, source.choice([0, 1, 5])):
             rows["visit"].append(
                 key | {"visit_id": visit_id, "ward": source.choice([None, "a", "b"])}
             )
         for _ in range(source.choice([0, 0, 2, 30])):
             day = datetime.date(2020, source.randint(1, 12), 1)
-            values = {"visit_id": [None, *range(20)], "concept_id": [None, *CONCEPT_IDS]}
+            values = {"visit_id": [None, *visit_ids], "concept_id": [None, *CONCEPT_IDS]}
             rows["drug"].append(
                 key | {"day": day} | {n: source.choice(v) for n, v in values.items()}
             )

@@ -95,7 +95,7 @@ def test_identifiers_keep_their_order_and_equality_across_columns(tmp_path):
         'visit = { type = "identifier" }\nprevious = { type = "identifier", nullable = true }\n'
         'position = { type = "integer", min = 0, max = 9 }',
     )
-    visits = ["-10", "-9", "2", "07", "10", "V9", "V10"]
+    visits = sorted(["-10", "-9", "2", "07", "10", "V9", "V10"])
     rows = write_and_read(
         tmp_path,
         schema,

@@ -3,17 +3,12 @@
 import re
 from decimal import Decimal
 
-import duckdb
-import pyarrow as pa
 import pytest
 
-from riverbend.protocol.schema import load_default_schema, load_schema
+from riverbend.protocol.schema import load_schema
 from riverbend.query.compiler import compile_statistic
-from riverbend.storage.snapshot import open_snapshot
-from riverbend.storage.writer import write_snapshot
 from riverbend.system.errors import InvalidRequestError
-from tests.engine.test_engine_differential import assert_same_values
-from tests.query.generator import build_batch, generate_rows, write_rows
+from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql, make_statistic
 from tests.query.test_sql_shapes import assert_equals_duckdb
 
@@ -129,34 +124,6 @@ def test_a_tiny_variance_in_a_window(snapshot):
         OVER (PARTITION BY patient_id ORDER BY visit_id ROWS 1 PRECEDING)
         BETWEEN 5e-11 AND 5.2e-11)"""
     assert_equals_duckdb(sql, compile_sql(sql), snapshot)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a snapshot has ranks by patient")
-@pytest.mark.parametrize(
-    ("patient_ids", "visit_ids", "sql"),
-    [
-        ([1, 2], ["a", "a"], "SELECT count(DISTINCT visit_id) FROM visits"),
-        (
-            [1, 1],
-            ["aa", "b"],
-            "SELECT sum(age) FROM (SELECT age FROM visits"
-            " QUALIFY row_number() OVER (PARTITION BY patient_id ORDER BY visit_id) = 1)",
-        ),
-    ],
-    ids=["shared by patients", "texts of two lengths"],
-)
-def test_identifiers_compare_as_in_the_source_file(patient_ids, visit_ids, sql, tmp_path):
-    schema, row = load_default_schema(), generate_rows(0)[0]
-    rows = [row | {"patient_id": patient, "age": 40 + i} for i, patient in enumerate(patient_ids)]
-    batch = build_batch(rows, schema)
-    batch = batch.set_column(
-        batch.schema.get_field_index("visit_id"), "visit_id", pa.array(visit_ids)
-    )
-    snapshot = open_snapshot(tmp_path / write_snapshot([batch], schema, tmp_path))
-    with duckdb.connect() as database:
-        database.register("visits", pa.table(batch))
-        (expected,) = database.execute(sql).fetchone()
-    assert assert_same_values(compile_sql(sql), snapshot, {}, sql)[0] == expected
 
 
 def test_a_median_of_decimals_without_a_public_range(snapshot):

@@ -22,6 +22,7 @@ from riverbend.client.synchronous import Client
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import check_dataset_name
 from riverbend.model.schema import SCHEMA_DIRECTORY, Schema, load_schema
+from riverbend.model.tie_order import keep_tie_order
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.owner_calls import DatasetSchema, GetDatasetSchema
 from riverbend.protocol.schema import load_default_schema
@@ -125,6 +126,7 @@ def import_dataset(
 ) -> None:
     """Replace a dataset's rows with those of the files, without downtime. No budget is reset."""
     from riverbend.importing.importer import import_files
+    from riverbend.storage.snapshot import read_manifest
 
     parse_epsilon(budget, "budget", allow_zero=True)
     mapping = _load_mapping(
@@ -150,8 +152,9 @@ def import_dataset(
             dataset, schema = _find_current_dataset(client, dataset)
         if client and not dry_run:
             dataset = _check_target(client, dataset or f"{client.group}/{schema.table}")
-        if client and schema_name and _is_shipped_schema(schema_name):
-            schema = _keep_row_limit(client, dataset or f"{client.group}/{schema.table}", schema)
+        if client and schema_name:
+            name = dataset or f"{client.group}/{schema.table}"
+            schema = _keep_settings(client, name, schema, _is_shipped_schema(schema_name))
         report = import_files(
             paths,
             schema,
@@ -176,7 +179,8 @@ def import_dataset(
             client.upload_snapshot(Path(directory, report.snapshot_id), on_upload)
             previous = _get_schema(client, dataset)
             client.publish_dataset(dataset, report.snapshot_id, budget, allow_shrink=True)
-            if previous and previous.schema != schema:
+            _, manifest = read_manifest(Path(directory, report.snapshot_id))
+            if previous and previous.schema != manifest.schema:
                 report.notes.append(
                     f"the schema of {dataset} changed, so a run excludes it unless its request "
                     "still has the same keys, bounds and types"
@@ -230,10 +234,13 @@ def _is_shipped_schema(schema_name: str) -> bool:
     return find_file(schema_name, SCHEMA_DIRECTORY).parent == SCHEMA_DIRECTORY
 
 
-def _keep_row_limit(client: Client, dataset: str, schema: Schema) -> Schema:
-    """Return a shipped schema with the dataset's patient_row_limit. Its own is for new datasets."""
+def _keep_settings(client: Client, dataset: str, schema: Schema, is_shipped: bool) -> Schema:
+    """Return schema with the dataset's tie order and, if is_shipped, its patient_row_limit."""
     current = _get_schema(client, dataset) if _is_hospital_operator(client) else None
-    if not current or not schema.patient_row_limit or current.schema.table != schema.table:
+    if not current:
+        return schema
+    schema = keep_tie_order(schema, current.schema)
+    if not is_shipped or not schema.patient_row_limit or current.schema.table != schema.table:
         return schema
     return msgspec.structs.replace(schema, patient_row_limit=current.schema.patient_row_limit)
 

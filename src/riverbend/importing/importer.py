@@ -16,6 +16,8 @@ from riverbend.importing.mapping import Mapping, list_identifier_names, validate
 from riverbend.importing.rows import TableReader, has_table_columns
 from riverbend.importing.sources import MAX_PROBLEM_COUNT
 from riverbend.model.schema import Schema
+from riverbend.storage.shared_identifiers import describe_shared_identifiers
+from riverbend.storage.snapshot import read_manifest
 from riverbend.storage.writer import (
     WriterPools,
     create_staging_directory,
@@ -108,8 +110,10 @@ def import_files(
                 checked_identifiers=list_identifier_names(mapping, schema, is_verbatim=False),
                 pools=pools,
             )
+            _, manifest = read_manifest(directory / snapshot_id)
     except OSError as error:
         raise InvalidRequestError(f"cannot write to {output_directory}: {error}") from None
+    notes += describe_shared_identifiers(schema, manifest.schema)
     problems = []
     for name, reader in readers.items():
         problems += reader.problems

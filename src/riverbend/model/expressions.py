@@ -8,7 +8,7 @@ Representation of a non-NULL value, by ValueType.kind:
     double      float, always finite. No operation tells -0.0 from 0.0
     date        int: days since 1970-01-01, from MIN_DATE to MAX_DATE
     text        str, compared by code point
-    identifier  opaque; only compared with the same schema column, ordered, grouped and counted.
+    identifier  opaque; only compared with an identifier, ordered, grouped and counted.
                 Within one patient the privacy unit is the constant 0
 
 Every expression is total: a result that does not fit its representation (overflow, NaN, infinity,
@@ -39,6 +39,7 @@ class ValueType(msgspec.Struct, frozen=True, omit_defaults=True):
     kind: Kind
     scale: int = 0
     source: str = ""
+    is_privacy_unit: bool = False
 
 
 BOOLEAN = ValueType("boolean")

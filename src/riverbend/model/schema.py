@@ -77,7 +77,7 @@ class Column(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     # Typical values of a text or integer column, most frequent first, for synthetic data.
     examples: tuple[str | int, ...] = ()
     description: str = ""
-    # Identifiers only: no value occurs for two patients. It affects meaning, never privacy.
+    # Identifiers only: no value occurs for two patients, which import verifies.
     belongs_to_patient: bool = False
     # Open text only: the form of its codes, as a regular expression. Import respells to match it.
     pattern: str = ""
@@ -123,7 +123,7 @@ class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     table: str
     privacy_unit: str
     columns: tuple[Column, ...]
-    # The column by which each patient's rows are stored. It never changes a result.
+    # The column by which each patient's rows are stored, which also breaks ties in orderings.
     order_column: str = ""
     indexes: tuple[Index, ...] = ()
     # At most one, which the writer enforces.
@@ -132,6 +132,8 @@ class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     # As declared. It affects only import and padding, never a request's hash or release. None is
     # not encoded, so schemas without the key keep their snapshot ids and ledger hashes.
     patient_row_limit: int | None = None
+    # The columns that order rows with an equal order_column. See tie_order.py.
+    tie_order: tuple[str, ...] = ()
 
     @property
     def name(self) -> str:
@@ -145,6 +147,11 @@ class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     def get_patient_row_limit(self) -> int:
         """Return the most rows that one patient can have in this table, in any valid snapshot."""
         return 1 if self.one_row_per_patient else self.patient_row_limit or MAX_PATIENT_ROW_COUNT
+
+    def list_patient_identifiers(self) -> list[str]:
+        """Return the columns with belongs_to_patient, other than the privacy unit."""
+        names = (column.name for column in self.columns if column.belongs_to_patient)
+        return [name for name in names if name != self.privacy_unit]
 
     def get_table(self, name: str) -> "Schema":
         """Return the table called name."""
@@ -189,6 +196,7 @@ class _TableDeclaration(msgspec.Struct, forbid_unknown_fields=True, kw_only=True
     indexes: tuple[Index, ...] = ()
     one_row_per_patient: bool = False
     patient_row_limit: int | None = None
+    tie_order: tuple[str, ...] = ()
 
 
 class _SchemaFile(_TableDeclaration, kw_only=True):
@@ -236,6 +244,7 @@ def _parse_table(name: str, privacy_unit: str, declaration: _TableDeclaration) -
         indexes=declaration.indexes,
         one_row_per_patient=declaration.one_row_per_patient,
         patient_row_limit=declaration.patient_row_limit,
+        tie_order=declaration.tie_order,
     )
 
 
@@ -282,6 +291,9 @@ def _validate_table(schema: Schema) -> None:
         raise InvalidRequestError(f"privacy_unit {unit.name} must be a non-nullable identifier")
     if schema.order_column and schema.get_column(schema.order_column).type not in _RANGE_TYPES:
         raise InvalidRequestError("order_column must be an integer, decimal or date column")
+    with _prefix_errors("tie_order"):
+        for name in schema.tie_order:
+            schema.get_column(name)
     for index in schema.indexes:
         value_type = {"text": str, "integer": int}.get(schema.get_column(index.column).type)
         if value_type is None or (index.prefix_length and value_type is int):

@@ -113,12 +113,24 @@ def _parse_text(value: Expression, target: ValueType) -> Expression:
 
 
 def _make_type_error(source: ValueType, target: ValueType) -> RefusalError:
+    if source.kind == target.kind == "identifier" and not (
+        source.is_privacy_unit or target.is_privacy_unit
+    ):
+        return RefusalError(
+            f"{source.source} and {target.source} are different identifiers, which can only be "
+            "compared with = or <>"
+        )
     if "identifier" in (source.kind, target.kind):
         name = source.source or target.source
         return RefusalError(
             f"{name} is an identifier, which serves only to join, partition, order and count; "
             f"compare it with {name} of another table, count a row such as ({name}, x), "
             "and select patients by their other columns"
+        )
+    if source == DATE and target.kind in NUMERIC_KINDS:
+        return RefusalError(
+            f"it has date where {target.kind} is expected; write year(x) or a difference of dates, "
+            "or for one patient's median date, quantile_disc(x, 0.5)"
         )
     return RefusalError(
         f"it has {describe_type(source)} where {describe_type(target)} is expected; "
@@ -199,6 +211,11 @@ def make_variadic(operator: Operator, *arguments: Expression) -> Expression:
 
 def make_comparison(operator: Operator, left: Expression, right: Expression) -> Expression:
     """Return a comparison of `left` and `right` in their common type."""
+    # A snapshot ranks all of a patient's identifiers together, apart from the privacy unit.
+    if operator in ("equal", "not_equal") and all(
+        item.type.kind == "identifier" and not item.type.is_privacy_unit for item in (left, right)
+    ):
+        return Operation(operator, (left, right), BOOLEAN)
     return Operation(operator, tuple(unify_types([left, right])), BOOLEAN)
 
 

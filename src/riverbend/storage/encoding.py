@@ -8,9 +8,11 @@ import numpy as np
 import pyarrow as pa
 
 from riverbend.model.schema import MAX_PATIENT_ROW_COUNT, Schema
+from riverbend.model.tie_order import list_sort_columns
 from riverbend.storage.arrow_columns import Array
 from riverbend.storage.format import MONTH_SUFFIX
 from riverbend.storage.identifiers import (
+    compute_sort_keys,
     find_similar_identifiers,
     find_spelling_conflict,
     hash_identifiers,
@@ -88,8 +90,9 @@ class BlockEncoder:
             for encoder, rows, owners in zip(self._tables, tables, patients, strict=True)
             for name in encoder.identifier_names
         ]
-        self._check_spellings(columns)
-        identifier_ranks = iter(_rank_within_patients(columns))
+        names = [name for encoder in self._tables for name in encoder.identifier_names]
+        self._check_spellings(columns, names)
+        identifier_ranks = iter(_rank_within_patients(columns, names))
         hashes, blocks = hash_identifiers(patient_ids), []
         for encoder, rows, owners in zip(self._tables, tables, patients, strict=True):
             table_ranks = {name: next(identifier_ranks) for name in encoder.identifier_names}
@@ -97,9 +100,8 @@ class BlockEncoder:
             hashes = mix_bits(hashes + encoder.hash_patients(blocks[-1]))
         return PatientBlock(hashes, blocks)
 
-    def _check_spellings(self, columns: list[tuple[pa.Array, Array]]) -> None:
+    def _check_spellings(self, columns: list[tuple[pa.Array, Array]], names: list[str]) -> None:
         """Refuse 11 and 0011 in the columns of one patient, any two of which SQL may compare."""
-        names = [name for encoder in self._tables for name in encoder.identifier_names]
         arrays = [array for array, _ in columns]
         if self._checked_identifiers.isdisjoint(names) or all(a.type == pa.int64() for a in arrays):
             return
@@ -160,9 +162,7 @@ class _TableEncoder:
         for name, numbers in values.items():
             table = self._codes_by_number.get(name)
             codes[name] = numbers if table is None else table.take(numbers)
-        row_ids = [name for name in ranks if self._schema.get_column(name).belongs_to_patient]
-        sort_names = dict.fromkeys([order_column, *row_ids, *codes])
-        sort_keys = [codes[name] for name in sort_names if name]
+        sort_keys = [codes[name] for name in list_sort_columns(self._schema)]
         order = sort_rows([patients, *sort_keys])
         codes = {name: column_codes.take(order) for name, column_codes in codes.items()}
         if self._month_codes is not None:
@@ -222,7 +222,7 @@ def _split_like(values: Array, arrays: Sequence[pa.Array]) -> list[Array]:
     return np.split(values, np.cumsum([len(array) for array in arrays])[:-1])
 
 
-def _rank_within_patients(columns: list[tuple[pa.Array, Array]]) -> list[Array]:
+def _rank_within_patients(columns: list[tuple[pa.Array, Array]], names: list[str]) -> list[Array]:
     """Rank all identifier columns together, so that comparisons between them still hold.
 
     Each column comes with its rows' patients. The rank of NULL is -1.
@@ -233,8 +233,10 @@ def _rank_within_patients(columns: list[tuple[pa.Array, Array]]) -> list[Array]:
     identifiers = concatenate_identifiers(arrays)
     rows = np.flatnonzero(identifiers.is_valid().to_numpy(zero_copy_only=False))
     owners = np.concatenate([patients for _, patients in columns]).take(rows)
-    values = identifiers.drop_null()
-    keys = values.to_numpy() if values.type == pa.int64() else rank_identifiers(values)
+    column_indexes = np.repeat(
+        np.array(list(map(names.index, names)), np.int32), list(map(len, arrays))
+    )
+    keys = compute_sort_keys(identifiers.drop_null(), owners, column_indexes.take(rows))
     order = sort_rows([owners, (keys - keys.min(initial=2**63 - 1)).view(np.uint64)])
     owners = owners.take(order)
     is_first = mark_changes(owners)

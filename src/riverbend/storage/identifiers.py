@@ -1,6 +1,6 @@
 """The order and the hash of identifiers, which are integers or text.
 
-Both depend on the identifier alone, never on the other patients or on the column's Arrow type.
+Neither depends on the other patients or on the column's Arrow type.
 """
 
 import numpy as np
@@ -44,6 +44,22 @@ def hash_identifiers(identifiers: pa.Array) -> Array:
     numbers = pc.struct_field(pc.extract_regex(encoded.dictionary, _SERIAL_NUMBER_PATTERN), 0)
     keys = pc.coalesce(numbers.cast(pa.uint64()), hash_texts(_fold_identifiers(encoded.dictionary)))
     return mix_bits(keys.to_numpy() + np.uint64(1)).take(np.asarray(encoded.indices))
+
+
+def fingerprint_identifiers(identifiers: pa.Array) -> Array:
+    """Return a uint64 for each identifier. Unlike hash_identifiers, it tells V1 from W1 and 1."""
+    if pa.types.is_integer(identifiers.type):
+        return mix_bits(identifiers.to_numpy().view(np.uint64))
+    fingerprints, is_integer = mix_bits(hash_texts(identifiers)), _mark_integers(identifiers)
+    texts = identifiers.filter(is_integer)
+    magnitudes = pc.ascii_ltrim(texts, "-").cast(pa.uint64()).to_numpy()
+    is_negative = np.asarray(pc.starts_with(texts, "-"))
+    fingerprints[is_integer] = mix_bits(np.where(is_negative, -magnitudes, magnitudes))
+    return fingerprints
+
+
+def _mark_integers(texts: pa.Array) -> Array:
+    return np.asarray(pc.match_substring_regex(texts, _INTEGER_PATTERN))
 
 
 def find_similar_identifiers(identifiers: pa.Array) -> list[str]:
@@ -100,12 +116,30 @@ def rank_identifiers(identifiers: pa.Array) -> Array:
         return rank_integers(identifiers.to_numpy())
     encoded = identifiers.dictionary_encode()
     texts = encoded.dictionary
-    is_integer = pc.match_substring_regex(texts, _INTEGER_PATTERN)
     # Among negative integers, a longer or greater text is a smaller value.
-    is_negative = pc.and_(is_integer, pc.starts_with(texts, "-")).to_numpy(zero_copy_only=False)
+    is_negative = _mark_integers(texts) & np.asarray(pc.starts_with(texts, "-"))
     words = pad_texts(texts).view(">u8").astype(np.uint64).T
     order = sort_rows([pc.binary_length(texts).to_numpy(), *words])
     order = np.concatenate([order[is_negative[order]][::-1], order[~is_negative[order]]])
     ranks = np.empty(len(order), np.int64)
     ranks[order] = np.arange(len(order))
     return ranks.take(np.asarray(encoded.indices))
+
+
+def compute_sort_keys(identifiers: pa.Array, patients: Array, column_indexes: Array) -> Array:
+    """Return int64 keys that order and match one patient's identifiers, none of which is NULL.
+
+    As in SQL, a column of integers is ordered by value, and any other by bytes. Only the patient's
+    own values decide which a column is. A value in columns of both kinds counts as text.
+    """
+    if pa.types.is_integer(identifiers.type):
+        return np.asarray(identifiers)
+    encoded = identifiers.dictionary_encode()
+    texts, indexes = encoded.dictionary, np.asarray(encoded.indices)
+    keys: Array = np.asarray(pc.rank(texts)).astype(np.int64).take(indexes) + len(texts)
+    if (is_integer := _mark_integers(texts).take(indexes)).any():
+        columns = patients * (column_indexes.max() + 1) + column_indexes
+        values = patients * len(texts) + indexes
+        is_numeric = ~np.isin(values, values[np.isin(columns, columns[~is_integer])])
+        keys[is_numeric] = rank_identifiers(texts).take(indexes[is_numeric])
+    return keys

@@ -7,7 +7,7 @@ follows from a hash of the privacy unit.
 import functools
 import os
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import IO, NamedTuple
 
 import numpy as np
@@ -48,9 +48,15 @@ class RowSpill:
     """The rows of one table, with what a layout must know about them."""
 
     def __init__(
-        self, file: IO[bytes], schema: Schema, batches: Iterable[pa.RecordBatch], pool: ThreadPool
+        self,
+        file: IO[bytes],
+        schema: Schema,
+        batches: Iterable[pa.RecordBatch],
+        pool: ThreadPool,
+        on_rows: Callable[[Schema, EncodedRows], None],
     ) -> None:
-        """Write all of batches to file, which is empty."""
+        """Write all of batches to file, which is empty. on_rows receives them, on any thread."""
+        self._on_rows = on_rows
         self.encoder = ValueEncoder(schema)
         self.slot_row_counts = np.zeros(_SLOT_COUNT, np.int64)
         self._descriptor = file.fileno()
@@ -72,6 +78,7 @@ class RowSpill:
     def _write_run(self, batches: list[pa.RecordBatch]) -> _Run:
         rows = _concatenate_rows(list(map(self.encoder.encode_batch, batches)))
         batches.clear()
+        self._on_rows(self.encoder.schema, rows)
         hashes = hash_identifiers(rows.identifiers[self.encoder.schema.privacy_unit])
         slots = hashes.view(np.int64) & (_SLOT_COUNT - 1)
         fields, records = _pack_records(rows, sort_rows([slots]))

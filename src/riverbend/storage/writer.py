@@ -21,8 +21,10 @@ from riverbend.storage.arrow_columns import Array
 from riverbend.storage.format import FORMAT_VERSION, IMPORTER_VERSION, MANIFEST_NAME, Manifest
 from riverbend.storage.layout import Layout, list_ranked_identifiers, plan_layout
 from riverbend.storage.segment import WrittenSegment
-from riverbend.storage.spill import BUCKET_COUNT, RowSpill
+from riverbend.storage.shared_identifiers import SharedIdentifierCheck
+from riverbend.storage.spill import BUCKET_COUNT, RowSpill, read_spilled_rows
 from riverbend.storage.spilled_segments import SpilledSegment, write_spilled_segment
+from riverbend.storage.values import EncodedRows
 from riverbend.system.cores import count_cores
 from riverbend.system.files import lock_directory, replace_file, sync_path
 from riverbend.system.threads import ThreadPool, open_thread_pool
@@ -77,27 +79,40 @@ def write_snapshot(
     the id. Once batches is exhausted, on_progress receives the written and the total row count.
     In the columns checked_identifiers, spellings such as 7 and 007 are refused, since they may be
     one identifier. Without pools, the calling thread does all the work.
+
+    The snapshot's schema lacks belongs_to_patient where patients share an identifier's values.
     """
     pool, segment_pool = pools or (ThreadPool(), ThreadPool())
     batches_by_table = batches if isinstance(batches, Mapping) else {schema.table: batches}
     with contextlib.ExitStack() as stack:
         staging_directory = stack.enter_context(create_staging_directory(Path(output_directory)))
         spills, identifier_counts = [], np.zeros(1, np.int64)
+        file = stack.enter_context(tempfile.TemporaryFile(dir=staging_directory))
+        check = SharedIdentifierCheck(file, schema)
         for table in schema.list_tables():
             file = stack.enter_context(tempfile.TemporaryFile(dir=staging_directory))
-            spills.append(RowSpill(file, table, batches_by_table[table.table], pool))
+            spills.append(
+                RowSpill(file, table, batches_by_table[table.table], pool, check.add_rows)
+            )
             column_count = len(list_ranked_identifiers(table))
             identifier_counts = identifier_counts + spills[-1].slot_row_counts * column_count
         distinct_values = [
             {name: list(values) for name, values in spill.encoder.value_numbers.items()}
             for spill in spills
         ]
-        layout = plan_layout(schema, distinct_values, int(identifier_counts.max()))
         row_counts = np.sum([spill.bucket_row_counts for spill in spills], axis=0)
         total_row_count = int(row_counts.sum())
         block_row_count = max(_BLOCK_ROW_COUNT, total_row_count // _MAX_BLOCK_COUNT)
         groups = _group_buckets(range(BUCKET_COUNT), row_counts, segment_row_count)
         thread_count = min(max(3, count_cores() // max(len(groups), 1)), _MAX_SEGMENT_THREAD_COUNT)
+
+        def read_rows(table: Schema) -> Iterator[EncodedRows]:
+            spill = spills[schema.list_tables().index(table)]
+            for block in _group_buckets(range(BUCKET_COUNT), row_counts, block_row_count):
+                yield read_spilled_rows(spill.locate_buckets(block), table)
+
+        verified_schema = check.verify_schema(read_rows, pool)
+        layout = plan_layout(verified_schema, distinct_values, int(identifier_counts.max()))
 
         def write_buckets(index: int, buckets: range) -> WrittenSegment:
             blocks = _group_buckets(buckets, row_counts, block_row_count)

@@ -85,6 +85,8 @@ class PatientLinks:
             for part in split_connective("and", condition)
             if isinstance(part, Operation)
             and part.operator == "equal"
+            # Import verifies belongs_to_patient only among the columns of one name.
+            and part.arguments[0].type == part.arguments[1].type
             and self._is_patient_key(part.arguments[0].type)
         ]
 

@@ -119,7 +119,9 @@ class Compilation:
         self.declarations = declarations
         self.binders = binders
         self.inference = DomainInference(declarations.parameter_domains)
-        self.patient_type = ValueType("identifier", source=schema.privacy_unit)
+        self.patient_type = ValueType(
+            "identifier", source=schema.privacy_unit, is_privacy_unit=True
+        )
         self.cardinalities = CardinalityAnalysis(self.inference, self.patient_type, schema)
         # By the id of the SELECT, so that two references to one CTE release it once.
         self.aggregations: dict[int, tuple[exp.Expr, Aggregation]] = {}

@@ -104,11 +104,11 @@ def _scan_table(compilation: Compilation, table_index: int) -> BoundQuery:
     fields, columns, sources = [], [], []
     for stored in compilation.schema.list_tables()[table_index].columns:
         source = stored.name if stored.type == "identifier" else ""
-        column = compilation.create_column(
-            stored.name, ValueType(stored.type, stored.scale, source), is_stored=True
-        )
+        is_privacy_unit = stored.name == compilation.schema.privacy_unit
+        value_type = ValueType(stored.type, stored.scale, source, is_privacy_unit)
+        column = compilation.create_column(stored.name, value_type, is_stored=True)
         fields.append(Field(stored.name, column))
-        if stored.name == compilation.schema.privacy_unit:
+        if is_privacy_unit:
             patient = Definition(column, Constant(0, column.type))
         else:
             compilation.inference.scan_domains[column.name] = _get_schema_domain(stored)

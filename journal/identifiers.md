@@ -1,0 +1,46 @@
+# Shared identifiers, their order, and ties
+
+## Values that patients share
+
+A snapshot stores an identifier as its rank within the patient, and the compiler lets one with
+`belongs_to_patient` stand for the patient. Nothing checked that key. On OHDSI's Eunomia GiBleed 5.3,
+`COUNT(*) - COUNT(DISTINCT drug_exposure_id)` was 3, and DuckDB gives 4,384.
+
+| Option | Outcome |
+|---|---|
+| Compute the right answer | A join across patients lets one patient change many others' contributions, so no bound on her own rows limits it. |
+| Refuse every shared value at import | Eunomia, which shares three kinds of identifier, would not import. |
+| Remove the key from the shipped schemas | Every hospital loses `COUNT(DISTINCT visit_id)` and joins on `visit_occurrence_id`. |
+| Remove the key whenever a value is shared | The schema is public, so one patient with a stray identifier would show without noise. |
+| Decide with a noised count | It spends budget at import, and leaves wrong answers below its threshold. |
+| **Remove the key if values stay shared without any one patient, and refuse the import if one patient explains them all** | Chosen. |
+
+Let D and D plus one patient both import. If D has no shared value, the larger input has none either,
+since it would be refused. If D has one, so has the larger input. So their schemas are equal. The
+schema does reveal that at least two patients share values, and an operator who answers a refusal
+by editing the schema reveals what any widened range would.
+
+The check writes 16 bytes per identifier to a temporary file in 256 partitions, and sorts each. With
+8 million rows in random order on a busy machine, writing a snapshot took 2.8 to 3.0 s without it and
+3.3 to 3.7 s with it; with text identifiers, 3.7 to 4.0 s and 3.9 to 4.1 s. Texts are compared by a
+64-bit hash, so a refusal reads the values themselves first.
+
+A snapshot of 0.3 has only ranks, so its key cannot be checked until the next import.
+
+## Order
+
+Texts were ordered by length and then by bytes, so that `V9` preceded `V10`. DuckDB orders by bytes,
+and now so does import. Putting all integers before all texts was a wrong guess: it orders `1000`
+before `0999`. So a column is numeric only if all its values are integers. That is decided for each
+patient, since otherwise one patient's text would reorder everyone's rows. In a column that mixes
+both, a patient with only integers therefore has them by value.
+
+Ranks have always covered all of a patient's identifier columns together, so `=` and `<>` between
+two of them needed no new import. Such a test never stands for the patient: the check is by name.
+
+## Ties
+
+An added identifier could change which of two tied rows came first. SQL allows both, but an approved
+request should not change its answer. No order that is computed from a schema alone survives every
+added column, so a schema has `tie_order`. Import fills it in from the published schema. Refusing
+until the operator states it would have protected no more results.
