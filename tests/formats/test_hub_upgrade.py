@@ -10,6 +10,7 @@ from decimal import Decimal
 from tests.deploy.waiting import wait_until
 from tests.faults.injector import FaultyCluster
 from tests.formats import fixture
+from tests.formats.renewal import renew_request
 from tests.formats.test_stored_releases import replace_addresses
 
 
@@ -49,10 +50,8 @@ def test_the_hub_upgrades_first_although_power_fails_and_then_the_hospital(tmp_p
             assert rika.wait_for_result(expected["run_id"]).rows == expected["rows"]
             assert execute_run(deadline_seconds=0.5).excluded == {"hospital-01": "deadline"}
             upgrade_group("hospital-01")
-            with cluster.connect("hospital-01-operator") as operator:
-                operator.confirm_dataset(fixture.DATASET)
-            request = data_owner.approve_request(rika.resubmit_request(expected["request_id"]).id)
-            assert execute_run(request.id).rows == expected["rows"]
+            expected["request_id"] = renew_request(cluster, expected["request_id"])
+            assert execute_run(expected["request_id"]).rows == expected["rows"]
             epsilons = [debit.epsilon for debit in data_owner.list_debits(fixture.DATASET)]
         assert epsilons == 2 * [Decimal(fixture.REQUEST["epsilon"])]
         assert list(tmp_path.glob("data/*/consensus/damaged")) == []

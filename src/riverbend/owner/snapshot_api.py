@@ -58,7 +58,8 @@ class SnapshotApi:
         times = {key: self._replacement_times.get(key, now) for key in replaced_ids}
         self._replacement_times = times
         current_ids = {entry.snapshot_id for entry in governance.datasets.values()}
-        if not self._replica.is_active or not current_ids <= self._snapshots.list_snapshot_ids():
+        is_current = self._replica.is_active and self._state.ledger.is_confirmed
+        if not is_current or not current_ids <= self._snapshots.list_snapshot_ids():
             return {}
         return {
             key: RETENTION_SECONDS - min(now - replaced_at, self._snapshots.get_age_seconds(key))
