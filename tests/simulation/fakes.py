@@ -131,6 +131,10 @@ class FakeSnapshotStore:
     def list_snapshot_ids(self):
         return frozenset(SNAPSHOT_IDS)
 
+    def list_stored_ids(self):
+        """No snapshot has a directory that could be deleted."""
+        return set()
+
     def get_manifest(self, snapshot_id):
         return SimpleNamespace(schema=SCHEMA)
 
