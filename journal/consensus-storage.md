@@ -48,3 +48,10 @@ page count now come from the WAL index, right after the commit.
 
 A half-read cursor would pin the WAL and keep a checkpoint from ever completing. Python cannot list active statements, but
 SQLite refuses to redefine a function while one exists, so that serves as the probe.
+
+## A failed read looks like damage
+
+A soak sometimes ended a replica with "database disk image is malformed" although no file was damaged. SQLite turns a read that
+fails with EIO into that error. The main connection's VFS sees the real error, but the checkpoint's connection has none, since a
+Python VFS would take the GIL for every page. Failing each disk call of a checkpoint and of a start in turn reproduced it in both.
+The checkpoint now tries once more, and then reads the files itself to tell an unreadable one from a damaged one.

@@ -155,3 +155,9 @@ which was a permitted overload refusal that the simulated user did not expect.
 
 Clock jumps, the new year, duplicated or reordered messages, the zCDP accountant, a supersession, membership changes
 under this load, and a hub that loses more disks than the fault model allows.
+
+## Overlapping syncs in the disk injector
+
+A power cut sometimes found an undo log without its link. The guess was a kill between the creation of the two, but their order
+was already safe. Two syncs of one file overlapped: the first deleted the log, and the second created another for its marker. That
+marker could also hide later unsynced writes from the power cut. A sync now keeps open the log that it covers.

@@ -104,3 +104,10 @@ microsecond. The fork test now asserts that it draws from the reserve.
 
 - [Sharing a scan](shared-scans.md)
 - [The order of work in bursts of many mixes](worker-order.md)
+
+## Quotas, core dumps and metrics
+
+A CPU quota is rounded down to whole cores, because padding assumes a core per worker. Clearing the dumpable flag closes a child's
+`fd`, `environ` and `smaps_rollup` to a parent without root. So the metrics read only `stat` and `statm`, and cannot count a gateway's
+descriptors or divide shared pages. Exact CPU time of idle workers would give one scan's time to whoever scrapes twice, so a
+hospital rounds it. That hides an ordinary scan, but is not differentially private over many.

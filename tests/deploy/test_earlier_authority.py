@@ -16,7 +16,7 @@ def test_repeating_a_revocation_adds_its_key(tmp_path):
     renewed = copy_authority(authority, tmp_path / "lost").renew_certificate(old)
     new = authority.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
     entry = x509.RevokedCertificateBuilder(old.serial_number, datetime.datetime.now(datetime.UTC))
-    authority._write_revocation_list(1, [entry.build()])
+    authority._revocation_file.append_entries([entry.build()])
     published = authority.revocation_list_path.read_bytes()
     authority.revoke_certificates("rika", keep_newest_key=True)
     merged = merge_lists(authority, published, authority.revocation_list_path.read_bytes())

@@ -1,10 +1,12 @@
 """A confirmed certificate revocation applies to the chosen keys, and is never lost."""
 
+import contextlib
 import itertools
 import shutil
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -23,7 +25,14 @@ def authority(tmp_path):
 
 
 def copy_authority(authority, directory):
-    return CertificateAuthority(shutil.copytree(authority.directory, directory))
+    """Return a copy that takes itself for current, as a disk image does."""
+    copy = CertificateAuthority(shutil.copytree(authority.directory, directory))
+    recover_list(copy, authority)
+    return copy
+
+
+def recover_list(authority, publisher):
+    return authority.recover_revocations(publisher.revocation_list_path.read_bytes())
 
 
 def test_overlapping_commands_keep_every_revocation(authority, tmp_path):
@@ -105,7 +114,9 @@ def test_lists_of_a_restored_authority_add_to_the_published_ones(create_cluster,
     with cluster.connect("admin") as admin:
         for index, source in enumerate((authority, restored, restored)):
             source.revoke_certificates(names[index])
-            admin.publish_revocation_list(source.revocation_list_path)
+            refusal = pytest.raises(ConflictError, match="certificate recover")
+            with refusal if source is restored else contextlib.nullcontext():
+                admin.publish_revocation_list(source.revocation_list_path)
             if index == 1:
                 wait_until(lambda: is_refused(names[1], "list_budgets"))
     assert [is_refused(name, "list_datasets") for name in [*names, "rika"]] == [True] * 3 + [False]
@@ -158,6 +169,7 @@ def test_a_restored_authority_revokes_a_key_that_it_signed_after_its_backup(
     certificate = lost.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
     published = lost.revocation_list_path.read_bytes()
     assert not merge_lists(authority, published).is_revoked(read_identity(certificate))
+    authority.recover_revocations(published)
     authority.revoke_certificates("rika")
     with pytest.raises(ConflictError, match="is revoked"):
         authority.renew_certificate(certificate)
@@ -235,7 +247,8 @@ def test_each_rotation_spares_only_its_own_key(authority, tmp_path):
     for index in range(3):
         request = create_request(tmp_path / str(index))
         certificates.append(authority.sign_request(request, allow_new_key=True))
-        authority.revoke_certificates("rika", keep_newest_key=True)
+        if index:
+            authority.revoke_certificates("rika", keep_newest_key=True)
     certificates.append(authority.renew_certificate(certificates[-1]))
     revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
     limits = RevocationList(issue_limits=revocations.issue_limits)
@@ -243,29 +256,71 @@ def test_each_rotation_spares_only_its_own_key(authority, tmp_path):
     assert outcomes == [True, True, False, False]
 
 
-@pytest.mark.parametrize(
-    "has_published_list",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="the key looks like one that was signed before the lost revocation",
-            ),
-        ),
-    ],
-)
-def test_a_restored_authority_signs_valid_keys(authority, tmp_path, has_published_list):
-    authority.sign_request(create_request(tmp_path / "old"))
-    restored = copy_authority(authority, tmp_path / "restored")
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_a_restored_authority_signs_only_with_the_published_list(authority, tmp_path, is_in_place):
+    old = authority.sign_request(create_request(tmp_path / "old"))
+    backup = shutil.copytree(authority.directory, tmp_path / "backup")
     authority.revoke_certificates("rika")
-    if has_published_list:
-        shutil.copy(authority.revocation_list_path, restored.revocation_list_path)
-    certificate = restored.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
-    revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
-    assert not revocations.is_revoked(read_identity(certificate))
+    published = authority.revocation_list_path.read_bytes()
+    if is_in_place:
+        backup = shutil.copytree(backup, authority.directory, dirs_exist_ok=True)
+    restored, request = CertificateAuthority(backup), create_request(tmp_path / "new")
+    for call in (
+        lambda: restored.sign_request(request, allow_new_key=True),
+        lambda: restored.renew_certificate(old),
+        lambda: restored.revoke_certificates("rika"),
+    ):
+        with pytest.raises(ConflictError, match="certificate recover"):
+            call()
+    with pytest.raises(PermissionDeniedError, match="did not sign"):
+        recover_list(restored, CertificateAuthority.create(tmp_path / "other"))
+    assert restored.recover_revocations(published) == 2
+    certificate = restored.sign_request(request, allow_new_key=True)
+    assert not merge_lists(authority, published).is_revoked(read_identity(certificate))
+
+
+def test_a_list_of_a_disk_image_is_not_confirmed_until_it_is_recovered(create_cluster, tmp_path):
+    cluster = create_cluster(hospital_count=1)
+    lost = CertificateAuthority(cluster.directory / "authority")
+    image = copy_authority(lost, tmp_path / "image")
+
+    def revoke_and_publish(authority):
+        authority.revoke_certificates("rika")
+        with cluster.connect("admin") as admin:
+            admin.publish_revocation_list(authority.revocation_list_path)
+            return Path(admin.asynchronous.profile.certificate).with_suffix(".crl")
+
+    published_path = revoke_and_publish(lost)
+    unrecorded = lost.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
+    # The admin's new machine has only what the hub tells it.
+    published_path.unlink()
+    for _ in range(2):
+        with pytest.raises(ConflictError, match=str(published_path)):
+            revoke_and_publish(image)
+    command = [sys.executable, "-m", "riverbend", "certificate", "recover", published_path]
+    subprocess.run([*command, "--authority", image.directory], check=True)
+    revoke_and_publish(image)
+    assert merge_lists(image, published_path.read_bytes()).is_revoked(read_identity(unrecorded))
+
+
+def test_the_counter_continues_from_the_times_of_release_0_3(authority, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("riverbend.transport.identity._FIRST_COUNTER_VALUE", 2 * time.time_ns())
+        first = authority.sign_request(create_request(tmp_path / "first"))
+        authority.revoke_certificates("rika")
+        lost = copy_authority(authority, tmp_path / "lost")
+        second = lost.sign_request(create_request(tmp_path / "second"), allow_new_key=True)
+    (authority.directory / "revocations.json").unlink()
+    renewed = lost.renew_certificate(second)
+
+    def list_outcomes(*certificates):
+        revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
+        return [revocations.is_revoked(read_identity(item)) for item in certificates]
+
+    assert list_outcomes(first, second, renewed) == [True, False, False]
+    authority.revoke_certificates("rika")
+    third = authority.sign_request(create_request(tmp_path / "third"), allow_new_key=True)
+    assert list_outcomes(second, renewed, third) == [True, True, False]
 
 
 def test_a_list_that_release_0_2_stored_is_enforced_with_its_issue_limits(authority, tmp_path):
@@ -286,6 +341,7 @@ def test_a_rotation_works_after_the_authority_has_lost_others(
     authority.sign_request(create_request(tmp_path / "first"))
     lost, certificates = copy_authority(authority, tmp_path / "lost"), []
     for index, signer in enumerate([lost] * lost_rotation_count + [authority]):
+        recover_list(signer, lost)
         request = create_request(tmp_path / str(index))
         certificates.append(signer.sign_request(request, allow_new_key=True))
         signer.revoke_certificates("rika", keep_newest_key=True)
@@ -302,13 +358,16 @@ def test_a_rotation_without_a_record_of_the_new_key_spares_that_key(
 ):
     for index in range(earlier_rotation_count + 1):
         authority.sign_request(create_request(tmp_path / str(index)), allow_new_key=True)
-        authority.revoke_certificates("rika", keep_newest_key=True)
+        if index:
+            authority.revoke_certificates("rika", keep_newest_key=True)
     lost = copy_authority(authority, tmp_path / "lost")
     current = lost.sign_request(create_request(tmp_path / "current"), allow_new_key=True)
     if has_published_list:
         lost.revoke_certificates("rika", keep_newest_key=True)
-        shutil.copy(lost.revocation_list_path, authority.revocation_list_path)
-    assert authority.revoke_certificates("rika", keep_newest_key=True) == 0
+        recover_list(authority, lost)
+    refusal = pytest.raises(ConflictError, match="no replaced key")
+    with contextlib.nullcontext() if earlier_rotation_count else refusal:
+        assert authority.revoke_certificates("rika", keep_newest_key=True) == 0
     revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
     assert not revocations.is_revoked(read_identity(current))
 
@@ -323,20 +382,7 @@ def test_a_rotation_spares_the_unrecorded_certificate_that_was_renewed(authority
     assert not revocations.is_revoked(read_identity(installed))
 
 
-@pytest.mark.parametrize(
-    "skew_seconds",
-    [
-        0,
-        pytest.param(
-            600,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="with one recorded key, an unrecorded later one may be the key in use",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("skew_seconds", [0, 600])
 def test_a_rotation_covers_the_old_key_of_a_member_without_a_record(
     authority, tmp_path, monkeypatch, skew_seconds
 ):
@@ -344,6 +390,9 @@ def test_a_rotation_covers_the_old_key_of_a_member_without_a_record(
     with monkeypatch.context() as patch:
         patch.setattr(time, "time_ns", lambda: signed_at + skew_seconds * 10**9)
         old = lost.sign_request(create_request(tmp_path / "old"))
+    authority.sign_request(create_request(tmp_path / "only"), allow_new_key=True)
+    with pytest.raises(ConflictError, match="sign a new key"):
+        authority.revoke_certificates("rika", keep_newest_key=True)
     new = authority.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
     authority.revoke_certificates("rika", keep_newest_key=True)
     revocations = merge_lists(authority, authority.revocation_list_path.read_bytes())
@@ -351,9 +400,6 @@ def test_a_rotation_covers_the_old_key_of_a_member_without_a_record(
     assert revocations.is_revoked(read_identity(old))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the directory has no record of the lost limit"
-)
 def test_a_slow_clock_covers_a_key_that_followed_a_lost_revocation(
     authority, tmp_path, monkeypatch
 ):
@@ -362,6 +408,7 @@ def test_a_slow_clock_covers_a_key_that_followed_a_lost_revocation(
     lost.revoke_certificates("rika")
     unrecorded = lost.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
     monkeypatch.setattr(time, "time_ns", lambda: slow_time)
+    recover_list(authority, lost)
     authority.revoke_certificates("rika")
     lists = [item.revocation_list_path.read_bytes() for item in (lost, authority)]
     assert merge_lists(authority, *lists).is_revoked(read_identity(unrecorded))
@@ -372,7 +419,7 @@ def test_a_rotation_that_cannot_order_an_unrecorded_key_is_refused(authority, tm
     lost.sign_request(create_request(tmp_path / "first"))
     lost.revoke_certificates("rika")
     old = lost.sign_request(create_request(tmp_path / "old"), allow_new_key=True)
-    shutil.copy(lost.revocation_list_path, authority.revocation_list_path)
+    recover_list(authority, lost)
     authority.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
     with pytest.raises(ConflictError, match="no replaced key of 'rika' is recorded"):
         authority.revoke_certificates("rika", keep_newest_key=True)

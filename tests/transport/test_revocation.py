@@ -124,6 +124,7 @@ def test_a_client_with_another_list_of_the_same_size_learns_the_hubs(tmp_path, i
         Credentials(authority.issue_identity(f"hub-{n}", "hub", "hub", tmp_path)) for n in (1, 2, 3)
     )
     restored = CertificateAuthority(shutil.copytree(tmp_path / "ca", tmp_path / "restored"))
+    restored.recover_revocations(authority.revocation_list_path.read_bytes())
     for signer, holder, member in zip((authority, restored), (user, server), revoked, strict=True):
         signer.revoke_certificates(member.identity.name)
         pem = signer.revocation_list_path.read_bytes()

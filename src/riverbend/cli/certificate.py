@@ -22,6 +22,7 @@ from riverbend.deploy.authority import (
     write_certificate,
 )
 from riverbend.system.errors import InvalidRequestError
+from riverbend.system.files import read_file
 from riverbend.transport.identity import Role, load_certificate
 
 command = CommandGroup()
@@ -170,6 +171,18 @@ def publish_revocations(path: Path, profile: Path) -> None:
     with connect(profile) as client, show_progress("Calling the hub"):
         client.publish_revocation_list(path)
     print_text("The hub has the list. Each hospital receives it with its next call to the hub.")
+
+
+@command.command("recover")
+@click.argument("path", type=Path, metavar="FILE", help="NAME.crl, beside the admin's certificate.")
+@authority_option
+def recover_revocations(path: Path, directory: Path) -> None:
+    """Add the published revocations to an authority that was restored or copied."""
+    count = CertificateAuthority(directory).recover_revocations(read_file(path))
+    print_text(
+        f"The list lacked {count} published entries. Renew each certificate in use that was signed "
+        "after the backup, so that the authority has its record."
+    )
 
 
 @command.command("list")

@@ -27,7 +27,12 @@ from riverbend.protocol.snapshot_calls import (
 )
 from riverbend.storage.format import MANIFEST_NAME
 from riverbend.system.configuration import HUB_GROUP, Member
-from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
+from riverbend.system.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    UnavailableError,
+)
 from riverbend.system.files import read_file
 from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.identity import load_certificate
@@ -243,8 +248,20 @@ class OperatorClient(BaseClient):
         return sorted(copies, key=lambda item: (item.replica, item.state))
 
     async def publish_revocation_list(self, path: str | os.PathLike[str]) -> None:
-        """Distribute the CA's revocation list to every node."""
-        await self.call_hub(hub_calls.PublishRevocations(read_file(Path(path))))
+        """Distribute the CA's revocation list to every node.
+
+        ConflictError means that it applies, but that the CA lacked earlier revocations.
+        """
+        pem, credentials = read_file(Path(path)), self.credentials
+        await self.call_hub(hub_calls.PublishRevocations(pem))
+        published = credentials.verifier.load_revocation_list(pem)
+        credentials.adopt_revocations(published)
+        if credentials.revocations.has_diverged_from(published):
+            raise ConflictError(
+                f"{path} is published, but may spare a key, because the authority lacks earlier "
+                f"revocations; run `certificate recover` there with {credentials.revocation_path}, "
+                "and revoke and publish again. With --keep-newest-key, sign another new key first"
+            )
 
     async def set_hospital_removed(
         self, hospital: str, is_removed: bool = True, *, abandon_records: bool = False

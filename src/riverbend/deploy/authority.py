@@ -6,6 +6,7 @@ An authority is a directory:
     ca.key            its private key
     issued/NAME.pem   every certificate issued to the member NAME, oldest key first
     revocations.crl   the numbered list of revoked certificates
+    revocations.json  when that file was last written; see revocation_file.py
 """
 
 import datetime
@@ -13,7 +14,6 @@ import fcntl
 import functools
 import re
 import secrets
-import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Concatenate, ParamSpec, Self, TypeVar
@@ -21,26 +21,30 @@ from typing import Concatenate, ParamSpec, Self, TypeVar
 import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat import asn1
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from riverbend.deploy.files import check_file_is_new, write_private_file
+from riverbend.deploy.revocation_file import (
+    BACKDATING,
+    RevocationFile,
+    build_key_entry,
+    build_limit_entry,
+)
 from riverbend.system.configuration import HUB_GROUP, IdentityFiles
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.system.files import lock_directory, read_file, replace_file, sync_path
 from riverbend.transport.identity import (
-    ISSUE_LIMITS_OID,
     ROLES,
     SERIAL_RANDOM_BIT_COUNT,
+    Identity,
     RevocationList,
     format_rotation_subject,
     load_certificate,
     read_identity,
-    read_issue_time,
-    read_revocations,
+    read_issue_number,
 )
 
 CONSORTIUM_GROUP = "consortium"
@@ -53,10 +57,6 @@ _CERTIFICATE_PATTERN = re.compile(
     rb"(?m)-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----\r?$"
 )
 _ROOT_VALIDITY = datetime.timedelta(days=20 * 365)
-# An issue limit is this far ahead, so that it covers unrecorded certificates whatever the clock.
-_CLOCK_MARGIN_NANOSECONDS = _ROOT_VALIDITY.days * 86_400 * 10**9
-# Certificates are backdated, so that a machine with a slow clock accepts a new one at once.
-_BACKDATING = datetime.timedelta(days=1)
 _PEM = serialization.Encoding.PEM
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -184,9 +184,10 @@ class CertificateAuthority:
     def __init__(self, directory: Path) -> None:
         self.directory = directory.absolute()
         self.certificate_path = self.directory / "ca.pem"
-        self.revocation_list_path = self.directory / "revocations.crl"
         self._certificate = load_certificate(self.certificate_path)
         self._private_key = load_private_key(self.directory / "ca.key")
+        self._revocation_file = RevocationFile(self.directory, self._certificate, self._private_key)
+        self.revocation_list_path = self._revocation_file.path
         self._key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(
             self._private_key.public_key()
         )
@@ -211,7 +212,7 @@ class CertificateAuthority:
             certificate = _create_root_certificate(name, load_private_key(key_path))
             write_certificate(directory / "ca.pem", certificate)
             authority = cls(directory)
-            authority._write_revocation_list(0, [])
+            authority._revocation_file.create_empty_list()
         return authority
 
     @_hold_lock
@@ -273,9 +274,7 @@ class CertificateAuthority:
         check_issuer(certificate, self._certificate)
         subject, public_key = get_subject(certificate), certificate.public_key()
         assert isinstance(public_key, Ed25519PublicKey)
-        if self._read_revocations().is_revoked(read_identity(certificate)):
-            raise _build_revoked_key_error(subject.name)
-        self._check_key_is_not_revoked(subject.name, public_key)
+        self._check_key_is_not_revoked(subject.name, public_key, certificate)
         return self._issue_certificate(subject, public_key, validity_days, certificate)
 
     @_hold_lock
@@ -287,49 +286,48 @@ class CertificateAuthority:
         That includes renewals, and those that a restored directory has no record of.
         keep_newest_key spares the certificates of the newest key, to complete a key rotation.
         """
-        revocation_list = self._load_revocation_list()
+        revocations = self._revocation_file.read_current_revocations()
         subjects = [f"CN={name}" for name in names]
         if group:
             members = (get_subject(certificate) for certificate, _ in self.list_members())
             if not (member_names := [item.name for item in members if item.group == group]):
                 raise NotFoundError(f"no certificate was issued to a member of {group!r}")
             names, subjects = (*names, *member_names), [*subjects, f"O={group}"]
-        additions, revocations = [], self._read_revocations()
-        limit_by_subject: dict[str, int] = {}
-        # An unrecorded certificate may have been issued at an earlier limit.
-        earlier_limit = max(revocations.issue_limits.values(), default=0)
-        issue_limit = max(time.time_ns() + _CLOCK_MARGIN_NANOSECONDS, earlier_limit + 1)
+        additions, issue_limit = [], revocations.get_counter() + 1
+        issue_limits = {} if keep_newest_key else dict.fromkeys(subjects, issue_limit)
+        has_replaced_key = False
         for name in dict.fromkeys(names):
-            issued = self.list_certificates(name)
+            issued = list(map(read_identity, self.list_certificates(name)))
             if not issued:
                 raise NotFoundError(f"no certificate was issued to {name!r}")
-            issue_limit = max(issue_limit, *(read_issue_time(c.serial_number) + 1 for c in issued))
-            kept_key = _get_newest_key(name, issued) if keep_newest_key else None
-            if kept_key:
-                limit_by_subject |= _build_rotation_limits(issued, revocations, issue_limit)
-            for certificate in issued:
-                if (key := read_identity(certificate).public_key) == kept_key:
-                    continue
-                if not _is_revoked(certificate, revocation_list):
-                    additions.append(_start_entry(certificate.serial_number, key))
-                elif key not in revocations.public_keys:
+            kept_key = _get_newest_key(issued) if keep_newest_key else None
+            revoked = [item for item in issued if item.public_key != kept_key]
+            has_replaced_key |= bool(revoked)
+            if kept_key and revoked:
+                issue_limits |= _build_rotation_limits(issued[-1], revocations, issue_limit)
+            for item in revoked:
+                if item.serial_number not in revocations.serial_numbers:
+                    additions.append(build_key_entry(int(item.serial_number, 16), item.public_key))
+                elif item.public_key not in revocations.public_keys:
                     # Release 0.2 listed no keys, and a list is newer only by its serial numbers.
-                    additions.append(_start_entry(x509.random_serial_number(), key))
+                    additions.append(build_key_entry(x509.random_serial_number(), item.public_key))
+        if keep_newest_key and not has_replaced_key:
+            # An unrecorded key could be the replaced one, or the one in use.
+            raise ConflictError(
+                f"no replaced key of {group or ', '.join(names)!r} is recorded; sign a new key "
+                "with --new-key first"
+            )
         certificate_count = len(additions)
-        if not keep_newest_key:
-            limit_by_subject = dict.fromkeys(subjects, issue_limit)
-        if limit_by_subject:
-            limits = msgspec.json.encode(limit_by_subject).decode()
-            extension = x509.UnrecognizedExtension(ISSUE_LIMITS_OID, asn1.encode_der(limits))
-            # Lists are compared by their serial numbers, so this entry needs one of its own.
-            now = datetime.datetime.now(datetime.UTC)
-            entry = x509.RevokedCertificateBuilder(_create_serial_number(issue_limit), now)
-            additions.append(entry.add_extension(extension, critical=False))
+        if issue_limits:
+            additions.append(build_limit_entry(issue_limits))
         if additions:
-            number = revocation_list.extensions.get_extension_for_class(x509.CRLNumber).value
-            entries = [*revocation_list, *(entry.build() for entry in additions)]
-            self._write_revocation_list(number.crl_number + 1, entries)
+            self._revocation_file.append_entries(additions)
         return certificate_count
+
+    @_hold_lock
+    def recover_revocations(self, published_pem: bytes) -> int:
+        """Make a restored directory usable, and return how many published entries it lacked."""
+        return self._revocation_file.add_published_entries(published_pem)
 
     def list_certificates(self, name: str) -> list[x509.Certificate]:
         """Return every certificate issued to name, oldest key first."""
@@ -342,19 +340,21 @@ class CertificateAuthority:
 
     def list_members(self) -> list[tuple[x509.Certificate, bool]]:
         """Return each member's newest certificate, in name order, and whether it is revoked."""
-        revocation_list = self._load_revocation_list()
+        revocations = self._revocation_file.read_revocations()
         names = sorted(path.stem for path in (self.directory / "issued").glob("*.pem"))
         certificates = [item for name in names for item in self.list_certificates(name)[-1:]]
-        return [(item, _is_revoked(item, revocation_list)) for item in certificates]
+        return [(item, revocations.is_revoked(read_identity(item))) for item in certificates]
 
     def _get_record_path(self, name: str) -> Path:
         return self.directory / "issued" / f"{name}.pem"
 
-    def _check_key_is_not_revoked(self, name: str, public_key: Ed25519PublicKey) -> None:
-        revocation_list = self._load_revocation_list()
-        for certificate in self.list_certificates(name):
-            if certificate.public_key() == public_key and _is_revoked(certificate, revocation_list):
-                raise _build_revoked_key_error(name)
+    def _check_key_is_not_revoked(
+        self, name: str, public_key: Ed25519PublicKey, *unrecorded: x509.Certificate
+    ) -> None:
+        revocations = self._revocation_file.read_current_revocations()
+        for item in (*self.list_certificates(name), *unrecorded):
+            if item.public_key() == public_key and revocations.is_revoked(read_identity(item)):
+                raise ConflictError(f"this key of {name!r} is revoked; request a new one")
 
     def _issue_certificate(
         self,
@@ -371,17 +371,14 @@ class CertificateAuthority:
         if subject.role in NODE_ROLES:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         validity = datetime.timedelta(days=validity_days)
-        # A clock that was set back must not issue a certificate that is already revoked.
-        revocations, key = self._read_revocations(), public_key.public_bytes_raw()
-        issue_limit = revocations.get_issue_limit(subject.name, subject.group, key)
-        # A restored directory can lack both renewed and the issue limit that it was signed above.
-        renewed_time = read_issue_time(renewed.serial_number) if renewed else 0
-        issue_time = max(time.time_ns(), issue_limit, renewed_time)
+        counter = self._revocation_file.read_current_revocations().get_counter()
+        # A renewal keeps its number, so it escapes no revocation, even one that the list lacks.
+        issue_number = read_issue_number(renewed.serial_number) if renewed else counter
         certificate = (
             _start_certificate(
                 _encode_subject(subject), self._certificate.subject, public_key, validity
             )
-            .serial_number(_create_serial_number(issue_time))
+            .serial_number(_create_serial_number(issue_number))
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(_create_key_usage(is_authority=False), critical=True)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
@@ -399,84 +396,31 @@ class CertificateAuthority:
         replace_file(self._get_record_path(subject.name), record)
         return certificate
 
-    def _read_revocations(self) -> RevocationList:
-        return read_revocations(read_file(self.revocation_list_path))
 
-    def _load_revocation_list(self) -> x509.CertificateRevocationList:
-        return x509.load_pem_x509_crl(read_file(self.revocation_list_path))
-
-    def _write_revocation_list(self, number: int, entries: list[x509.RevokedCertificate]) -> None:
-        # No list expires, because the authority is offline.
-        revocation_list = (
-            x509.CertificateRevocationListBuilder(revoked_certificates=entries)
-            .issuer_name(self._certificate.subject)
-            .last_update(datetime.datetime.now(datetime.UTC) - _BACKDATING)
-            .next_update(self._certificate.not_valid_after_utc)
-            .add_extension(x509.CRLNumber(number), critical=False)
-            .add_extension(self._key_identifier, critical=False)
-            .sign(self._private_key, None)
-        )
-        replace_file(self.revocation_list_path, revocation_list.public_bytes(_PEM))
-
-
-def _get_newest_key(name: str, issued: list[x509.Certificate]) -> bytes:
+def _get_newest_key(issued: list[Identity]) -> bytes:
     """Release 0.2 recorded a renewal of a replaced key just like a return to it."""
-    keys = [read_identity(certificate).public_key for certificate in issued]
+    keys = [identity.public_key for identity in issued]
     if keys[-1] != list(dict.fromkeys(keys))[-1]:
         raise ConflictError(
-            f"the newest key of {name!r} is ambiguous, because a replaced key was certified "
-            "again; sign a new key with --new-key first"
+            f"the newest key of {issued[-1].name!r} is ambiguous, because a replaced key was "
+            "certified again; sign a new key with --new-key first"
         )
     return keys[-1]
 
 
 def _build_rotation_limits(
-    issued: list[x509.Certificate], revocations: RevocationList, issue_limit: int
+    kept: Identity, revocations: RevocationList, issue_limit: int
 ) -> dict[str, int]:
-    """Return the issue limits that complete the rotation to the last key of issued.
-
-    Without an open rotation they cover only earlier keys: the one in use may be unrecorded.
-    """
-    newest = read_identity(issued[-1])
-    kept = [item for item in issued if read_identity(item).public_key == newest.public_key]
-    first_time = min(read_issue_time(item.serial_number) for item in kept)
-    subject = format_rotation_subject(newest.name, newest.public_key)
-    is_open = len(kept) < len(issued) and subject not in revocations.issue_limits
-    # No later rotation overrides this limit.
-    name_subject, name_limit = f"CN={newest.name}", min(time.time_ns(), first_time)
-    if is_open and first_time and newest.public_key not in revocations.public_keys:
-        return {name_subject: name_limit, subject: issue_limit}
-    if len(kept) == len(issued) and name_limit < first_time:
-        if subject in revocations.issue_limits:
-            return {}
-        # The key was signed at an issue limit, so its issue time does not order it among others.
-        raise ConflictError(
-            f"no replaced key of {newest.name!r} is recorded; to revoke one, run `certificate "
-            "revoke` without --keep-newest-key, and sign a new key"
-        )
-    is_higher = name_limit > revocations.issue_limits.get(name_subject, 0)
-    return {name_subject: name_limit} if is_higher else {}
+    """Return the issue limits that make kept its member's only valid key, unless it is outdated."""
+    subject = format_rotation_subject(kept.name, kept.public_key)
+    # After a restore, the key in use may then be a later one without a record.
+    if subject in revocations.issue_limits or revocations.is_revoked(kept):
+        return {}
+    return {f"CN={kept.name}": 0, subject: issue_limit}
 
 
-def _build_revoked_key_error(name: str) -> ConflictError:
-    return ConflictError(f"this key of {name!r} is revoked; request a new one")
-
-
-def _create_serial_number(issue_time: int) -> int:
-    return issue_time << SERIAL_RANDOM_BIT_COUNT | secrets.randbits(SERIAL_RANDOM_BIT_COUNT)
-
-
-def _start_entry(serial_number: int, public_key: bytes) -> x509.RevokedCertificateBuilder:
-    """The key also revokes the renewals that a restored directory lacks, or makes later."""
-    builder = x509.RevokedCertificateBuilder(serial_number, datetime.datetime.now(datetime.UTC))
-    return builder.add_extension(x509.SubjectKeyIdentifier(public_key), critical=False)
-
-
-def _is_revoked(
-    certificate: x509.Certificate, revocation_list: x509.CertificateRevocationList
-) -> bool:
-    entry = revocation_list.get_revoked_certificate_by_serial_number(certificate.serial_number)
-    return entry is not None
+def _create_serial_number(issue_number: int) -> int:
+    return issue_number << SERIAL_RANDOM_BIT_COUNT | secrets.randbits(SERIAL_RANDOM_BIT_COUNT)
 
 
 def _create_root_certificate(name: str, private_key: Ed25519PrivateKey) -> x509.Certificate:
@@ -530,7 +474,7 @@ def _start_certificate(
         .subject_name(subject)
         .issuer_name(issuer)
         .public_key(public_key)
-        .not_valid_before(now - _BACKDATING)
+        .not_valid_before(now - BACKDATING)
         .not_valid_after(now + validity)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
     )

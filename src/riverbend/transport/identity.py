@@ -59,8 +59,11 @@ _CERTIFICATE_ERRORS = (
 _LIST_PATTERN = re.compile(rb"-----BEGIN X509 CRL-----[^-]*-----END X509 CRL-----")
 # An entry's extension with the issue_limits of RevocationList, as a JSON object in a UTF8String.
 ISSUE_LIMITS_OID = x509.ObjectIdentifier("2.25.135856554613058141225500881787702901457")
-# A serial number is the issue time in nanoseconds, and then this many random bits.
+# A serial number is the certificate's issue number, and then this many random bits.
 SERIAL_RANDOM_BIT_COUNT = 64
+# An issue number is the value of the authority's revocation counter when it signed the key. Release
+# 0.3 used Unix nanoseconds, so the counter starts above all of those.
+_FIRST_COUNTER_VALUE = 2**63
 _logger = logging.getLogger(__name__)
 
 
@@ -113,29 +116,39 @@ class RevocationList(msgspec.Struct, frozen=True):
     format_version: int = 1
     # The keys of the revoked certificates. Release 0.2 recorded none.
     public_keys: frozenset[bytes] = frozenset()
-    # For "CN=name" and "O=group", the time before which all their certificates are revoked.
+    # For "CN=name" and "O=group", the issue number below which their certificates are revoked.
     # "CN=name,except=KEY" spares one hexadecimal key, and is accompanied by "CN=name".
     issue_limits: dict[str, int] = {}
 
     def is_revoked(self, identity: Identity) -> bool:
         """Tell whether the identity's certificate, its key, its member or its group is revoked."""
         limit = self.get_issue_limit(identity.name, identity.group, identity.public_key)
-        if limit and read_issue_time(int(identity.serial_number, 16)) < limit:
+        if limit and read_issue_number(int(identity.serial_number, 16)) < limit:
             return True
         has_revoked_key = identity.public_key in self.public_keys
         return has_revoked_key or identity.serial_number in self.serial_numbers
 
     def get_issue_limit(self, name: str, group: str, public_key: bytes) -> int:
-        """Return the earliest issue time that is not revoked for a member's key."""
+        """Return the lowest issue number that is not revoked for a member's key."""
         limits = self.issue_limits
         limit = max(limits.get(f"CN={name}", 0), limits.get(f"O={group}", 0))
         if f"CN={name}" not in limits:
             return limit
-        # A restored authority signs below a lost rotation's limit, so a later one overrides it.
+        # The latest rotation names the valid key, whatever the earlier ones say.
         own_limit = limits.get(format_rotation_subject(name, public_key), 0)
         prefix = format_rotation_subject(name, b"")
         rotation_limits = [value for key, value in limits.items() if key.startswith(prefix)]
         return max([limit, *(value for value in rotation_limits if value > own_limit)])
+
+    def get_counter(self) -> int:
+        """Return the issue number of a key that is signed now. Each revocation increments it."""
+        return max([_FIRST_COUNTER_VALUE, *self.issue_limits.values()])
+
+    def has_diverged_from(self, other: "RevocationList") -> bool:
+        """Return whether the authority signed none of the lists knowing all of their entries."""
+        serial_numbers = self.serial_numbers | other.serial_numbers
+        blocks = _LIST_PATTERN.findall(self.encoded + other.encoded)
+        return not any(serial_numbers.issubset(_read_serial_numbers(block)) for block in blocks)
 
     def compute_digest(self) -> int:
         """Return a hash of the serial numbers. Lists of a restored authority can share a number."""
@@ -178,10 +191,15 @@ def format_rotation_subject(name: str, kept_key: bytes) -> str:
     return f"CN={name},except={kept_key.hex()}"
 
 
-def read_issue_time(serial_number: int) -> int:
-    """Return the time in a serial number, or 0 for the 159 random bits of release 0.1 or 0.2."""
-    issue_time = serial_number >> SERIAL_RANDOM_BIT_COUNT
-    return 0 if issue_time >> 64 else issue_time
+def read_issue_number(serial_number: int) -> int:
+    """Return a certificate's issue number, or 0 for the 159 random bits of release 0.1 or 0.2."""
+    issue_number = serial_number >> SERIAL_RANDOM_BIT_COUNT
+    return 0 if issue_number >> 64 else issue_number
+
+
+def split_revocation_lists(pem: bytes) -> list[x509.CertificateRevocationList]:
+    """Return the lists in pem, without verifying their signatures."""
+    return list(map(x509.load_pem_x509_crl, _LIST_PATTERN.findall(pem)))
 
 
 def read_revocations(pem: bytes, selected_serials: Container[str] | None = None) -> RevocationList:
@@ -190,8 +208,7 @@ def read_revocations(pem: bytes, selected_serials: Container[str] | None = None)
     With selected_serials, only those entries count, although encoded still has all.
     """
     serial_numbers, public_keys, issue_limits = set(), set(), []
-    blocks = _LIST_PATTERN.findall(pem)
-    for entry in itertools.chain.from_iterable(map(x509.load_pem_x509_crl, blocks)):
+    for entry in itertools.chain.from_iterable(split_revocation_lists(pem)):
         serial_number = f"{entry.serial_number:x}"
         if selected_serials is not None and serial_number not in selected_serials:
             continue
@@ -207,7 +224,7 @@ def read_revocations(pem: bytes, selected_serials: Container[str] | None = None)
 
 
 def _merge_issue_limits(issue_limits: list[dict[str, int]]) -> dict[str, int]:
-    """Return the latest time of each subject, which is the last in sorted order."""
+    """Return the highest limit of each subject, which is the last in sorted order."""
     return dict(sorted(item for limits in issue_limits for item in limits.items()))
 
 
@@ -283,7 +300,7 @@ class Credentials:
 
     def __init__(self, files: IdentityFiles) -> None:
         self._files = files
-        self._revocation_path = (
+        self.revocation_path = (
             Path(files.data_directory, "revocations.crl")
             if isinstance(files, NodeConfig)
             else Path(files.certificate).with_suffix(".crl")
@@ -309,14 +326,14 @@ class Credentials:
                 fcntl.flock(lock_file, fcntl.LOCK_EX)
                 stored = self._read_revocations()
                 if (merged := stored.merge(self._revocations)).number > stored.number:
-                    replace_file(self._revocation_path, merged.encoded)
+                    replace_file(self.revocation_path, merged.encoded)
         except OSError as error:
-            _logger.warning("cannot store %s: %s", self._revocation_path, error.strerror)
+            _logger.warning("cannot store %s: %s", self.revocation_path, error.strerror)
 
     def _read_revocations(self) -> RevocationList:
         """A missing or damaged file counts as empty, and the next connection replaces it."""
         try:
-            return self.verifier.load_revocation_list(read_file(self._revocation_path))
+            return self.verifier.load_revocation_list(read_file(self.revocation_path))
         except RiverbendError:
             return RevocationList()
 
