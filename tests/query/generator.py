@@ -394,8 +394,15 @@ def generate_rows(seed, patient_count=30):
 def write_rows(rows, directory, **options):
     """Write `rows` as a snapshot of the default schema in `directory`, and open it."""
     schema = UNLIMITED_SCHEMA
-    batches = [build_batch(rows, schema)]
+    batches = [build_batch(separate_visit_ids(rows), schema)]
     return open_snapshot(directory / write_snapshot(batches, schema, directory, **options))
+
+
+def separate_visit_ids(rows):
+    """Return rows in which no patients share a visit_id, and each patient's keep their order."""
+    keys = [(row["patient_id"], row["visit_id"]) for row in rows]
+    ranks = {key: rank for rank, key in enumerate(sorted(set(keys)))}
+    return [row | {"visit_id": ranks[key]} for row, key in zip(rows, keys, strict=True)]
 
 
 def build_batch(rows, schema):
