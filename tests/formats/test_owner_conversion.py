@@ -46,7 +46,9 @@ def test_budgets_and_spending_are_equal(conversions):
         assert budgets.statuses.keys() == old.budgets.statuses.keys()
         for key, expected in old.budgets.statuses.items():
             budget = budgets.statuses[key]
-            assert (budget.spent, budget.reserved) == (expected.spent, expected.escrow_voided)
+            assert budget.spent == expected.spent
+            # Each zcdp charge of release 0.2 is rounded up by itself, to a unit of 1e-9.
+            assert 0 <= budget.reserved - expected.escrow_voided <= expected.debit_count
             assert encode(budget.policy) == encode(expected.policy)
             assert astuple(budget.privacy_loss)[:3] == astuple(expected.privacy_loss)[:3]
             # After a move to zcdp, release 0.2 counted its whole reserve as epsilon.

@@ -57,10 +57,22 @@ class OldNetwork:
 
     def start_groups(self, *groups):
         names = [name for group in groups for name in self.cluster.get_node_names(group)]
-        for name in names:
-            self.cluster.start(name)
+        self._start_nodes(names)
         self.cluster.wait_until_ready(names)
         assert list(self.directory.glob("data/*/consensus/damaged")) == []
+
+    def _start_nodes(self, names):
+        for name in names:
+            if not self.cluster.get_pid(name):
+                self.cluster.start(name)
+
+    def import_dataset_again(self, hospital):
+        self._start_nodes(self.cluster.get_node_names(hospital))
+        with self.cluster.connect(f"{hospital}-operator") as operator:
+            self.cluster.wait_until_reachable(f"{hospital}-1")
+            wait_until(lambda: "could not bring back" in str(operator.get_group_status()))
+            snapshot_id = self.cluster.get_snapshot_path(hospital).name
+            operator.publish_dataset(f"{hospital}/visits", snapshot_id)
 
     def restore_group(self, group, backup_directory=None):
         """Stop a group, and replace its consensus files by backups or by nothing."""
@@ -211,6 +223,9 @@ def test_after_the_upgrade_either_side_returns_from_an_old_backup_or_none(open_n
     network.start_groups("hub", *HOSPITALS)
     for hospital in HOSPITALS:
         network.restore_group(hospital, "early-backups")
+    for hospital in HOSPITALS if release == "0.1.0" else ():
+        # Its backup has no noise secret, and so cannot read which snapshot the hub's copy names.
+        network.import_dataset_again(hospital)
     network.start_groups(*HOSPITALS)
     network.assert_ledgers_are_kept()
     # No hospital has a debit of the failed run, so only its researcher keeps its closure.

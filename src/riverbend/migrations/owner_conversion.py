@@ -30,6 +30,8 @@ from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.hub_calls import ReturnedRequest
 from riverbend.system.errors import InvalidRequestError
 
+# A group of release 0.1 is in epoch 0, and never recorded a comparison with the hub's receipts.
+FIRST_EPOCH = 1
 _KEPT_TABLES = ("ledger", "replaced_snapshots", "slots")
 _KEPT_SETTINGS = ("revocations", "noise_secret")
 # The author of each restated policy.
@@ -49,7 +51,7 @@ class OldOwnerState(old_machine.OwnerState):
 
     def is_confirmed(self, epoch: int) -> bool:
         """Tell whether the ledger has been compared with the hub's receipts in epoch."""
-        return self.restoration.confirmed_epoch >= epoch
+        return self.restoration.confirmed_epoch >= max(epoch, FIRST_EPOCH)
 
     def knows_of_loss(self) -> bool:
         """Tell whether an unconfirmed ledger is known to have been restored."""

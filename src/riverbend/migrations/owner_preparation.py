@@ -16,7 +16,7 @@ from riverbend.migrations.format3.ledger import EarlierRunsEntry
 from riverbend.migrations.format3.ledger import ReceiptDocument as OldReceipt
 from riverbend.migrations.format3.owner import commands as old_commands
 from riverbend.migrations.machine import ApplyOldCommand, Migrate, MigratingState
-from riverbend.migrations.owner_conversion import OldOwnerState
+from riverbend.migrations.owner_conversion import FIRST_EPOCH, OldOwnerState
 from riverbend.node.base import commit_command, get_unix_milliseconds
 from riverbend.owner.leader.hub_link import HubLink, split_into_batches
 from riverbend.owner.leader.recovery import read_receipt
@@ -46,7 +46,7 @@ class LedgerPreparation:
         while self._machine.get_migration_problem():
             try:
                 if (old := self._machine.find_unready_state()) and self._is_leader():
-                    await self._prepare_ledger(old, self._replica.epoch)
+                    await self._prepare_ledger(old, max(self._replica.epoch, FIRST_EPOCH))
             except RiverbendError as error:
                 _logger.warning("cannot convert the ledger yet", extra={"reason": str(error)})
             await asyncio.sleep(_POLL_SECONDS)

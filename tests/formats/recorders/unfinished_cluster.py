@@ -170,10 +170,11 @@ def write_archive(scenario, archive_path, directory):
         recorder.record_finished_work()
         getattr(recorder, f"record_{scenario.replace('-', '_')}")()
         cluster.stop(*cluster.get_node_names(), force=True)
-    recorder.create_backups("backups")
-    (directory / "expected.json").write_text(json.dumps(recorder.expected))
-    with tarfile.open(archive_path, "w:xz", preset=9) as archive:
-        archive.add(directory, ".", filter=select_member)
+        recorder.create_backups("backups")
+        (directory / "expected.json").write_text(json.dumps(recorder.expected))
+        # The end of cluster.run deletes the witnesses.
+        with tarfile.open(archive_path, "w:xz", preset=9) as archive:
+            archive.add(directory, ".", filter=select_member)
 
 
 if __name__ == "__main__":
