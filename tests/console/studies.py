@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import itertools
+import shutil
+from pathlib import Path
 
 import aiohttp
 
@@ -80,3 +82,36 @@ def restore_hospital_afterward(cluster, backup_directory):
             with contextlib.suppress(ConflictError):
                 operator.vouch(address)
     cluster.wait_until_ready()
+
+
+def reboot_hub(cluster, is_erased=False):
+    """Cut the power of every hub machine, and start them again, with empty disks if is_erased."""
+    names = cluster.get_node_names("hub")
+    cluster.stop(*names, force=True)
+    for config in map(cluster.load_node_config, names):
+        for path in Path(config.witness_directory).glob(f"hub@{config.name}.*"):
+            path.unlink()
+        if is_erased:
+            shutil.rmtree(config.data_directory)
+    for name in names:
+        cluster.start(name)
+
+
+@contextlib.contextmanager
+def stop_groups(cluster, *groups):
+    """Keep every node of groups down during the block."""
+    names = [name for group in groups for name in cluster.get_node_names(group)]
+    cluster.stop(*names, force=True)
+    yield
+    for name in names:
+        cluster.start(name)
+    cluster.wait_until_ready()
+
+
+def interrupt_run(cluster, client, request):
+    """Return a run that a reboot of the hub interrupts once all but the last hospital answered."""
+    with stop_groups(cluster, cluster.hospitals[-1]):
+        run = client.submit_run(request.id, deadline_seconds=300)
+        wait_until(lambda: client.get_run(run.id).list_awaited_owners() == cluster.hospitals[-1:])
+        reboot_hub(cluster)
+    return run

@@ -73,6 +73,9 @@ class ResultStore:
             content = data[_CONTENT_OFFSET:]
             if data[:_CONTENT_OFFSET] == _HEADER + hashlib.sha256(content).digest():
                 return decode(content, value_type)
+            if _HEADER.startswith(data[: len(_HEADER)]):
+                # It is torn or damaged, and not of a later format, so a new copy may replace it.
+                path.unlink()
         return None
 
     def _save_file(self, file_name: str, value: object) -> None:

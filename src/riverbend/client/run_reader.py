@@ -285,4 +285,5 @@ class RunReader(BaseClient):
         if stored_request := self._store.load_request(request_id):
             self._cache_request(request_id, stored_request)
         signed_request, _ = await self._load_request(request_id)
+        self._store.save_request(request_id, signed_request)
         return hub_calls.ReturnResult(signed_request, record)

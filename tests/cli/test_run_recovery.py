@@ -1,0 +1,145 @@
+"""What a researcher sees of her runs after the hub has lost power or all of its disks."""
+
+import tomllib
+from decimal import Decimal
+
+import pytest
+import tomli_w
+
+import riverbend
+from tests.console.studies import (
+    approve_study,
+    interrupt_run,
+    reboot_hub,
+    run_study,
+    stop_groups,
+    submit_study,
+    wait_for_settlement,
+)
+from tests.deploy.waiting import wait_until
+
+
+@pytest.fixture
+def study(cluster):
+    return approve_study(cluster, submit_study(cluster))
+
+
+def list_charges(cluster, study):
+    """Return the state and epsilon of each hospital's debits for study."""
+    charges = []
+    for hospital in cluster.hospitals:
+        wait_for_settlement(cluster, hospital)
+        with cluster.connect(f"{hospital}-owner-1") as data_owner:
+            debits = data_owner.list_debits(f"{hospital}/visits", request_id=study.id)
+        charges.append([(debit.state, debit.epsilon) for debit in debits])
+    return charges
+
+
+def connect_without_copies(cluster):
+    """Connect as Rika on a machine where no result can be stored."""
+    profile_path = cluster.get_profile_path("rika")
+    other_path = profile_path.with_name("rika-without-copies.toml")
+    fields = tomllib.loads(profile_path.read_text()) | {"result_directory": "/dev/null/results"}
+    other_path.write_text(tomli_w.dumps(fields))
+    return riverbend.connect(other_path)
+
+
+def describe_result(result):
+    return result.state, result.partials, result.rows, result.excluded, result.generation
+
+
+ONE_CHARGE = [("settled", Decimal("0.1"))]
+
+
+def test_only_the_submitting_client_resumes_a_run_unasked(cli, cluster, study):
+    with cluster.connect("rika") as rika:
+        run = interrupt_run(cluster, rika, study)
+        command = ("run", "wait", run.id, "--profile", cluster.get_profile_path("rika"))
+        assert f"riverbend run resume {run.id}" in cli.read_error(6, *command)
+        assert rika.get_run(run.id).state == "interrupted"
+        assert list_charges(cluster, study)[-1] == []
+        result = rika.wait_for_result(run.id)
+        assert (result.state, result.is_resumed) == ("complete", True)
+        assert rika.get_request(study.id).run_count == 1
+    assert list_charges(cluster, study) == 3 * [ONE_CHARGE]
+
+
+@pytest.mark.parametrize("is_reused", [False, True])
+def test_commands_resume_an_interrupted_run(cli, cluster, study, is_reused):
+    with cluster.connect("rika") as rika:
+        run = interrupt_run(cluster, rika, study)
+        arguments = ("submit", study.id, "--reuse") if is_reused else ("resume", run.id[:12])
+        cli.run("run", *arguments, "--profile", cluster.get_profile_path("rika"))
+        assert [(item.id, item.state) for item in rika.list_runs(request_id=study.id)] == [
+            (run.id, "complete")
+        ]
+    assert list_charges(cluster, study) == 3 * [ONE_CHARGE]
+
+
+def test_stored_result_reads_the_same_without_any_node(cluster, study):
+    result = run_study(cluster, study)
+    assert not result.is_resumed
+    with stop_groups(cluster, "hub", *cluster.hospitals), cluster.connect("rika") as rika:
+        assert describe_result(rika.wait_for_result(result.run.id)) == describe_result(result)
+        assert rika.get_run(result.run.id) == result.run
+
+
+def test_repeated_key_gives_the_stored_result_to_an_erased_hub(cluster, study):
+    with stop_groups(cluster, *cluster.hospitals):
+        result = run_study(cluster, study, deadline_seconds=0.2, idempotency_key="only-copy")
+        assert result.state == "failed"
+        reboot_hub(cluster, is_erased=True)
+    with cluster.connect("rika") as rika:
+        assert rika.submit_run(study.id, idempotency_key="only-copy").state == "failed"
+    with connect_without_copies(cluster) as rika:
+        assert describe_result(rika.wait_for_result(result.run.id)) == describe_result(result)
+    assert list_charges(cluster, study) == [[], [], []]
+
+
+def test_damaged_copy_is_replaced_from_the_hub(cluster, study):
+    result = run_study(cluster, study)
+    for name in (f"{result.run.id}.run", f"{study.id}.request"):
+        [path] = cluster.directory.rglob(name)
+        content = path.read_bytes()
+        path.write_bytes(content[:-1])
+        with cluster.connect("rika") as rika:
+            assert describe_result(rika.wait_for_result(result.run.id)) == describe_result(result)
+        assert path.read_bytes() == content
+
+
+def test_resume_submits_a_run_again_that_no_hospital_had_seen(cluster, study):
+    with cluster.connect("rika") as rika:
+        with stop_groups(cluster, *cluster.hospitals):
+            run = rika.submit_run(study.id)
+            reboot_hub(cluster, is_erased=True)
+        with pytest.raises(riverbend.NotFoundError):
+            rika.wait_for_result(run.id)
+        assert list_charges(cluster, study) == [[], [], []]
+        assert rika.wait_for_result(rika.resume_run(run.id).id).state == "complete"
+    assert list_charges(cluster, study) == 3 * [ONE_CHARGE]
+
+
+def test_author_sends_an_undecided_request_again_to_an_erased_hub(cluster):
+    with cluster.connect("rika") as rika, cluster.connect("hospital-01-owner-1") as data_owner:
+        request = rika.get_request(submit_study(cluster).id)
+        reboot_hub(cluster, is_erased=True)
+        cluster.wait_until_ready()
+        assert rika.get_request(request.id).state == "pending"
+        assert data_owner.get_request(request.id).state == "pending"
+
+
+def test_no_run_from_before_an_import_is_reused(cli, cluster, study):
+    first = run_study(cluster, study)
+    with cluster.connect("rika") as rika, cluster.connect("hospital-02-operator") as operator:
+        assert rika.find_earlier_run(study.id).id == first.run.id
+        with stop_groups(cluster, "hospital-03"):
+            open_run = rika.submit_run(study.id, epsilon="0.05", deadline_seconds=300)
+            wait_until(lambda: rika.get_run(open_run.id).list_awaited_owners() == ["hospital-03"])
+            assert rika.find_earlier_run(study.id, epsilon="0.05").id == open_run.id
+            # Equal rows too are a new publication, or reuse would show that no row has changed.
+            manifest_path = next(cluster.directory.glob("data/hospital-02-*/**/manifest.json"))
+            operator.publish_dataset("hospital-02/visits", manifest_path.parent.name)
+            assert rika.find_earlier_run(study.id, epsilon="0.05") is None
+        assert rika.find_earlier_run(study.id) is None
+        cli.run("run", "submit", study.id, "--reuse", "--profile", cluster.get_profile_path("rika"))
+        assert rika.find_earlier_run(study.id).id != first.run.id
