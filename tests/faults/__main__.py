@@ -165,6 +165,9 @@ def run_soaks(
         float, typer.Option(help="Of all hospitals, with --bursts.")
     ] = _BURST_ROW_COUNT,
     researchers: Annotated[int, typer.Option(help="With --bursts.")] = 2000,
+    network_restores: Annotated[
+        bool, typer.Option(help="Restore the hub and the hospitals from any backup, in any order.")
+    ] = False,
     restores: Annotated[
         bool, typer.Option(help="Also restore the whole hub or, with --bursts, whole hospitals.")
     ] = False,
@@ -181,8 +184,8 @@ def run_soaks(
 ):
     """Inject seeded random faults into a local cluster under load, and check the history."""
     from tests.faults.burst_soak import run_burst_soak
-    from tests.faults.hub_restore_soak import run_hub_restore_soak
     from tests.faults.late_claim_soak import run_late_claim_soak
+    from tests.faults.restore_soak import run_hub_restore_soak, run_network_restore_soak
     from tests.faults.soak import run_soak
     from tests.faults.storage_soak import run_storage_soak
 
@@ -194,6 +197,8 @@ def run_soaks(
         fields |= {"options": options, "data_directory": data_directory, "has_restores": restores}
         fields["researcher_count"] = researchers - 1
         soak = run_burst_soak
+    elif network_restores:
+        soak, fields["hospital_count"] = run_network_restore_soak, hospitals or 3
     elif restores:
         soak, fields["hospital_count"] = run_hub_restore_soak, hospitals or 3
     elif storage or late_claims:

@@ -75,7 +75,7 @@ async def _read_results(workload, runs):
 async def run_blob_soak(directory, seed, duration_seconds):
     """Return the count of each kind of fault, and of the runs."""
     generator, counts = random.Random(seed), collections.Counter()
-    async with run_scenario(directory, seed=seed) as scenario:
+    async with run_scenario(directory, seed=seed, keeps_results=True) as scenario:
         faults, workload, cluster = scenario.faults, scenario.workload, scenario.cluster
         await faults.shut_down(*HUB_NODES)
         for path in map(cluster.get_config_path, HUB_NODES):

@@ -124,7 +124,7 @@ class _JobRunner:
                 await self._read_results()
             case RecordLedger():
                 async with self._create_recorder() as recorder:
-                    await record_ledger(recorder, job.dataset, job.run_ids)
+                    await record_ledger(recorder, job.dataset, job.run_ids, {})
             case RecordExport():
                 async with self._export_lock, self._create_recorder() as recorder:
                     await record_export(recorder, job.dataset)

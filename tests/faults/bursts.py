@@ -37,7 +37,7 @@ _PREPARATION_SECONDS = 1.0
 _REQUEST_READ_COUNT = 5
 _AMPLE_EPSILON = Decimal(100)
 # By a dataset's rank in size. All others have ample budgets and the default escrow allowance.
-_POLICY_KINDS = {1: "scarce", 2: "small_escrow", 4: "strict", 5: "capped", 7: "small_escrow"}
+_POLICY_KINDS = {1: "scarce", 2: "small_escrow", 4: "no_escrow", 5: "capped", 7: "small_escrow"}
 
 
 class BurstOptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -199,9 +199,8 @@ class BurstWorkload(Workload):
         spent, kind = to_decimal(budget.spent), self._policy_kinds[dataset]
         if not kind and to_decimal(budget.limit) - spent > _AMPLE_EPSILON / 2:
             return
-        # The escrow allowance also pays for voided debits, so a constant one would end as strict.
         policy = {
-            "strict": {"escrow_allowance": 0},
+            "no_escrow": {"escrow_allowance": 0},
             "small_escrow": {"escrow_allowance": round(1 + spent / 100, 4)},
             "capped": {
                 "request_cap": round((spent + demand) / 10, 4),

@@ -14,7 +14,7 @@ from typing import Literal
 
 import msgspec
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 # After these errors an operation may still take effect, at any later time.
 INDEFINITE_ERRORS = ("UnavailableError", "CancelledError")
 # While the hub is available, a run closes at most this long after its deadline.
@@ -53,7 +53,7 @@ class Record(msgspec.Struct, kw_only=True, tag=True, omit_defaults=True):
 class Header(Record, kw_only=True):
     """The first line of a history file."""
 
-    format_version: Literal[2]
+    format_version: Literal[3]
 
 
 class RequestView(msgspec.Struct):
@@ -79,6 +79,8 @@ class ResultView(msgspec.Struct):
     is_single_count: bool = True
     table_digest: str = ""
     expected_table_digest: str = ""
+    generation: int = 0
+    is_resumed: bool = False
 
 
 class RunView(msgspec.Struct):
@@ -150,9 +152,21 @@ class RunRead(RunOperation, kw_only=True):
     pass
 
 
+class RunResumption(RunOperation, kw_only=True):
+    pass
+
+
+class OtherClosure(Record, kw_only=True):
+    """A closure that the hub has beside the one that the run's researcher has seen."""
+
+    run_id: str
+    result: ResultView
+
+
 class BudgetOperation(Operation, kw_only=True):
     dataset: str
     view: BudgetView | None = None
+    is_confirmed: bool = True
 
 
 class BudgetRead(BudgetOperation, kw_only=True):
@@ -180,6 +194,8 @@ class OwnerAnswer(Record, kw_only=True):
     decline_reason: str = ""
     commitment: str = ""
     envelope_digest: str = ""
+    # True for an envelope that went back to a hub that had lost it.
+    is_returned: bool = False
 
 
 class HubVerdict(Record, kw_only=True):
@@ -188,15 +204,17 @@ class HubVerdict(Record, kw_only=True):
     owner: str
     run_id: str
     sent_at: float
-    outcome: Literal["accepted", "refused", "unknown_run"]
+    outcome: Literal["accepted", "refused", "interrupted"]
 
 
 class Fault(Record, kw_only=True):
-    """An injected fault or repair. Of all actions, only restore_group changes what is checked."""
+    """An injected fault or repair. restore_group also stands for the erasure of every disk."""
 
     injected_at: float
     action: str
     targets: list[str]
+    # Of restore_group: when the backup began, unless that is unknown or there is none.
+    backup_at: float | None = None
 
 
 class Burst(Record, kw_only=True):
@@ -240,32 +258,31 @@ class Hold(LedgerEntry, kw_only=True):
     request_id: str
     year: int
     epsilon: int
-    is_escrow: bool
+    # The amount that counts toward the budget, the caps and the escrow window.
+    charge: int
     commitment: str
-    cost: int
     researcher: str = ""
     parameters: str = ""
-    # Under zcdp: the stated charge, and the rho that the recorder derives from the request.
-    zcdp_charge: int = 0
+    # Under zcdp, as the recorder derives it from the request.
     rho: float = 0.0
-
-    @property
-    def charge(self):
-        """The amount that counts toward the budget, the caps and the escrow allowance."""
-        return self.zcdp_charge if self.rho else self.epsilon
 
 
 class Settlement(LedgerEntry, kw_only=True):
+    """The run ids of the debits that enter each state, in the order of the fields."""
+
     settled: list[str] = []
-    voided: list[str] = []
-    # Refused debits whose envelope never left.
-    unsent: list[str] = []
+    reserved: list[str] = []
+    refunded: list[str] = []
 
 
-class Supersession(LedgerEntry, kw_only=True):
-    """A recovery refunded the held debit of run_id. The receipted debit follows."""
+class Loss(LedgerEntry, kw_only=True):
+    """The hospital found that both copies of its ledger may have lost records."""
 
-    run_id: str
+    recorded_at: float
+
+
+class BudgetConfirmation(LedgerEntry, kw_only=True):
+    remaining: int
 
 
 class LoggedDecision(LedgerEntry, kw_only=True):
@@ -282,7 +299,7 @@ class Integration(LedgerEntry, kw_only=True):
 class PolicyChange(LedgerEntry, kw_only=True):
     year: int
     limit: int
-    escrow_allowance: int
+    escrow_window: int
     request_cap: int | None = None
     researcher_cap: int | None = None
 
@@ -299,7 +316,9 @@ class Ledger(Record, kw_only=True):
     """A dataset's final ledger, read after all other operations have ended."""
 
     dataset: str
-    entries: list[Hold | Settlement | Supersession | LoggedDecision | Integration | PolicyChange]
+    entries: list[
+        Hold | Settlement | Loss | BudgetConfirmation | LoggedDecision | Integration | PolicyChange
+    ]
     debits: list[DebitView]
     # The previous_hash and own hash of every record, from position 1.
     chain: list[tuple[str, str]]
@@ -307,8 +326,6 @@ class Ledger(Record, kw_only=True):
     heads: dict[str, tuple[int, str]]
     # get_spending's totals of the open year, by researcher and by request id.
     spending: dict[str, int] | None = None
-    # When the first OutcomeEntry with each subject_id was proposed, by its hospital's clock.
-    witnessed_times: dict[str, float] = {}
     # The UTC year on the recorder's clock.
     true_year: int | None = None
 
@@ -320,6 +337,8 @@ Event = (
     | Decision
     | RunSubmission
     | RunRead
+    | RunResumption
+    | OtherClosure
     | BudgetRead
     | BudgetChange
     | Listing

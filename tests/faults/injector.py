@@ -104,8 +104,10 @@ class FaultInjector:
     def get_address(self, name):
         return self.configs[name].get_own_member().address
 
-    def record_fault(self, action, targets):
-        event = history.Fault(injected_at=time.monotonic(), action=action, targets=list(targets))
+    def record_fault(self, action, targets, backup_at=None):
+        event = history.Fault(
+            injected_at=time.monotonic(), action=action, targets=list(targets), backup_at=backup_at
+        )
         self._recorder.writer.append(event)
 
     async def get_status(self, name):
@@ -214,7 +216,7 @@ class FaultInjector:
 
     @contextlib.contextmanager
     def delay_next_envelope(self, owner):
-        """For a block, hold back owner's next escrow envelope and its later bytes to the hub."""
+        """For a block, hold back owner's next new envelope and its later bytes to the hub."""
         self._armed_owners.add(owner)
         self._set_cut_links(self._cut_links)
         try:
@@ -244,6 +246,7 @@ class FaultInjector:
         return sum(self.cluster.disks[name].drop_unsynced_writes(random) for name in names)
 
     def delete_witnesses(self, *names):
+        self.record_fault("delete_witnesses", names)
         for name in names:
             with contextlib.suppress(FileNotFoundError):
                 shutil.rmtree(self.configs[name].witness_directory)

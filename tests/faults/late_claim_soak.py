@@ -22,30 +22,17 @@ def _find_refused_run_ids(events, hospital):
     return {answer.run_id for answer in answers if answer.commitment} & refused_ids
 
 
-async def _restore_allowance(scenario, hospital):
-    """Make room for one envelope. After a takeover, one that never left can use the allowance."""
-    dataset, recorder = f"{hospital}/visits", scenario.recorder
-    client = recorder.get_client(recorder.get_data_owner(dataset))
-    # The verdicts of earlier debits precede those of these runs.
-    await scenario.complete_runs(scenario.workload.runs[0].request_id, datasets=[dataset])
-    if not _find_refused_run_ids(scenario.load_tap_events(), hospital):
-        reserved = (await client.get_budget(dataset)).reserved
-        await scenario.set_escrow_allowance(dataset, reserved + scenario.workload.epsilon)
-
-
 async def _lose_envelope(scenario, hospital):
-    """Delay an escrow envelope in the proxy until its run has ended, and wait for its refusal."""
+    """Delay an envelope in the proxy until its run has ended, and wait for its refusal."""
 
     def find_late_run():
         events = scenario.load_tap_events()
         delays = [event.targets for event in events if isinstance(event, history.Fault)]
         run_ids = {run_id for owner, run_id in delays if owner == hospital}
-        # If a random outage has used the allowance, no further escrow envelope leaves.
-        run_ids |= _find_refused_run_ids(events, hospital)
         return next((run for run in scenario.workload.runs if run.id in run_ids), None)
 
     with scenario.faults.delay_next_envelope(hospital):
-        run = await wait_until(find_late_run, f"escrow envelope of {hospital}")
+        run = await wait_until(find_late_run, f"envelope of {hospital}")
         await scenario.workload.read_result(run)
     await wait_until(
         lambda: run.id in _find_refused_run_ids(scenario.load_tap_events(), hospital),
@@ -54,7 +41,7 @@ async def _lose_envelope(scenario, hospital):
 
 
 async def _lose_claims(scenario, hospital, end_time):
-    """Cut off claims until end_time, and let a voided envelope use the whole allowance."""
+    """Cut off claims until end_time, with a window of one envelope."""
     faults, dataset = scenario.faults, f"{hospital}/visits"
     names, random = faults.list_nodes(hospital), faults.random
     await scenario.set_escrow_allowance(dataset, scenario.workload.epsilon)
@@ -72,7 +59,6 @@ async def _lose_claims(scenario, hospital, end_time):
 
     for _ in range(_RANDOM_OUTAGE_COUNT):
         await run_outage()
-    await _restore_allowance(scenario, hospital)
     await _lose_envelope(scenario, hospital)
     await run_outage()
     while time.monotonic() < end_time:
@@ -82,7 +68,7 @@ async def _lose_claims(scenario, hospital, end_time):
 async def run_late_claim_soak(
     directory, seed, duration_seconds, runs_per_second=RUNS_PER_SECOND, **fields
 ):
-    """Return the report of a soak in which each hospital loses at least one escrow envelope."""
+    """Return the report of a soak in which each hospital loses at least one envelope."""
     options = {"seed": seed, "deadline_seconds": DEADLINE_SECONDS} | fields
     async with run_scenario(directory, **options) as scenario:
         end_time, hospitals = time.monotonic() + duration_seconds, scenario.cluster.hospitals

@@ -6,6 +6,8 @@ import hashlib
 import tempfile
 import time
 
+import msgspec
+
 from riverbend import UnavailableError
 from riverbend.audit.export import stream_ledger
 from riverbend.audit.lines import VerificationError
@@ -31,23 +33,25 @@ def _convert_entry(record, dataset, requests):
 
     requests collects the integrated requests by id.
     """
-    entry = record.entry
+    entry = record.get_content()
     common = {"position": record.position, "is_recovered": record.is_recovered}
     match entry:
-        case ledger.HoldEntry() if entry.dataset == dataset:
-            names = ("run_id", "request_id", "researcher", "year", "epsilon", "cost", "is_escrow")
+        case ledger.DebitEntry() if entry.dataset == dataset:
+            names = ("run_id", "request_id", "researcher", "year", "epsilon", "charge")
             fields = {name: getattr(entry, name) for name in names}
             fields["parameters"] = history.format_parameters(entry.parameters)
-            if isinstance(entry, ledger.ChargedZcdpHoldEntry):
-                fields["zcdp_charge"] = entry.charge
+            if entry.rho:
                 fields["rho"] = _compute_rho(entry, requests[entry.request_id])
             return history.Hold(commitment=entry.commitment.hex(), **fields, **common)
-        case ledger.SettlementEntry():
-            return history.Settlement(settled=entry.settled, voided=entry.voided, **common)
-        case ledger.UnsentEntry():
-            return history.Settlement(unsent=entry.run_ids, **common)
-        case ledger.SupersessionEntry():
-            return history.Supersession(run_id=entry.run_id, **common)
+        case ledger.VerdictEntry():
+            return history.Settlement(**msgspec.structs.asdict(entry), **common)
+        case ledger.LossEntry():
+            recorded_at = record.recorded_at / 1000 + time.monotonic() - time.time()
+            return history.Loss(recorded_at=recorded_at, **common)
+        case ledger.BudgetConfirmationEntry() if entry.dataset == dataset:
+            return history.BudgetConfirmation(remaining=entry.remaining, **common)
+        case ledger.VetoEntry():
+            return history.LoggedDecision(request_id=entry.request_id, kind="veto", **common)
         case ledger.DecisionEntry():
             decision = decode(entry.decision.payload, DecisionDocument)
             return history.LoggedDecision(
@@ -62,7 +66,7 @@ def _convert_entry(record, dataset, requests):
             return history.PolicyChange(
                 year=entry.year,
                 limit=entry.policy.budget,
-                escrow_allowance=entry.policy.budget // 4 if allowance is None else allowance,
+                escrow_window=entry.policy.budget // 20 if allowance is None else allowance,
                 request_cap=entry.policy.request_cap,
                 researcher_cap=entry.policy.researcher_cap,
                 **common,
@@ -80,7 +84,7 @@ async def _read_ledger(client, dataset):
     last_position, _ = await _read_head(client)
     result = history.Ledger(dataset=dataset, entries=[], debits=[], chain=[], heads={})
     result.true_year = datetime.datetime.now(datetime.UTC).year
-    requests, clock_offset = {}, time.monotonic() - time.time()
+    requests = {}
     while len(result.chain) < last_position:
         call = owner_calls.ReadLedger(len(result.chain) + 1, last_position)
         for encoded, _ in await client.call_hospital(call):
@@ -88,9 +92,6 @@ async def _read_ledger(client, dataset):
             result.chain.append((record.previous_hash.hex(), hashlib.sha256(encoded).hexdigest()))
             if entry := _convert_entry(record, dataset, requests):
                 result.entries.append(entry)
-            elif isinstance(record.entry, ledger.OutcomeEntry):
-                recorded_at = record.recorded_at / 1000 + clock_offset
-                result.witnessed_times.setdefault(record.entry.subject_id, recorded_at)
     result.debits = [
         history.DebitView(debit.run_id, debit.state, history.summarize_partial(debit.partial))
         for debit in await client.list_debits(dataset)
@@ -101,27 +102,26 @@ async def _read_ledger(client, dataset):
     return result
 
 
-def _is_resolved(result, run_ids):
+def _is_resolved(result, run_ids, expected_states):
+    if any(expected_states.get(item.run_id, item.state) != item.state for item in result.debits):
+        return False
     states = {debit.state for debit in result.debits if debit.run_id in run_ids}
     unresolved = {entry.run_id for entry in result.entries if isinstance(entry, history.Hold)}
     for entry in result.entries:
         if isinstance(entry, history.Settlement):
-            unresolved.difference_update(entry.settled, entry.voided)
-    # A strict debit shows its values once its delivery is confirmed.
-    holds = (entry for entry in result.entries if isinstance(entry, history.Hold))
-    strict_ids = {hold.run_id for hold in holds if not (hold.is_escrow or hold.is_recovered)}
-    unresolved |= strict_ids.intersection(
-        debit.run_id for debit in result.debits if debit.state == "settled" and not debit.partial
-    )
+            unresolved.difference_update(entry.settled, entry.reserved)
     return "held" not in states and not unresolved & run_ids
 
 
-async def record_ledger(recorder, dataset, run_ids):
-    """Record the ledger once no debit of run_ids is held, or else as it was when cancelled."""
+async def record_ledger(recorder, dataset, run_ids, expected_states):
+    """Record the ledger once no debit of run_ids is held, or else as it was when cancelled.
+
+    It also waits for expected_states, by run id, which a hospital learns from closures.
+    """
     name = recorder.get_data_owner(dataset)
     result = None
     try:
-        while not result or not _is_resolved(result, run_ids):
+        while not result or not _is_resolved(result, run_ids, expected_states):
             await asyncio.sleep(_POLL_SECONDS)
             try:
                 result = await _read_ledger(recorder.get_client(name), dataset)

@@ -116,9 +116,9 @@ class Proxy:
         self.node_names = {member.address: member.name for member in members}
         self.node_names |= {member.peer_address: member.name for member in members}
         self._cut_links, self.blocked_ends = set(), set()
-        # The owners whose next escrow envelope cuts their links, and those for which one has.
+        # The owners whose next new envelope cuts their links, and those for which one has.
         self._armed_owners, self._triggered_owners = set(), set()
-        # Each (owner, run_id) with an envelope or a verdict. A strict envelope follows a verdict.
+        # Each (owner, run_id) with an envelope or a verdict.
         self._observed_claims = set()
         self.loop = asyncio.get_running_loop()
         self._writer = HistoryWriter(history_path, is_new=not history_path.exists())
@@ -182,7 +182,7 @@ async def serve_proxy(cluster_directory, address, history_path, reads_cuts):
     """Serve until cancelled or, with reads_cuts, until stdin ends.
 
     Each line of stdin is a JSON pair, and is acknowledged: all cut [sender, receiver] links, and
-    the owners whose links to the hub are cut from their next escrow envelope on.
+    the owners whose links to the hub are cut from their next new envelope on.
     """
     proxy = Proxy(cluster_directory, address, history_path)
     print("ready", flush=True)

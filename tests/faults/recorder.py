@@ -19,6 +19,7 @@ MINIMUM_AGES = range(91)
 CALL_TIMEOUT_SECONDS = 10.0
 PINNED_CALL_TIMEOUT_SECONDS = 3.0
 _LISTING_SIZE = 20
+_UNWRITABLE_DIRECTORY = "/dev/null/results"
 
 
 def build_request_source(title, datasets, epsilon, max_runs, collaborators=()):
@@ -86,6 +87,7 @@ def _convert_result(result):
     partials = {name: history.summarize_partial(values) for name, values in result.partials.items()}
     view = history.ResultView(result.contributors, result.excluded, partials, commitments, None)
     view.is_single_count = _is_single_count(result.request.release)
+    view.generation, view.is_resumed = result.generation, result.is_resumed
     view.table_digest = _compute_table_digest(result)
     if view.is_single_count and result.rows:
         view.total = result.rows[0][result.columns[0]]
@@ -124,22 +126,34 @@ def load_profiles(directory):
 
 
 class Recorder:
-    """Each call returns its recorded operation and raises nothing. address pins one replica."""
+    """Each call returns its recorded operation and raises nothing. address pins one replica.
 
-    def __init__(self, profiles, writer):
+    A client that keeps results shows its own copy whatever the hub has. So only with keeps_results
+    do clients keep any, which a history needs if the hub loses its disks.
+    """
+
+    def __init__(self, profiles, writer, keeps_results=False):
+        self.keeps_results = keeps_results
         self.profiles, self.writer = profiles, writer
         self.researchers, self.data_owners = profiles.researchers, profiles.data_owners
         self.hub_addresses = profiles.hub_addresses
         self._clients = {}
+        # The runs for which read_hub_result has found several closures.
+        self.reclosed_run_ids = set()
 
-    def get_client(self, name, address=""):
-        if (name, address) not in self._clients:
-            self._clients[name, address] = riverbend.connect_async(
+    def get_client(self, name, address="", is_hub_read=False):
+        key = (name, address, is_hub_read)
+        if key not in self._clients:
+            client = self._clients[key] = riverbend.connect_async(
                 self.profiles.paths[name],
                 address or None,
                 PINNED_CALL_TIMEOUT_SECONDS if address else CALL_TIMEOUT_SECONDS,
             )
-        return self._clients[name, address]
+            if is_hub_read or not self.keeps_results:
+                client.profile = msgspec.structs.replace(
+                    client.profile, result_directory=_UNWRITABLE_DIRECTORY
+                )
+        return self._clients[key]
 
     def get_data_owner(self, dataset, index=0):
         names = self.data_owners[get_owner(dataset)]
@@ -152,12 +166,15 @@ class Recorder:
         for client in self._clients.values():
             await client.close()
 
-    async def _record(self, operation, name, address, invoke, convert):
+    async def _record(self, operation, name, address, invoke, convert, is_hub_read=False):
         operation.client, operation.address = name, address
-        client = self.get_client(name, address)
+        client = self.get_client(name, address, is_hub_read)
         operation.invoked_at = time.monotonic()
         try:
-            operation.view = convert(await invoke(client))
+            reply = await invoke(client)
+            operation.view = convert(reply)
+            if isinstance(operation, history.BudgetOperation):
+                operation.is_confirmed = reply.is_confirmed
         except (Exception, asyncio.CancelledError) as error:
             operation.error, operation.message = type(error).__name__, str(error)
             if isinstance(error, asyncio.CancelledError):
@@ -231,6 +248,27 @@ class Recorder:
 
         operation = history.RunRead(run_id=run.id)
         return await self._record(operation, run.researcher, address, invoke, _convert_result)
+
+    async def resume_run(self, run, address=""):
+        def invoke(client):
+            return client.resume_run(run.id)
+
+        operation = history.RunResumption(run_id=run.id)
+        return await self._record(operation, run.researcher, address, invoke, _convert_run)
+
+    async def read_hub_result(self, run, generation, address=""):
+        """Read one closure of run without the researcher's copy, and record any others."""
+
+        async def invoke(client):
+            result = await client.wait_for_result(run.id, generation=generation)
+            for other in result.other_generations:
+                view = _convert_result(await client.wait_for_result(run.id, generation=other))
+                self.reclosed_run_ids.add(run.id)
+                self.writer.append(history.OtherClosure(run_id=run.id, result=view.result))
+            return result
+
+        operation = history.RunRead(run_id=run.id)
+        return await self._record(operation, run.researcher, address, invoke, _convert_result, True)
 
     async def read_listing(self, name, subject, address=""):
         """List name's latest requests or runs."""

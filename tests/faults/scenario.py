@@ -156,6 +156,7 @@ async def run_scenario(
     can_cut_peers=True,
     proxy_count=1,
     has_exact_counts=True,
+    keeps_results=False,
     create_workload=Workload,
     prepare_cluster=lambda cluster: None,
     **fields,
@@ -177,7 +178,7 @@ async def run_scenario(
         for dataset in cluster.datasets if has_exact_counts else ():
             counts = _count_patients(cluster.get_snapshot_path(get_owner(dataset)))
             writer.append(history.ExactCounts(dataset=dataset, counts=counts))
-        recorder = Recorder(load_profiles(cluster.directory / "profiles"), writer)
+        recorder = Recorder(load_profiles(cluster.directory / "profiles"), writer, keeps_results)
         workload = create_workload(recorder, cluster.datasets, epsilon, deadline_seconds, seed)
         faults = FaultInjector(cluster, proxies, recorder, random.Random(seed))
         scenario = Scenario(cluster, workload, faults, paths[1])

@@ -70,10 +70,11 @@ class GroupFaults:
         """Back up every replica now, and roll all of them back at the monotonic start_time."""
         faults = self._faults
         await faults.wait_until_ready(*self._names)
+        backup_at = time.monotonic()
         backup_paths = await asyncio.gather(*map(faults.create_backup, self._names))
         await asyncio.sleep(max(0, start_time - time.monotonic()))
         await faults.kill(*self._names)
-        faults.record_fault("restore_group", [self._group])
+        faults.record_fault("restore_group", [self._group], backup_at)
         for name, path in zip(self._names, backup_paths, strict=True):
             await asyncio.to_thread(faults.restore_backup, name, path)
             path.unlink()
@@ -209,8 +210,8 @@ async def run_soak(
 ):
     """Return the report of a soak. The whole network loses power between rounds of faults.
 
-    The first hospital releases strictly, and the last one is always short of budget. With
-    has_default_policies no policy changes, and the load asks for more than each year's budget.
+    The first hospital sends one envelope at a time, and the last is always short of budget.
+    With has_default_policies no policy changes, and the load exhausts each year's budget.
     """
     options = {"seed": seed, "deadline_seconds": DEADLINE_SECONDS, "hospital_count": 3} | fields
     if has_default_policies:

@@ -8,7 +8,7 @@ import msgspec
 
 from riverbend.protocol.documents import PartialDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.hub_calls import Answer, Outcome, Report
+from riverbend.protocol.hub_calls import Answer, Outcome, Report, ReturnRecords
 from riverbend.transport.rpc import FrameKind
 from tests.faults import history
 
@@ -35,16 +35,17 @@ class Tap:
     def observe_owner(self, data):
         self._owner_bytes += data
         for call_id, kind, body in _extract_frames(self._owner_bytes):
-            if kind == FrameKind.MESSAGE and msgspec.msgpack.decode(body)[0] == Report.__name__:
+            call_name = kind == FrameKind.MESSAGE and msgspec.msgpack.decode(body)[0]
+            if call_name == Report.__name__:
                 report = decode(body, Report)
                 self._run_ids_by_call[call_id] = [answer.run_id for answer in report.answers]
                 for answer in report.answers:
                     self._record_answer(answer)
-                # An unconfirmed strict envelope may first leave as a record for a restored hub.
-                records = report.lost_records
-                for returned in records.partials if records.is_unconfirmed else ():
-                    run_id = decode(returned.run.payload, RunDocument).compute_id()
-                    self._record_answer(Answer(run_id, partial=returned.partial))
+            elif call_name == ReturnRecords.__name__:
+                for record in decode(body, ReturnRecords).runs:
+                    run_id = decode(record.run.payload, RunDocument).compute_id()
+                    for partial in record.partials:
+                        self._record_answer(Answer(run_id, partial=partial), is_returned=True)
 
     def observe_hub(self, data):
         self._hub_bytes += data
@@ -52,7 +53,7 @@ class Tap:
             run_ids = self._run_ids_by_call.pop(call_id, None)
             if run_ids and kind == FrameKind.REPLY:
                 for run_id, outcome in zip(run_ids, decode(body, list[Outcome]), strict=True):
-                    if outcome in (Outcome.OPEN, Outcome.UNDECIDED, Outcome.UNDELIVERED):
+                    if outcome == Outcome.OPEN:
                         continue
                     verdict = history.HubVerdict(
                         owner=self._owner,
@@ -62,13 +63,14 @@ class Tap:
                     )
                     self._record_event(verdict)
 
-    def _record_answer(self, answer):
+    def _record_answer(self, answer, is_returned=False):
         event = history.OwnerAnswer(
             owner=self._owner,
             node=self._node,
             run_id=answer.run_id,
             sent_at=time.monotonic(),
             decline_reason=answer.decline_reason,
+            is_returned=is_returned,
         )
         if answer.partial:
             partial = decode(decode(answer.partial, Signed).payload, PartialDocument)

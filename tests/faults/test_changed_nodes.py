@@ -31,7 +31,8 @@ async def test_late_claims_break_no_promise(tmp_path):
 @pytest.mark.parametrize(
     ("bug", "rule"),
     [
-        ("forgetting voided escrow", "escrow_stays_within_allowance"),
+        ("ignoring the escrow window", "envelopes_stay_within_the_window"),
+        ("refunding a sent envelope", "refunded_envelopes_never_left"),
         ("charging a late owner", "excluded_owners_are_not_charged"),
     ],
 )
@@ -67,7 +68,7 @@ async def test_a_zcdp_budget_holds_with_a_minority_of_wrong_clocks(tmp_path):
     assert report.counts["Debit zcdp"] and report.counts["Exclusion budget_exhausted"]
 
 
-async def test_the_checker_reports_a_year_that_all_clocks_open_early(tmp_path):
+async def test_a_jump_of_every_wall_clock_opens_no_year(tmp_path):
     names = [f"{group}-{number}" for group in ("hub", "hospital-01") for number in (1, 2, 3)]
-    with pytest.raises(AssertionError, match="VIOLATION no_debit_uses_a_later_year"):
-        await exhaust_zcdp_budget(tmp_path, dict.fromkeys(names, _YEAR_SECONDS))
+    report = await exhaust_zcdp_budget(tmp_path, dict.fromkeys(names, _YEAR_SECONDS))
+    assert report.counts["Debit zcdp"] and report.counts["Exclusion budget_exhausted"]

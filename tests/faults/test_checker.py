@@ -28,10 +28,10 @@ def build_request_fields(time, state, first, second, run_count=0):
     return {"request_id": "request", "view": view, **build_interval(time)}
 
 
-def build_ledger(dataset, is_escrow, debit):
-    outcome = {debit.state: ["run"]}
+def build_ledger(dataset, debit):
+    outcome = {debit.state.replace("voided", "reserved"): ["run"]}
     entries = [
-        model.PolicyChange(position=1, year=YEAR, limit=2 * EPSILON, escrow_allowance=EPSILON),
+        model.PolicyChange(position=1, year=YEAR, limit=2 * EPSILON, escrow_window=EPSILON),
         model.LoggedDecision(position=2, request_id="request", kind="approve"),
         model.Integration(position=3, request_id="request"),
         model.Hold(
@@ -40,8 +40,7 @@ def build_ledger(dataset, is_escrow, debit):
             request_id="request",
             year=YEAR,
             epsilon=EPSILON,
-            cost=EPSILON,
-            is_escrow=is_escrow,
+            charge=EPSILON,
             commitment=f"commitment of {dataset}",
         ),
         model.Settlement(position=6, **outcome),
@@ -63,7 +62,7 @@ def build_budget_read(time, spent, held):
 
 
 def build_history():
-    """One run: first contributes by strict release, and second claims after the deadline."""
+    """One run: first contributes, and second claims after the deadline."""
     result = model.ResultView(
         ["first"],
         {"second": "deadline"},
@@ -100,7 +99,7 @@ def build_history():
             **build_interval(6),
         ),
         claim=build_answer("first", 7, has_envelope=False),
-        acceptance=model.HubVerdict(owner="first", run_id="run", sent_at=8, outcome="accepted"),
+        acceptance=model.HubVerdict(owner="first", run_id="run", sent_at=9.1, outcome="accepted"),
         held_budget=build_budget_read(8, EPSILON, EPSILON),
         envelope=build_answer("first", 9),
         result=model.RunRead(run_id="run", view=final_view, **build_interval(7, 16.6)),
@@ -118,8 +117,8 @@ def build_history():
         export=model.ExportCheck(dataset=FIRST, release_count=1),
         burst=model.Burst(started_at=6, run_ids=["run"]),
         counts=model.ExactCounts(dataset=FIRST, counts=[100]),
-        ledger=build_ledger(FIRST, False, model.DebitView("run", "settled", [101])),
-        late_ledger=build_ledger(SECOND, True, model.DebitView("run", "voided", None)),
+        ledger=build_ledger(FIRST, model.DebitView("run", "settled", [101])),
+        late_ledger=build_ledger(SECOND, model.DebitView("run", "voided", None)),
         additions=[],
     )
 
@@ -177,40 +176,58 @@ def remove_results(history):
     history.result = history.final_result = None
 
 
-def supersede_late_hold(history):
-    """The restored owner second replaces a held debit, whose value it never sent."""
-    entries = history.late_ledger.entries
-    entries[3:] = [
-        replace(entries[3], commitment="uncommitted"),
-        model.Supersession(position=6, run_id="run"),
-        replace(entries[3], position=7, is_recovered=True),
-        replace(entries[4], position=8),
+def resume_run(history):
+    """The hub loses power after the first claim, and the run is resumed."""
+    view = model.RunView("interrupted", {"first": "pending", "second": "pending"})
+    for read in (history.result, history.final_result):
+        read.view.result.is_resumed = True
+    history.ledger.entries[4:] = [
+        model.Settlement(position=6, reserved=["run"]),
+        model.Settlement(position=7, settled=["run"]),
     ]
-    history.additions.append(
-        model.Fault(injected_at=12, action="restore_group", targets=["second"])
-    )
+    history.additions += [
+        model.Fault(injected_at=8.6, action="cut_power", targets=["hub-1", "hub-2"]),
+        model.RunRead(run_id="run", view=view, **build_interval(8.7, 8.8)),
+        replace(history.acceptance, sent_at=8.7, outcome="interrupted"),
+    ]
 
 
-def lose_strict_value(history):
-    """The owner second is restored between the acceptance and the delivery of a strict partial."""
-    for view in (history.result.view, history.final_result.view):
-        view.owners["second"] = view.result.excluded["second"] = "lost"
-    hold = history.late_ledger.entries[3]
-    hold.is_escrow, hold.is_recovered = False, True
-    settle_late_hold(history.late_ledger)
-    history.late_ledger.debits[0].state = "settled"
-    history.late_claim = replace(build_answer("second", 13, False), decline_reason="restored")
-    history.refusal = replace(history.refusal, sent_at=14, outcome="accepted")
-    history.additions.append(
-        model.Fault(injected_at=12, action="restore_group", targets=["second"])
-    )
+def lose_both_copies(history):
+    """The hub and the owner first return to backups that lack the run, and then continue."""
+    history.ledger.debits = []
+    history.final_budget = None
+    history.ledger.entries[3:] = [
+        model.Loss(position=4, recorded_at=18.8),
+        model.BudgetConfirmation(position=5, remaining=EPSILON),
+    ]
+    combine_mutations(add_restore("hub"), add_restore("first"))(history)
+
+
+def hold_after_loss(*kept_indexes):
+    """Return a mutation that puts a loss, a confirmation and a new approval before the debit."""
+    entries = [
+        model.Loss(position=4, recorded_at=5),
+        model.BudgetConfirmation(position=4, remaining=EPSILON - 1),
+        model.LoggedDecision(position=4, request_id="request", kind="approve"),
+    ]
+    return combine_mutations(*(add_entry(3, entries[index]) for index in reversed(kept_indexes)))
+
+
+def send_second_envelope(history):
+    history.ledger.entries.insert(4, replace(history.ledger.entries[3], run_id="later"))
+    add_copy("envelope", run_id="later", sent_at=9.05)(history)
+
+
+def add_other_closure(history, partials):
+    result = replace(history.result.view.result, partials=partials, generation=1)
+    history.additions.append(model.OtherClosure(run_id="run", result=result))
 
 
 def hold_beside_reserve(history):
     """A second debit fits in the budget only without the reserve of the voided one."""
     entries = history.late_ledger.entries
-    fields = {"position": 7, "run_id": "later", "is_escrow": False}
-    entries.append(replace(entries[3], epsilon=EPSILON + 1, cost=EPSILON + 1, **fields))
+    fields = {"position": 7, "run_id": "later"}
+    entries.append(replace(entries[3], epsilon=EPSILON + 1, charge=EPSILON + 1, **fields))
 
 
 def repeat_long_partial(history):
@@ -260,7 +277,7 @@ BAD_HISTORIES = [
     ("request_state_follows_from_decisions", set_field("second_approval.view.state", "pending")),
     ("request_state_follows_from_decisions", add_unknown_read(19, state="pending", run_count=0)),
     ("request_state_follows_from_decisions", add_unknown_read(19, state="rejected", run_count=0)),
-    ("request_reads_are_monotonic", add_unknown_read(21, run_count=0)),
+    ("run_counts_are_monotonic", add_unknown_read(21, run_count=0)),
     ("unknown_decisions_follow_an_epoch", add_unknown_read(17)),
     ("unknown_decisions_follow_an_epoch", add_unknown_read(21)),
     ("unknown_decisions_follow_an_epoch", add_unknown_read(19, action="kill")),
@@ -278,6 +295,11 @@ BAD_HISTORIES = [
     ("runs_follow_integration", add_copy("run", **build_interval(3))),
     ("run_refusals_have_a_cause", add_copy("run", view=None, error="ConflictError")),
     ("integration_follows_approval", set_field("ledger.entries.1.request_id", "another hash")),
+    ("only_integrated_requests_are_logged", set_field("final_read.view.state", "rejected")),
+    (
+        "request_state_follows_from_decisions",
+        set_field("pending_read.view.decisions", {FIRST: "pending", SECOND: "rejected"}),
+    ),
     ("holds_follow_integration", set_field("ledger.entries.2.request_id", "another hash")),
     (
         "no_hold_follows_a_refusal",
@@ -331,6 +353,10 @@ BAD_HISTORIES = [
             "budget_exhausted",
             "restored",
             "lost",
+            "already_answered",
+            "budget_unconfirmed",
+            "needs_approval",
+            "max_runs",
             "internal_error",
             "request_cap",
             "researcher_cap",
@@ -343,64 +369,76 @@ BAD_HISTORIES = [
     ("partials_are_noised", add_exact_partials),
     ("runs_end_by_their_deadline", set_field("result.completed_at", 17.6)),
     ("one_debit_per_run", add_second_debit),
-    *(
-        ("superseded_debits_are_replaced", combine_mutations(supersede_late_hold, mutation))
-        for mutation in (
-            set_field("additions", []),
-            set_field("late_ledger.entries.3.run_id", "another run"),
-            set_field("late_ledger.entries.5.run_id", "another run"),
-            set_field("late_ledger.entries.5.is_recovered", False),
-            set_field("late_ledger.entries.5.commitment", "uncommitted"),
-            lambda history: history.late_ledger.entries.insert(
-                4, model.Settlement(position=6, settled=["run"])
-            ),
-        )
+    (
+        "interruptions_follow_an_epoch",
+        combine_mutations(resume_run, set_field("additions.0.action", "kill")),
     ),
     (
-        "claims_have_a_saved_debit",
-        combine_mutations(supersede_late_hold, set_field("late_claim.commitment", "uncommitted")),
+        "run_reads_are_monotonic",
+        combine_mutations(resume_run, add_copy("run", **build_interval(8.61, 8.65))),
     ),
-    *(
-        ("excluded_owners_are_not_charged", combine_mutations(lose_strict_value, mutation))
-        for mutation in (
-            set_field("late_ledger.entries.3.is_escrow", True),
-            set_field("late_ledger.entries.3.is_recovered", False),
-            set_field("result.view.result.excluded", {"second": "restored"}),
-        )
+    ("results_stay_readable", add_copy("final_result", view=None, error="ConflictError")),
+    (
+        "results_stay_readable",
+        add_copy("final_result", view=None, error="ConflictError", message="interrupted"),
     ),
-    ("exclusions_have_a_cause", combine_mutations(lose_strict_value, set_field("additions", []))),
+    ("second_closures_follow_a_loss", lambda history: add_other_closure(history, {})),
+    (
+        "second_closures_follow_a_loss",
+        combine_mutations(
+            add_restore("hub"), lambda history: add_other_closure(history, {"first": [102]})
+        ),
+    ),
+    (
+        "losses_have_a_cause",
+        combine_mutations(lose_both_copies, lambda history: history.additions.pop()),
+    ),
+    ("no_hold_follows_an_unconfirmed_loss", hold_after_loss(0, 1)),
+    ("no_hold_follows_an_unconfirmed_loss", hold_after_loss(0, 2)),
+    ("debits_stay_within_budget", hold_after_loss(0, 1, 2)),
+    (
+        "confirmed_budgets_are_never_undone",
+        combine_mutations(
+            add_restore("first"), set_field("early_budget", build_budget_read(5, 1, 0))
+        ),
+    ),
     ("debits_match_admitted_runs", set_field("ledger.entries.3.epsilon", EPSILON // 2)),
     ("debits_match_admitted_runs", set_field("ledger.entries.3.run_id", "unknown run")),
     ("debits_match_admitted_runs", set_field("ledger.entries.3.researcher", "another")),
     ("debits_match_admitted_runs", set_field("ledger.entries.3.parameters", "minimum_age=1")),
-    ("debits_cost_their_epsilon", set_field("ledger.entries.3.cost", EPSILON - 1)),
+    ("debits_cost_their_epsilon", set_field("ledger.entries.3.charge", EPSILON - 1)),
     ("privacy_loss_stays_within_budget", set_field("ledger.entries.3.rho", 0.06)),
-    ("zcdp_charges_cover_their_rho", set_field("ledger.entries.3.rho", 0.05)),
+    (
+        "zcdp_charges_cover_their_rho",
+        combine_mutations(
+            set_field("ledger.entries.3.rho", 0.05), set_field("ledger.entries.3.charge", 0)
+        ),
+    ),
     ("no_debit_uses_a_later_year", set_field("ledger.true_year", YEAR - 1)),
     ("refused_runs_spend_nothing", set_field("run.error", "ConflictError")),
-    ("holds_are_resolved", set_field("late_ledger.entries.4.voided", [])),
+    ("holds_are_resolved", set_field("late_ledger.entries.4.reserved", [])),
     ("ledgers_are_recorded", set_field("late_ledger", None)),
     ("excluded_owners_are_not_charged", lambda history: settle_late_hold(history.late_ledger)),
     ("released_partials_are_charged", lambda history: history.ledger.entries.pop(3)),
-    ("released_partials_are_charged", set_field("ledger.entries.4.voided", ["run"])),
+    ("released_partials_are_charged", set_field("ledger.entries.4.reserved", ["run"])),
     ("released_partial_is_the_stored_one", set_field("ledger.debits.0.partial", [102])),
     ("released_partial_is_the_stored_one", set_field("ledger.entries.3.commitment", "other")),
     ("one_envelope_per_run", add_copy("late_claim", envelope_digest="sealed again")),
     ("claims_have_a_saved_debit", set_field("late_claim.commitment", "uncommitted")),
     ("claims_have_a_saved_debit", lambda history: history.late_ledger.entries.pop(3)),
-    ("strict_envelopes_follow_acceptance", set_field("envelope.sent_at", 7.5)),
     ("released_partials_were_sent", set_field("envelope", None)),
     ("released_partials_were_sent", set_field("envelope.sent_at", 17)),
     ("runs_close_at_their_deadline", add_late_read),
     ("repaired_owners_answer", set_field("burst.is_final", True)),
     ("hub_verdicts_are_final", add_copy("refusal", outcome="accepted")),
     ("results_match_hub_verdicts", set_field("refusal.outcome", "accepted")),
-    ("refunded_envelopes_never_left", set_field("late_ledger.entries.4.unsent", ["run"])),
+    ("refunded_envelopes_never_left", set_field("late_ledger.entries.4.refunded", ["run"])),
     ("voids_follow_a_refusal", set_field("refusal", None)),
     ("ledger_is_hash_chained", lambda history: history.ledger.chain.reverse()),
     ("replicas_agree_on_the_ledger", set_field("ledger.heads", {"replica": (2, "other")})),
     ("replicas_agree_on_the_ledger", set_field("ledger.heads", {"replica": (1, "hash 1")})),
-    ("settlements_are_final", add_entry(5, model.Settlement(position=7, voided=["run"]))),
+    ("settlements_are_final", add_entry(5, model.Settlement(position=7, reserved=["run"]))),
+    ("settlements_are_final", add_entry(4, model.Settlement(position=6, reserved=["run"]))),
     ("debit_list_matches_the_ledger", set_field("ledger.debits", [])),
     ("debit_list_matches_the_ledger", set_field("ledger.debits.0.partial", None)),
     ("unsettled_values_are_hidden", set_field("late_ledger.debits.0.partial", [7])),
@@ -419,9 +457,9 @@ BAD_HISTORIES = [
     ("spending_matches_the_ledger", set_field("late_ledger.spending", {"request": EPSILON})),
     ("audit_exports_verify", set_field("export.error", "the entry was changed")),
     ("debits_stay_within_budget", hold_beside_reserve),
-    ("escrow_stays_within_allowance", set_field("late_ledger.entries.0.escrow_allowance", 0)),
+    ("envelopes_stay_within_the_window", send_second_envelope),
     ("budget_reads_are_linearizable", add_copy("early_budget", **build_interval(7.2))),
-    ("budget_reads_are_linearizable", add_copy("held_budget", **build_interval(9.2))),
+    ("budget_reads_are_linearizable", add_copy("held_budget", **build_interval(22))),
     ("budget_reads_are_linearizable", add_copy("final_budget", **build_interval(4))),
     ("budget_reads_are_linearizable", reorder_budget_reads),
     (
@@ -434,7 +472,7 @@ BAD_HISTORIES = [
             add_restore("first"), set_field("final_budget", build_budget_read(21, 3 * EPSILON, 0))
         ),
     ),
-    ("refunds_follow_one_verdict", set_field("late_ledger.entries.4.unsent", ["run", "run"])),
+    ("refunds_follow_one_verdict", set_field("late_ledger.entries.4.refunded", ["run", "run"])),
 ]
 
 
@@ -457,7 +495,7 @@ def test_a_valid_history_has_no_violation_after_storage(tmp_path):
     assert report.counts["Run incomplete"] == report.counts["Debit voided"] == 1
 
 
-@pytest.mark.parametrize("mutate", [supersede_late_hold, lose_strict_value, add_unknown_read(19)])
+@pytest.mark.parametrize("mutate", [resume_run, lose_both_copies, add_unknown_read(19)])
 def test_a_documented_effect_of_a_restore_has_no_violation(mutate):
     history = build_history()
     history.late_ledger.entries[0].limit = EPSILON
@@ -519,26 +557,6 @@ def test_a_restore_of_the_hub_excuses_no_reversal_or_wrong_charge(rule, mutate):
     history = build_history()
     combine_mutations(mutate, add_restore("hub"))(history)
     assert rule in {violation.rule for violation in Report(list_events(history)).violations}
-
-
-@pytest.mark.parametrize(
-    ("reasons", "is_declined", "is_excused"),
-    [
-        (("deadline", "deadline"), False, True),
-        (("revoked", "deadline"), False, True),
-        (("revoked", "deadline"), True, False),
-        (("revoked", "revoked"), False, False),
-        (("request_cap", "deadline"), True, False),
-    ],
-)
-def test_a_restored_hub_may_repeat_only_an_unanswered_run(reasons, is_declined, is_excused):
-    history, excluded = build_history(), dict(zip(("first", "second"), reasons, strict=True))
-    result = model.ResultView([], excluded, {}, {}, None)
-    history.result.view = model.RunView("failed", excluded, result)
-    history.claim.decline_reason = reasons[0] * is_declined
-    add_restore("hub")(history)
-    rules = {violation.rule for violation in Report(list_events(history)).violations}
-    assert ("results_never_change" not in rules) == is_excused
 
 
 def test_every_rule_has_a_bad_history():

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from riverbend.model.epsilon import parse_epsilon
+from tests.faults.history import Fault
 from tests.faults.injector import wait_until
 from tests.faults.scenario import RUNS_PER_SECOND, run_scenario
 
@@ -85,7 +86,7 @@ async def test_a_restored_hospital_recovers_debits_policy_and_revocations(tmp_pa
     assert scenario.report.counts["Exclusion budget_exhausted"] == 15
 
 
-@pytest.mark.parametrize("escrow_allowance", ["default", 0], ids=["escrow", "strict"])
+@pytest.mark.parametrize("escrow_allowance", ["default", 0], ids=["window", "no_window"])
 async def test_a_hospital_is_restored_with_claims_in_flight(tmp_path, escrow_allowance):
     async with run_scenario(tmp_path) as scenario:
         workload, faults = scenario.workload, scenario.faults
@@ -102,27 +103,24 @@ async def test_a_hospital_is_restored_with_claims_in_flight(tmp_path, escrow_all
     assert not scenario.report.counts["Exclusion deadline"]
 
 
-async def test_a_restored_hospital_delivers_the_claim_that_was_accepted_before(tmp_path):
+async def test_a_restored_hospital_delivers_a_partial_whose_debit_the_hub_has(tmp_path):
     async with run_scenario(tmp_path, hospital_count=1) as scenario:
         workload, faults = scenario.workload, scenario.faults
         await scenario.set_escrow_allowance(scenario.datasets[0], 0)
         backup_paths = await create_backups(faults)
         request_id = await workload.integrate_request()
         await scenario.complete_runs(request_id, 1)
-        # Delays the settlement, which must be committed before the envelope leaves.
-        for name in backup_paths:
-            faults.set_disk_faults(name, sync_delay_seconds=2.0)
-        run = workload.plan_run(request_id)
-        await workload.submit_run(run)
-
-        async def is_delivering():
-            view = (await scenario.recorder.read_run(run)).view
-            return view and view.state == "delivering"
-
-        await wait_until(is_delivering, "accepted claim")
+        with faults.delay_next_envelope("hospital-01"):
+            await workload.submit_run(workload.plan_run(request_id))
+            await wait_until(
+                lambda: any(isinstance(item, Fault) for item in scenario.load_tap_events()),
+                "delayed envelope",
+            )
+            # Its connections end with both sides, so that the delayed envelope never arrives.
+            await faults.kill(*faults.configs)
         await restore_hospital(scenario, backup_paths, request_id, is_rebooted=True)
     scenario.assert_runs_are_complete()
-    assert scenario.report.counts["Debit recovered"] == 2
+    assert scenario.report.counts["Debit settled"] == 2
 
 
 async def test_a_revocation_before_the_recovery_keeps_the_approval_on_record(tmp_path):
@@ -147,4 +145,4 @@ async def test_a_revocation_before_the_recovery_keeps_the_approval_on_record(tmp
         result = (await workload.execute_run(workload.plan_run(request_id))).view.result
         assert result.excluded == {"hospital-01": "revoked"}
     entries = scenario.report.index.ledgers[dataset].ledger.entries
-    assert [entry.kind for entry in entries if hasattr(entry, "kind")] == ["revoke", "approve"]
+    assert [entry.kind for entry in entries if hasattr(entry, "kind")] == ["approve", "revoke"]

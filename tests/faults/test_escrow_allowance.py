@@ -95,25 +95,22 @@ async def test_a_hospital_that_is_removed_before_it_delivers_is_not_charged(tmp_
         await scenario.set_escrow_allowance(DATASET, 0)
         request_id = await workload.integrate_request()
         await scenario.complete_runs(request_id, 1)
-        # Delays the settlement, which must be committed before the envelope leaves.
-        for name in names:
-            faults.set_disk_faults(name, sync_delay_seconds=2.0)
+        # Delays the receipt, which the hub must have before the envelope leaves.
+        links = faults.cut_links(names, faults.list_nodes("hub"))
         run = workload.plan_run(request_id)
         await workload.submit_run(run)
-
-        async def is_accepted():
-            view = (await scenario.recorder.read_run(run)).view
-            return view and view.owners[HOSPITAL] == "accepted"
-
-        await wait_until(is_accepted, "accepted claim")
+        for name in faults.list_nodes("hub"):
+            faults.set_disk_faults(name, sync_delay_seconds=0.5)
+        faults.heal_links(links)
+        await scenario.wait_for_claims(HOSPITAL)
         faults.pause(*names)
+        for name in faults.list_nodes("hub"):
+            faults.set_disk_faults(name)
         if fault == "kill":
             await faults.kill(*names)
         faults.record_fault("remove_hospital", [HOSPITAL])
         await admin.set_hospital_removed(HOSPITAL)
         assert (await workload.read_result(run)).view.result.excluded == {HOSPITAL: "removed"}
-        for name in names:
-            faults.set_disk_faults(name)
         faults.resume(*names)
         faults.start(*names)
 
@@ -125,7 +122,7 @@ async def test_a_hospital_that_is_removed_before_it_delivers_is_not_charged(tmp_
     assert scenario.report.index.ledgers[DATASET].get_state(run.id) == "voided"
 
 
-async def test_a_healthy_hospital_delivers_its_accepted_claims_during_its_removal(tmp_path):
+async def test_a_healthy_hospital_pays_only_for_its_deliveries_during_its_removal(tmp_path):
     async with run_scenario(tmp_path) as scenario:
         workload, admin = scenario.workload, scenario.recorder.get_client("admin")
         await scenario.set_escrow_allowance(DATASET, 0)

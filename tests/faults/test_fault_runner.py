@@ -6,8 +6,8 @@ import sys
 from riverbend.deploy.provisioning import ClusterSettings
 from tests.faults.burst_soak import run_burst_soak
 from tests.faults.bursts import BurstOptions
-from tests.faults.hub_restore_soak import run_hub_restore_soak
 from tests.faults.injector import FaultyCluster
+from tests.faults.restore_soak import run_hub_restore_soak
 from tests.faults.scenario import RUNS_PER_SECOND
 from tests.faults.soak import run_soak
 
@@ -46,7 +46,7 @@ def test_a_used_deployment_is_loaded_and_checked_from_its_profiles(cluster, tmp_
         assert process.returncode == 0 and "Run complete" in output, output
         assert ("Burst partial" in output) == bool(burst_options), output
 
-    path.write_text(path.read_text().replace('"settled":[', '"voided":['))
+    path.write_text(path.read_text().replace('"settled":[', '"reserved":['))
     with run_command("check", path) as process:
         assert "VIOLATION released_partials_are_charged" in process.stdout.read()
     assert process.returncode == 1

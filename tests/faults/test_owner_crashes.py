@@ -26,7 +26,7 @@ async def queue_runs_until_first_claim(scenario, request_id):
     return leader, runs
 
 
-@pytest.mark.parametrize("escrow_allowance", [25, 0], ids=["escrow", "strict"])
+@pytest.mark.parametrize("escrow_allowance", [25, 0], ids=["window", "no_window"])
 async def test_crashes_with_queued_runs_leave_one_debit_and_value_per_run(
     tmp_path, escrow_allowance
 ):

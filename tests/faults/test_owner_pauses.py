@@ -4,6 +4,8 @@ import asyncio
 import functools
 import time
 
+import pytest
+
 from tests.faults.injector import wait_until
 from tests.faults.scenario import CORE_COUNT, RUNS_PER_SECOND, run_scenario
 
@@ -88,29 +90,18 @@ async def test_a_claim_that_arrives_after_the_deadline_is_voided(tmp_path):
         assert "voided" in map(log.get_state, log.holds)
 
 
-async def test_a_strict_run_names_an_accepted_owner_that_has_gone_silent(tmp_path):
-    async with run_scenario(tmp_path) as scenario:
-        workload, faults, recorder = scenario.workload, scenario.faults, scenario.recorder
+@pytest.mark.parametrize("escrow_allowance", ["default", 0])
+async def test_an_owner_that_goes_silent_after_its_claim_delays_no_run(tmp_path, escrow_allowance):
+    async with run_scenario(tmp_path, deadline_slack_seconds=1) as scenario:
+        workload, faults = scenario.workload, scenario.faults
         names = faults.list_nodes(PAUSED)
-        await scenario.set_escrow_allowance(scenario.datasets[0], 0)
+        await scenario.set_escrow_allowance(scenario.datasets[0], escrow_allowance)
         request_id = await workload.integrate_request()
         await scenario.complete_runs(request_id)
-        # Delays the settlement, which must be committed before the envelope leaves.
         for name in names:
             faults.set_disk_faults(name, sync_delay_seconds=1.0)
-        run = workload.plan_run(request_id)
-        workload.start_task(workload.submit_run(run))
+        runs = [workload.plan_run(request_id, deadline_seconds=6) for _ in range(20)]
+        operations = asyncio.gather(*map(workload.execute_run, runs))
         await scenario.wait_for_claims(PAUSED)
         faults.pause(*names)
-
-        async def read_closed_run():
-            view = (await recorder.read_run(run)).view
-            return view if view and view.state != "running" else None
-
-        view = await wait_until(read_closed_run, "closed run")
-        assert (view.state, view.owners[PAUSED]) == ("delivering", "accepted")
-        client = recorder.get_client(run.researcher)
-        provisional = await client.wait_for_result(run.id, provisional=True)
-        assert provisional.excluded == {PAUSED: "delivering"}
-        assert provisional.rows == [{"patient_count": provisional.partials[LATE][0]}]
-    scenario.assert_runs_are_complete()
+        assert all(LATE in item.view.result.contributors for item in await operations)

@@ -61,7 +61,7 @@ async def test_the_hub_erases_an_envelope_that_it_refused(tmp_path):
 
 
 async def test_a_refusal_that_the_hub_has_lost_does_not_become_a_charge(tmp_path):
-    async with run_scenario(tmp_path) as scenario:
+    async with run_scenario(tmp_path, keeps_results=True) as scenario:
         workload, faults = scenario.workload, scenario.faults
         hub_names = faults.list_nodes("hub")
         run, links = await delay_envelope(scenario, await workload.integrate_request())
@@ -76,6 +76,7 @@ async def test_a_refusal_that_the_hub_has_lost_does_not_become_a_charge(tmp_path
         assert (await workload.read_result(run)).view.result.excluded == {LATE_OWNER: "deadline"}
         faults.pause(*faults.list_nodes(WITNESS))
         await faults.cut_power(*hub_names)
+        faults.record_fault("restore_group", ["hub"])
         for name, path in backup_paths.items():
             faults.restore_backup(name, path)
         faults.start(*hub_names)

@@ -11,6 +11,7 @@ import msgspec
 
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.statistic import EncodedParameters
+from riverbend.protocol.documents import get_owner
 from tests.faults.ledgers import record_ledger
 from tests.faults.recorder import MINIMUM_AGES, build_request_source, build_run_document
 
@@ -67,6 +68,8 @@ class Workload:
         self.epsilon, self.deadline_seconds = Decimal(epsilon), deadline_seconds
         self.random = random.Random(seed)
         self.runs = []
+        # The last ResultView of each run id, if the recorder keeps results.
+        self.results = {}
         self.author, *self._collaborators = recorder.researchers[:_MAX_RESEARCHER_COUNT]
         self._request_ids, self._authors = [], {}
         self._tasks = set()
@@ -153,7 +156,32 @@ class Workload:
         return operation
 
     async def read_result(self, run, address=""):
-        return await retry_call(functools.partial(self.recorder.read_result, run), address)
+        """Wait for the result of run. Resume an interrupted run, and submit a lost one again."""
+        while True:
+            operation = await retry_call(functools.partial(self.recorder.read_result, run), address)
+            if operation.error == "ConflictError" and "interrupted" in operation.message:
+                repair = self.recorder.resume_run
+            elif operation.error == "NotFoundError":
+                repair = self.recorder.submit_run
+            else:
+                break
+            if (await retry_call(functools.partial(repair, run))).error == "ConflictError":
+                break
+            await asyncio.sleep(_RETRY_DELAY_SECONDS)
+        if operation.view and self.recorder.keeps_results:
+            self.results[run.id] = operation.view.result
+        return operation
+
+    async def read_hub_results(self, runs):
+        """Read each result that a client has seen of runs again, from the hub alone."""
+        semaphore = asyncio.Semaphore(_MAX_CONCURRENT_FINAL_READS)
+
+        async def read(run):
+            generation = self.results[run.id].generation
+            async with semaphore:
+                await retry_call(functools.partial(self.recorder.read_hub_result, run, generation))
+
+        await asyncio.gather(*(read(run) for run in runs if run.id in self.results))
 
     async def execute_run(self, run):
         """Return the operation that ends run: its result, or its refused submission."""
@@ -267,18 +295,31 @@ class Workload:
             async with semaphore:
                 await retry_call(functools.partial(function, *arguments))
 
-        recorder = self.recorder
+        recorder, runs = self.recorder, {run.id: run for run in self.runs}.values()
         await asyncio.gather(
-            *(
-                read(recorder.read_result, run)
-                for run in {run.id: run for run in self.runs}.values()
-            ),
+            *(read(recorder.read_result, run) for run in runs),
             *(read(recorder.read_request, author, key) for key, author in self._authors.items()),
             *(read(recorder.read_budget, dataset) for dataset in self.datasets),
         )
+        # Unlike a read, this waits until the hub has the researcher's copy.
+        await asyncio.gather(
+            *(read(recorder.resume_run, run) for run in runs if run.id in self.results)
+        )
+        await self.read_hub_results(runs)
+
+    def _list_expected_states(self, dataset):
+        owner = get_owner(dataset)
+        return {
+            run_id: "settled" if owner in result.partials else "voided"
+            for run_id, result in self.results.items()
+            if owner in result.partials or run_id not in self.recorder.reclosed_run_ids
+        }
 
     async def _record_ledgers(self):
         run_ids = {run.id for run in self.runs}
         await asyncio.gather(
-            *(record_ledger(self.recorder, name, run_ids) for name in self.datasets)
+            *(
+                record_ledger(self.recorder, name, run_ids, self._list_expected_states(name))
+                for name in self.datasets
+            )
         )

@@ -1,4 +1,4 @@
-"""Rules about ledgers and budgets: the limit, the escrow allowance and linearizable reads."""
+"""Rules about ledgers and budgets: the limit, the debits' states and linearizable reads."""
 
 import bisect
 import collections
@@ -22,48 +22,54 @@ def check_ledger_integrity(index):
         for address, (position, head_hash) in ledger.heads.items():
             if position <= len(ledger.chain) and head_hash != hashes[-1]:
                 yield Violation("replicas_agree_on_the_ledger", log.dataset, (address, position))
-        resolved = collections.Counter(
-            run_id
-            for entry in ledger.entries
-            if isinstance(entry, history.Settlement)
-            for run_id in entry.settled + entry.voided
-        )
-        for run_id, count in resolved.items():
-            if count > 1:
-                yield Violation("settlements_are_final", log.dataset, run_id)
-        refunded = collections.Counter(
-            run_id for entry in ledger.entries for run_id in getattr(entry, "unsent", ())
-        )
-        for run_id in refunded - resolved:
-            yield Violation("refunds_follow_one_verdict", log.dataset, run_id)
         for run_id in (log.holds.keys() | log.debits.keys()) & index.runs.keys():
             debit, hold = log.debits.get(run_id), log.holds.get(run_id)
+            has_value = index.find_loss(log.owner, *index.runs[run_id].get_span()) == math.inf
             if (
                 not debit
                 or debit.state != log.get_state(run_id)
-                or (debit.state == "settled" and not debit.partial and not hold.is_recovered)
+                or (debit.state == "settled" and has_value and not debit.partial)
             ):
                 yield Violation("debit_list_matches_the_ledger", log.dataset, (hold, debit))
-            elif debit.state != "settled" and debit.partial is not None:
+            elif "settled" not in log.states[run_id] and debit.partial is not None:
                 yield Violation("unsettled_values_are_hidden", log.dataset, debit)
+
+
+def check_transitions(index):
+    for log in index.ledgers.values():
+        for item in (item for _, transitions in log.steps for item in transitions):
+            run = index.runs.get(item.hold.run_id)
+            match item.previous_state, item.state:
+                case (None, "held") | ("held", "settled" | "reserved") | ("reserved", "refunded"):
+                    pass
+                case _, "refunded":
+                    yield Violation("refunds_follow_one_verdict", log.dataset, item)
+                # An interrupted run was resumed, or a closure came back to a hub that had lost it.
+                case "reserved", "settled" if not run or _was_interrupted(index, run):
+                    pass
+                # The hub lost the acceptance, and the run was resumed without this owner.
+                case "settled", "reserved" if run and index.find_run_loss(run) < math.inf:
+                    pass
+                case _:
+                    yield Violation("settlements_are_final", log.dataset, item)
+
+
+def _was_interrupted(index, run):
+    return (run.result and run.result.is_resumed) or index.find_run_loss(run) < math.inf
 
 
 def check_limits(index):
     for log in index.ledgers.values():
         for year in {hold.year for hold in log.holds.values()}:
-            for entry, budget, allowance_left in log.replay_budget(year):
-                # Recovery restores voided holds as held, until the hub refuses them again.
-                if entry.is_recovered:
+            for entry, budget, remaining in log.replay_budget(year):
+                # After a double loss, a ledger takes over the debits of both copies unchecked.
+                if entry.is_recovered and log.losses:
                     continue
                 is_hold = isinstance(entry, history.Hold)
-                is_checked = is_hold or isinstance(entry, history.PolicyChange)
-                if (is_checked or entry is log.ledger.entries[-1]) and budget.spent > budget.limit:
-                    yield Violation("debits_stay_within_budget", log.dataset, (entry, budget))
-                if is_hold and entry.is_escrow and allowance_left < 0:
-                    yield Violation("escrow_stays_within_allowance", log.dataset, entry)
-            for entry, remaining in log.replay_remaining(year):
-                if isinstance(entry, history.Hold) and not entry.is_recovered and remaining < 0:
-                    yield Violation("debits_stay_within_budget", log.dataset, (entry, remaining))
+                if budget.spent > budget.limit or (is_hold and remaining < 0):
+                    yield Violation(
+                        "debits_stay_within_budget", log.dataset, (entry, budget, remaining)
+                    )
 
 
 def check_policies(index):
@@ -100,6 +106,7 @@ def _list_releases(index, log, year):
         and run.result
         and log.owner in run.result.partials
         and hold.year == year
+        and not index.has_double_loss(log.owner, *run.get_span())
     )
 
 
@@ -107,25 +114,19 @@ def check_budget_bounds(index):
     """Unlike check_budget_reads, this also covers the reads before and during a recovery."""
     for dataset in index.budget_operations.keys() & index.ledgers.keys():
         log, operations = index.ledgers[dataset], index.budget_operations[dataset]
-        restored_at = index.restored_at.get(log.owner, math.inf)
-        recovered_at = _get_recovery_time(index, log.owner)
-        # A budget that is set between a restore and its recovery stands below the recovered debits.
-        unverified_limits = {
-            item.limit
-            for item in operations
-            if isinstance(item, history.BudgetChange)
-            and item.completed_at > restored_at
-            and item.invoked_at < recovered_at
-        }
         for year in {item.view.year for item in operations if item.view}:
             releases = _list_releases(index, log, year)
+            amounts = {(item.limit, item.spent) for _, item, _ in log.replay_budget(year)}
             totals = list(itertools.accumulate((charge for _, charge in releases), initial=0))
             for read in (item for item in operations if item.view and item.view.year == year):
                 released = totals[bisect.bisect_left(releases, (read.invoked_at,))]
                 if read.view.spent < released:
                     yield Violation("budget_reads_cover_releases", dataset, (read, released))
-                if read.view.spent > read.view.limit and read.view.limit not in unverified_limits:
+                if read.view.spent > read.view.limit:
                     yield Violation("budget_reads_stay_within_budget", dataset, read)
+                is_undone = (read.view.limit, read.view.spent) not in amounts
+                if read.is_confirmed and is_undone and not index.has_double_loss(log.owner):
+                    yield Violation("confirmed_budgets_are_never_undone", dataset, read)
 
 
 def _list_known_positions(index, log):
@@ -134,13 +135,11 @@ def _list_known_positions(index, log):
     for run_id, hold in log.holds.items():
         run = index.runs.get(run_id)
         for operation in run.observations if run else ():
-            if operation.view.owners.get(log.owner) in ("accepted", "delivered"):
+            if operation.view.owners.get(log.owner) == "delivered":
                 known.append((operation.completed_at, hold.position))
         for answer in index.answers.get((log.owner, run_id), []):
             if not answer.decline_reason:
                 known.append((answer.sent_at, hold.position))
-            if answer.commitment and not hold.is_escrow and run_id in log.settlements:
-                known.append((answer.sent_at, log.settlements[run_id][1]))
     return sorted(known)
 
 
@@ -164,13 +163,13 @@ def _list_earliest_times(index, log):
 
 def _get_recovery_time(index, owner):
     """A restored owner's ledger replaces the earlier one, and is current from its next claim."""
-    if owner not in index.restored_at:
+    if not index.restores[owner]:
         return -math.inf
     times = (
         answer.sent_at
         for answers in index.answers.values()
         for answer in answers
-        if answer.owner == owner and answer.sent_at > index.restored_at[owner]
+        if answer.owner == owner and answer.sent_at > index.restores[owner][-1].injected_at
     )
     return min(times, default=math.inf)
 

@@ -23,16 +23,13 @@ def _list_waits(index, burst):
 
 
 def _list_deadline_overruns(index):
-    """Return how late each escrow run ended that met its deadline while the hub had no fault."""
+    """Return how late each run ended that met its deadline while the hub had no fault."""
     overruns = []
     for run in index.runs.values():
         if not run.result or "deadline" not in run.result.excluded.values():
             continue
         ended_at = run.results[0].completed_at
-        holds = [index.ledgers[name].holds.get(run.id) for name in index.ledgers]
-        if index.is_hub_undisturbed(run.submitted_at, ended_at) and all(
-            h.is_escrow for h in holds if h
-        ):
+        if index.is_hub_undisturbed(run.submitted_at, ended_at):
             overruns.append(ended_at - run.first_seen_at - run.submission.deadline_seconds)
     return overruns
 
@@ -71,7 +68,7 @@ def describe_bursts(index):
             series["a burst's p50 wait"].append(waits[len(waits) // 2])
             series["a burst's p99 wait"].append(waits[math.ceil(0.99 * len(waits)) - 1])
     if series and (overruns := _list_deadline_overruns(index)):
-        series[f"past the deadline, {len(overruns)} escrow runs without a hub fault"] = overruns
+        series[f"past the deadline, {len(overruns)} runs without a hub fault"] = overruns
     return [
         f"{name}: minimum {min(values):.1f} s, "
         f"median {statistics.median(values):.1f} s, maximum {max(values):.1f} s"

@@ -18,23 +18,56 @@ _LATER_HIDDEN_DECISIONS = dict.fromkeys(
     ("unknown", "pending", "approved"), ("unknown", "pending", "approved", "rejected", "revoked")
 )
 _REFUSALS = ("reject", "revoke")
-# After these, a replica is not active until it has caught up.
-_DISK_LOSSES = ("cut_power", "restore", "erase_disk", "damage")
 
 
-def _is_at_most(later_decisions, first, second):
-    return (
-        first.state in ("pending", second.state)
-        and first.run_count <= second.run_count
-        and all(
-            second.decisions[dataset] in {state, *later_decisions.get(state, ())}
-            for dataset, state in first.decisions.items()
-        )
+def _is_decision_at_most(later_decisions, dataset, first, second):
+    earlier, later = first.decisions[dataset], second.decisions[dataset]
+    # A rejection after the hospital's own approval can lose against the last approval.
+    is_overtaken = (first.state, earlier, later) == ("pending", "rejected", "revoked")
+    return is_overtaken or later in (earlier, *later_decisions.get(earlier, ()))
+
+
+def _is_at_most(later_decisions, datasets, first, second):
+    return first.state in ("pending", second.state) and all(
+        _is_decision_at_most(later_decisions, dataset, first, second) for dataset in datasets
     )
 
 
-def _follows_from_decisions(view):
-    states = set(view.decisions.values())
+def _list_ordered_reads(index, request):
+    """Yield groups of the reads of request, each with the order that holds among them."""
+    reads, datasets = request.observations, request.submission.datasets
+    has_unknown = any("unknown" in item.view.decisions.values() for item in reads)
+    for subset in [datasets, [], *([name] for name in datasets)] if has_unknown else [datasets]:
+        known = [item for item in reads if "unknown" not in map(item.view.decisions.get, subset)]
+        yield known, functools.partial(_is_at_most, _LATER_DECISIONS, subset)
+    if has_unknown:
+        # Only a restore can make a block unknown.
+        lost_at = index.find_loss(HUB_GROUP, *request.get_span())
+        earlier = [item for item in reads if item.completed_at < lost_at]
+        yield earlier, functools.partial(_is_at_most, _LATER_HIDDEN_DECISIONS, datasets)
+
+
+def _has_at_most_runs(first, second):
+    return first.run_count <= second.run_count
+
+
+def _is_cancellation(request, dataset, operation):
+    is_undecided = (operation.view.state, operation.view.decisions[dataset]) == (
+        "pending",
+        "rejected",
+    )
+    return (
+        is_undecided and request.get_first_invocation(dataset, "approve") < operation.completed_at
+    )
+
+
+def _follows_from_decisions(request, operation):
+    view = operation.view
+    # A rejection after the hospital's own approval ends a request only through another's veto.
+    states = {
+        "approved" if _is_cancellation(request, dataset, operation) else state
+        for dataset, state in view.decisions.items()
+    }
     if "unknown" in states:
         # Only a request with an outcome is shown while one of its hospitals is unsynced.
         if view.state == "pending":
@@ -65,13 +98,15 @@ def _has_cause(request, operation):
 
 def _reflects_decision(view, decision):
     state = view.decisions.get(decision.dataset)
+    if state == "unknown":
+        return decision.error or decision.kind != "reject" or view.state == "rejected"
     if decision.error:
         is_refusal_lost = decision.kind in _REFUSALS and view.state == "integrated"
         return view.state != "pending" and (state == "revoked" or not is_refusal_lost)
     if decision.kind == "approve":
         return state != "pending"
     if decision.kind == "revoke":
-        return view.state in ("rejected", "withdrawn") or state == "revoked"
+        return view.state in ("rejected", "withdrawn") or state in ("revoked", "rejected")
     return view.state == {"reject": "rejected", "withdraw": "withdrawn"}[decision.kind]
 
 
@@ -83,18 +118,14 @@ def check_request_reads(index):
     for request_id, request in index.requests.items():
         if len(request.outcomes) > 1:
             yield Violation("request_outcome_is_unique", request_id, request.outcomes)
-        full_reads = [
-            item for item in request.observations if "unknown" not in item.view.decisions.values()
-        ]
-        orders = [(full_reads, _LATER_DECISIONS)]
-        if len(full_reads) < len(request.observations):
-            orders.append((request.observations, _LATER_HIDDEN_DECISIONS))
-        for reads, order in orders:
-            if regression := find_regression(reads, functools.partial(_is_at_most, order)):
+        for reads, is_at_most in _list_ordered_reads(index, request):
+            if regression := find_regression(reads, is_at_most):
                 yield Violation("request_reads_are_monotonic", request_id, regression)
+        if regression := find_regression(request.observations, _has_at_most_runs):
+            yield Violation("run_counts_are_monotonic", request_id, regression)
         acknowledged = _list_acknowledged(request)
         for operation in request.observations:
-            if not _follows_from_decisions(operation.view):
+            if not _follows_from_decisions(request, operation):
                 yield Violation("request_state_follows_from_decisions", request_id, operation)
             if not _has_cause(request, operation):
                 yield Violation("decisions_have_a_cause", request_id, operation)
@@ -107,18 +138,12 @@ def check_request_reads(index):
 def check_unknown_decisions(index):
     """A decision is unknown only from a hub's loss of power or a disk until its hospital syncs."""
     faults = index.list_events(history.Fault)
-    loss_times = sorted(
-        fault.injected_at
-        for fault in faults
-        if fault.action.startswith(_DISK_LOSSES)
-        and any(target.startswith(HUB_GROUP) for target in fault.targets)
-    )
     # When a read first showed a synced hospital, by dataset and the number of earlier losses.
     sync_times, unknown_reads = collections.defaultdict(lambda: math.inf), []
     # A history without faults may have had some that came from elsewhere.
     for request in index.requests.values() if faults else ():
         for read in request.observations:
-            loss_count = bisect.bisect(loss_times, read.invoked_at)
+            loss_count = index.count_epochs(HUB_GROUP, read.invoked_at)
             for dataset, state in read.view.decisions.items():
                 if state == "unknown":
                     unknown_reads.append((dataset, read))
@@ -126,7 +151,7 @@ def check_unknown_decisions(index):
                     key = (dataset, loss_count)
                     sync_times[key] = min(sync_times[key], read.completed_at)
     for dataset, read in unknown_reads:
-        loss_count = bisect.bisect(loss_times, read.completed_at)
+        loss_count = index.count_epochs(HUB_GROUP, read.completed_at)
         if not loss_count or sync_times[dataset, loss_count] < read.invoked_at:
             yield Violation("unknown_decisions_follow_an_epoch", dataset, read)
 
@@ -175,16 +200,22 @@ def check_ledger_governance(index):
             elif isinstance(entry, history.Integration):
                 integrated.add(entry.request_id)
                 request = index.requests.get(entry.request_id)
-                if entry.request_id not in approved or (
-                    request and request.outcomes != {"integrated"}
-                ):
+                if entry.request_id not in approved:
                     yield Violation("integration_follows_approval", log.dataset, entry)
-            # Receipts omit integrations, so a recovered hold may precede its own.
+                if request and request.outcomes != {"integrated"}:
+                    yield Violation("only_integrated_requests_are_logged", entry.request_id, entry)
+            # After a double loss, a hold of the other copy may precede its integration.
             elif isinstance(entry, history.Hold) and not entry.is_recovered:
                 if entry.request_id not in integrated:
                     yield Violation("holds_follow_integration", log.dataset, entry)
                 if entry.request_id in refused:
                     yield Violation("no_hold_follows_a_refusal", log.dataset, entry)
+
+
+def _was_sent(request, dataset, kind):
+    if kind == "veto":
+        return any(item.kind != "approve" and item.dataset != dataset for item in request.decisions)
+    return request.get_first_invocation(dataset, kind) < math.inf
 
 
 def check_logged_decisions(index):
@@ -195,7 +226,7 @@ def check_logged_decisions(index):
             if isinstance(entry, history.LoggedDecision):
                 kinds_by_request[entry.request_id].add(entry.kind)
                 request = index.requests.get(entry.request_id)
-                if request and request.get_first_invocation(log.dataset, entry.kind) == math.inf:
+                if request and not _was_sent(request, log.dataset, entry.kind):
                     yield Violation("logged_decisions_were_sent", log.dataset, entry)
         for request_id, request in index.requests.items():
             if log.dataset not in request.submission.datasets:

@@ -5,6 +5,8 @@ import collections
 import functools
 import itertools
 import math
+import operator
+import re
 from typing import NamedTuple
 
 from riverbend.system.configuration import HUB_GROUP
@@ -12,6 +14,23 @@ from tests.faults import history
 
 FINAL_RUN_STATES = ("complete", "incomplete", "failed")
 _HUB_RECOVERY_SECONDS = 5.0
+# After these, a replica is not active until it has caught up, so its group may start an epoch.
+_DISK_LOSSES = (
+    "cut_power",
+    "restore",
+    "erase_disk",
+    "damage",
+    "delete_witness",
+    "set_disk_faults ",
+)
+# The multiples of a debit's charge that are spent, held and reserved in each of its states.
+_MULTIPLES = {
+    None: (0, 0, 0),
+    "held": (1, 1, 0),
+    "settled": (1, 0, 0),
+    "reserved": (0, 0, 1),
+    "refunded": (0, 0, 0),
+}
 
 
 class Violation(NamedTuple):
@@ -88,6 +107,11 @@ class RequestLog(OperationLog):
         for item in sorted(self.decisions, key=lambda item: item.invoked_at):
             self._first_invocations.setdefault((item.dataset, item.kind), item.invoked_at)
 
+    def get_span(self):
+        """Return the times between which hospitals can have recorded decisions."""
+        times = (item.completed_at if item.view else math.inf for item in self.decisions)
+        return self.submitted_at, max(times, default=math.inf)
+
     def get_first_invocation(self, dataset, *kinds):
         """Return the earliest time at which a decision of one of kinds can have taken effect."""
         return min(self._first_invocations.get((dataset, kind), math.inf) for kind in kinds)
@@ -107,101 +131,87 @@ class RunLog(OperationLog):
         )
         self.results = sorted(results, key=lambda item: item.completed_at)
         self.result = self.results[0].view.result if results else None
+        self.ended_at = self.results[0].completed_at if results else math.inf
+
+    def get_span(self):
+        return self.submitted_at, self.ended_at
+
+
+class Transition(NamedTuple):
+    """A change of a debit's state. previous_state is None for a new debit."""
+
+    hold: history.Hold
+    previous_state: str | None
+    state: str
+
+    def get_multiples(self):
+        """Return the multiples of the charge that are added to spent, held and reserved."""
+        return tuple(map(operator.sub, _MULTIPLES[self.state], _MULTIPLES[self.previous_state]))
+
+    def get_used_multiple(self):
+        """Return 1 if the charge starts to use the budget, -1 if it stops, and otherwise 0."""
+        spent, _, reserved = self.get_multiples()
+        return spent + reserved
 
 
 class LedgerLog:
-    """A final ledger, with each run's last hold and its (state, position) of settlement."""
+    """A final ledger. steps has each entry with the transitions that it makes."""
 
     def __init__(self, ledger):
         self.ledger, self.dataset, self.owner = ledger, ledger.dataset, get_owner(ledger.dataset)
-        self.holds = {
-            entry.run_id: entry for entry in ledger.entries if isinstance(entry, history.Hold)
-        }
         self.debits = {debit.run_id: debit for debit in ledger.debits}
-        self.settlements, self.unsent_ids = {}, set()
-        for entry in ledger.entries:
-            if isinstance(entry, history.Settlement):
-                self.settlements |= dict.fromkeys(entry.settled, ("settled", entry.position))
-                self.settlements |= dict.fromkeys(entry.voided, ("voided", entry.position))
-                self.settlements |= dict.fromkeys(entry.unsent, ("voided", entry.position))
-                self.unsent_ids.update(entry.unsent)
+        self.losses = [entry for entry in ledger.entries if isinstance(entry, history.Loss)]
+        # By run id. states has each state that the debit has had, in order.
+        self.holds, self.states = {}, {}
+        self.steps = [(entry, list(self._apply_entry(entry))) for entry in ledger.entries]
+
+    def _apply_entry(self, entry):
+        if isinstance(entry, history.Hold):
+            self.holds[entry.run_id], self.states[entry.run_id] = entry, ["held"]
+            yield Transition(entry, None, "held")
+        for state in ("settled", "reserved", "refunded"):
+            for run_id in filter(self.holds.get, getattr(entry, state, ())):
+                yield Transition(self.holds[run_id], self.states[run_id][-1], state)
+                self.states[run_id].append(state)
 
     def get_state(self, run_id):
         """Return "held", "settled", "voided", or None if the run has no debit."""
-        return self.settlements.get(run_id, ("held",))[0] if run_id in self.holds else None
+        state = self.states.get(run_id, [None])[-1]
+        return "voided" if state in ("reserved", "refunded") else state
 
     def replay_caps(self):
         """Yield (entry, scope, cap, spent) for the capped scopes that a hold or policy affects.
 
         scope is ("request", id) or ("researcher", name). spent includes the reserve.
         """
-        caps, spent, open_holds = {}, collections.Counter(), {}
-
-        def list_scopes(hold):
-            return [("request", hold.request_id), ("researcher", hold.researcher)]
-
-        for entry in self.ledger.entries:
+        caps, spent = {}, collections.Counter()
+        for entry, transitions in self.steps:
+            for item in transitions:
+                scopes = [("request", item.hold.request_id), ("researcher", item.hold.researcher)]
+                spent.update(dict.fromkeys(scopes, item.get_used_multiple() * item.hold.charge))
             if isinstance(entry, history.PolicyChange):
                 caps = {"request": entry.request_cap, "researcher": entry.researcher_cap}
                 scopes = list(spent)
-            elif isinstance(entry, history.Hold):
-                open_holds[entry.run_id], scopes = entry, list_scopes(entry)
-                spent.update(dict.fromkeys(scopes, entry.charge))
-            else:
-                is_supersession = isinstance(entry, history.Supersession)
-                refunded_ids = [*getattr(entry, "voided", ()), *getattr(entry, "unsent", ())]
-                for run_id in [entry.run_id] if is_supersession else refunded_ids:
-                    is_unsent, hold = run_id in getattr(entry, "unsent", ()), open_holds.get(run_id)
-                    if hold and (is_unsent or not hold.is_escrow):
-                        del open_holds[run_id]
-                        spent.subtract(dict.fromkeys(list_scopes(hold), hold.charge))
+            elif not isinstance(entry, history.Hold):
                 continue
             for scope in scopes:
                 if caps.get(scope[0]) is not None:
                     yield entry, scope, caps[scope[0]], spent[scope]
 
-    def replay_remaining(self, year):
-        """Yield each entry, and what the budget has left beside its debits and its reserve."""
-        reserved, escrow_charges = 0, {}
-        for entry, budget, _ in self.replay_budget(year):
-            if isinstance(entry, history.Hold):
-                escrow_charges[entry.run_id] = entry.charge * (
-                    entry.is_escrow and entry.year == year
-                )
-            elif isinstance(entry, history.Supersession):
-                reserved += escrow_charges.get(entry.run_id, 0)
-            elif isinstance(entry, history.Settlement):
-                reserved += sum(escrow_charges.get(run_id, 0) for run_id in entry.voided)
-                reserved -= sum(escrow_charges.get(run_id, 0) for run_id in entry.unsent)
-            yield entry, budget.limit - budget.spent - reserved
-
     def replay_budget(self, year):
-        """Yield (entry, budget, escrow allowance left) after each entry."""
-        limit = spent = held = allowance = escrow_used = 0
-        open_holds = {}
-        for entry in self.ledger.entries:
+        """Yield each entry, the budget after it, and what that has left beside its reserve."""
+        limit = spent = held = reserved = 0
+        for entry, transitions in self.steps:
             if isinstance(entry, history.PolicyChange) and entry.year <= year:
-                limit, allowance = entry.limit, entry.escrow_allowance
-            elif isinstance(entry, history.Hold) and entry.year == year:
-                open_holds[entry.run_id] = entry
-                spent, held = spent + entry.charge, held + entry.charge
-                escrow_used += entry.charge * entry.is_escrow
-            elif isinstance(entry, history.Settlement):
-                for run_id in entry.settled:
-                    if hold := open_holds.pop(run_id, None):
-                        held -= hold.charge
-                        escrow_used -= hold.charge * hold.is_escrow
-                for run_id in entry.voided:
-                    if hold := open_holds.pop(run_id, None):
-                        spent, held = spent - hold.charge, held - hold.charge
-                for hold in filter(None, map(self.holds.get, entry.unsent)):
-                    if hold.year == year:
-                        escrow_used -= hold.charge * hold.is_escrow
-                        spent -= hold.charge * (not hold.is_escrow)
-            elif isinstance(entry, history.Supersession) and entry.run_id in open_holds:
-                hold = open_holds.pop(entry.run_id)
-                spent, held = spent - hold.charge, held - hold.charge
-            yield entry, history.BudgetView(year, limit, spent, held), allowance - escrow_used
+                limit = entry.limit
+            elif isinstance(entry, history.BudgetConfirmation):
+                reserved = max(reserved, limit - spent - entry.remaining)
+            for item in transitions:
+                amounts = [
+                    n * item.hold.charge * (item.hold.year == year) for n in item.get_multiples()
+                ]
+                spent, held, reserved = map(operator.add, (spent, held, reserved), amounts)
+            yield entry, history.BudgetView(year, limit, spent, held), limit - spent - reserved
 
 
 def _group_events(events, event_type, get_key):
@@ -235,11 +245,18 @@ class HistoryIndex:
             for event in events
             if isinstance(event, history.ExactCounts)
         }
-        self.restored_at = {
-            event.targets[0]: event.injected_at
-            for event in events
-            if isinstance(event, history.Fault) and event.action == "restore_group"
-        }
+        faults = sorted(self.list_events(history.Fault), key=lambda item: item.injected_at)
+        self._has_faults = bool(faults)
+        # By group.
+        self.restores = collections.defaultdict(list)
+        self._disk_loss_times = collections.defaultdict(list)
+        for fault in faults:
+            if fault.action == "restore_group":
+                self.restores[fault.targets[0]].append(fault)
+            if fault.action.startswith(_DISK_LOSSES) and not fault.action.endswith("_seconds"):
+                for group in {re.sub(r"-\d$", "", name) for name in fault.targets}:
+                    self._disk_loss_times[group].append(fault.injected_at)
+        self.other_closures = _group_events(events, history.OtherClosure, lambda item: item.run_id)
         self.verdicts = _group_events(
             events, history.HubVerdict, lambda item: (item.owner, item.run_id)
         )
@@ -268,11 +285,43 @@ class HistoryIndex:
     def list_events(self, event_type):
         return [event for event in self.events if isinstance(event, event_type)]
 
+    def count_epochs(self, group, time):
+        """Return a number that differs for two times between which group may have had an epoch."""
+        return bisect.bisect(self._disk_loss_times[group], time)
+
+    def may_have_epoch(self, group, start_time, end_time):
+        """A history without faults may have had some that came from elsewhere."""
+        return not self._has_faults or (
+            self.count_epochs(group, start_time) < self.count_epochs(group, end_time)
+        )
+
+    def count_restores(self, group, time):
+        return sum(fault.injected_at < time for fault in self.restores[group])
+
+    def find_loss(self, group, start_time, end_time):
+        """Return when a restore of group can first have lost a write within a span, or infinity."""
+        times = (
+            fault.injected_at
+            for fault in self.restores[group]
+            if start_time < fault.injected_at and (fault.backup_at or -math.inf) < end_time
+        )
+        return min(times, default=math.inf)
+
+    def find_run_loss(self, run):
+        return self.find_loss(HUB_GROUP, *run.get_span())
+
+    def has_double_loss(self, owner, start_time=-math.inf, end_time=math.inf):
+        """Tell whether both copies can have lost a record of a span, and owner's ledger says so."""
+        lost_at = max(self.find_loss(group, start_time, end_time) for group in (HUB_GROUP, owner))
+        logs = (log for log in self.ledgers.values() if log.owner == owner)
+        return lost_at < math.inf and any(
+            lost_at < loss.recorded_at for log in logs for loss in log.losses
+        )
+
     def _is_lost_answer(self, event):
-        """An answer that the hub had not committed when all of its owner's disks were rolled back
-        is stored nowhere, so no later state can account for it."""
-        if not isinstance(event, history.OwnerAnswer):
-            return False
-        restored_at = self.restored_at.get(event.owner, -math.inf)
-        verdicts = self.verdicts.get((event.owner, event.run_id), [])
-        return event.sent_at < restored_at and all(item.sent_at > restored_at for item in verdicts)
+        """Unlike an envelope, a query can precede its debit's receipt, and so outlive the debit."""
+        return (
+            isinstance(event, history.OwnerAnswer)
+            and not (event.commitment or event.decline_reason)
+            and self.find_loss(event.owner, event.sent_at, event.sent_at) < math.inf
+        )

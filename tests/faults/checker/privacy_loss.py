@@ -28,22 +28,13 @@ def compute_max_rho(epsilon):
 def _replay_zcdp_holds(log, year):
     """Yield each new zcdp hold, with the budget and the rho that remained beside the reserve."""
     limit = basic_epsilon = charge = rho = 0
-    counted_holds = {}
-    for entry in log.ledger.entries:
-        changes = []
+    for entry, transitions in log.steps:
         if isinstance(entry, history.PolicyChange) and entry.year <= year:
             limit = entry.limit
-        elif isinstance(entry, history.Hold) and entry.year == year:
-            if entry.rho and not entry.is_recovered:
-                yield entry, limit - charge, compute_max_rho(limit - basic_epsilon) - rho
-            counted_holds[entry.run_id], changes = entry, [(entry, 1)]
-        elif isinstance(entry, history.Settlement | history.Supersession):
-            unsent_ids = getattr(entry, "unsent", [])
-            voided_ids = entry.voided if isinstance(entry, history.Settlement) else [entry.run_id]
-            for hold in filter(None, map(counted_holds.get, voided_ids + unsent_ids)):
-                if hold.run_id in unsent_ids or not hold.is_escrow:
-                    changes.append((counted_holds.pop(hold.run_id), -1))
-        for hold, sign in changes:
+        for item in (item for item in transitions if item.hold.year == year):
+            hold, sign = item.hold, item.get_used_multiple()
+            if entry is hold and hold.rho and not hold.is_recovered:
+                yield hold, limit - charge, compute_max_rho(limit - basic_epsilon) - rho
             basic_epsilon += sign * hold.epsilon * (not hold.rho)
             charge, rho = charge + sign * hold.charge, rho + sign * hold.rho
 
@@ -62,7 +53,6 @@ def check_zcdp_holds(index):
 
 
 def check_years(index):
-    """No test moves the hub's clock and most of a hospital's, which is a listed exception."""
     for log in index.ledgers.values():
         for hold in log.holds.values():
             if hold.year > (log.ledger.true_year or math.inf):

@@ -1,25 +1,19 @@
 """Rules that tie what owners sent and what clients received to the debits."""
 
+import bisect
 import collections
 import itertools
 import math
 
+from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.index import Violation, get_owner
-
-
-def _get_first_verdict_time(index, owner, run_id, outcome):
-    verdicts = index.verdicts.get((owner, run_id), [])
-    return min((item.sent_at for item in verdicts if item.outcome == outcome), default=math.inf)
 
 
 def check_debits(index):
     for log in index.ledgers.values():
         counts = collections.Counter(
             entry.run_id for entry in log.ledger.entries if isinstance(entry, history.Hold)
-        )
-        counts.subtract(
-            entry.run_id for entry in log.ledger.entries if isinstance(entry, history.Supersession)
         )
         for run_id, count in counts.items():
             if count > 1:
@@ -38,37 +32,10 @@ def check_debits(index):
                 yield Violation("debits_match_admitted_runs", log.dataset, hold)
             elif run.is_refused or not run.observations:
                 yield Violation("refused_runs_spend_nothing", log.dataset, (hold, run.submissions))
-            if hold.cost != hold.epsilon and not hold.rho:
+            if hold.charge != hold.epsilon and not hold.rho:
                 yield Violation("debits_cost_their_epsilon", log.dataset, hold)
             if log.get_state(hold.run_id) == "held":
                 yield Violation("holds_are_resolved", log.dataset, hold)
-
-
-def check_supersessions(index):
-    """After a restore, a recovered debit with another value or charge may replace a held one."""
-    for log in index.ledgers.values():
-        entries = [
-            item for item in log.ledger.entries if not isinstance(item, history.PolicyChange)
-        ]
-        open_holds = {}
-        for entry, successor in itertools.zip_longest(entries, entries[1:]):
-            if isinstance(entry, history.Hold):
-                open_holds[entry.run_id] = entry
-            elif isinstance(entry, history.Settlement):
-                for run_id in entry.settled + entry.voided:
-                    open_holds.pop(run_id, None)
-            elif isinstance(entry, history.Supersession):
-                hold = open_holds.pop(entry.run_id, None)
-                if not (
-                    hold
-                    and log.owner in index.restored_at
-                    and isinstance(successor, history.Hold)
-                    and successor.is_recovered
-                    and successor.run_id == hold.run_id
-                    and (successor.commitment, successor.cost, successor.year)
-                    != (hold.commitment, hold.cost, hold.year)
-                ):
-                    yield Violation("superseded_debits_are_replaced", log.dataset, (hold, entry))
 
 
 def check_charges(index):
@@ -79,14 +46,16 @@ def check_charges(index):
                 yield Violation("ledgers_are_recorded", dataset, run.id)
             elif run.result and log.owner in run.result.partials:
                 yield from _check_contribution(run, log)
-            elif run.result and log.get_state(run.id) == "settled" and not _is_value_lost(run, log):
+            elif (
+                run.result
+                and log.get_state(run.id) == "settled"
+                and not _is_in_other_closure(index, run, log.owner)
+            ):
                 yield Violation("excluded_owners_are_not_charged", run.id, (dataset, run.result))
 
 
-def _is_value_lost(run, log):
-    """An accepted strict debit stays charged when a restore of every disk has erased its value."""
-    hold = log.holds[run.id]
-    return run.result.excluded.get(log.owner) == "lost" and hold.is_recovered and not hold.is_escrow
+def _is_in_other_closure(index, run, owner):
+    return any(owner in item.result.partials for item in index.other_closures.get(run.id, ()))
 
 
 def _check_contribution(run, log):
@@ -100,37 +69,80 @@ def _check_contribution(run, log):
 
 
 def check_owner_answers(index):
-    commitments = {}
-    # Unlike index.answers, this includes the answers that a restore has erased.
-    for answer in index.list_events(history.OwnerAnswer):
-        key, commitment = (answer.owner, answer.run_id), answer.commitment
-        if commitment and commitments.setdefault(key, commitment) != commitment:
-            yield Violation("one_envelope_per_run", answer.run_id, answer)
     logs = {get_owner(dataset): log for dataset, log in index.ledgers.items()}
     for (owner, run_id), answers in index.answers.items():
-        envelopes = {(item.commitment, item.envelope_digest) for item in answers if item.commitment}
+        envelopes = [item for item in answers if item.commitment]
         # A restored hospital seals the same value again.
-        restored_at = index.restored_at.get(owner, -math.inf)
-        period_count = len({item.sent_at > restored_at for item in answers if item.commitment})
-        if len(envelopes) > period_count:
-            yield Violation("one_envelope_per_run", run_id, answers)
+        period_count = len({index.count_restores(owner, item.sent_at) for item in envelopes})
+        if (
+            len({item.commitment for item in envelopes}) > 1
+            or len({item.envelope_digest for item in envelopes}) > period_count
+        ):
+            yield Violation("one_envelope_per_run", run_id, envelopes)
         if run_id not in index.runs or owner not in logs:
             continue
-        if envelopes and run_id in logs[owner].unsent_ids:
+        if envelopes and "refunded" in logs[owner].states.get(run_id, ()):
             yield Violation("refunded_envelopes_never_left", run_id, answers)
         hold = logs[owner].holds.get(run_id)
-        accepted_at = _get_first_verdict_time(index, owner, run_id, "accepted")
         for answer in answers:
-            if answer.decline_reason and not answer.commitment:
-                continue
-            if not hold or answer.commitment not in ("", hold.commitment):
+            is_claim = answer.commitment or not answer.decline_reason
+            if is_claim and (not hold or answer.commitment not in ("", hold.commitment)):
                 yield Violation("claims_have_a_saved_debit", run_id, (answer, hold))
-            elif (
-                answer.commitment
-                and not hold.is_escrow
-                and (answer.sent_at < accepted_at or logs[owner].get_state(run_id) != "settled")
-            ):
-                yield Violation("strict_envelopes_follow_acceptance", run_id, (answer, hold))
+
+
+def _find_widest_windows(log):
+    """Return, by run id, the widest escrow window from a debit until its last transition."""
+    windows, first_indexes, widest = [0], {}, {}
+    for entry, transitions in log.steps:
+        if isinstance(entry, history.PolicyChange):
+            windows.append(entry.escrow_window)
+        for run_id in (item.hold.run_id for item in transitions):
+            widest[run_id] = max(windows[first_indexes.setdefault(run_id, len(windows) - 1) :])
+    return widest
+
+
+def _list_sender_changes(index, owner):
+    """Return the times at which another process can have become the leader of owner."""
+    answers = (item for item in index.list_events(history.OwnerAnswer) if item.owner == owner)
+    pairs = itertools.pairwise(sorted(answers, key=lambda item: item.sent_at))
+    times = [second.sent_at for first, second in pairs if first.node != second.node]
+    starts = (item for item in index.list_events(history.Fault) if item.action == "start")
+    return sorted(
+        times + [item.injected_at for item in starts if item.targets[0].startswith(owner)]
+    )
+
+
+def _list_flights(index, log):
+    """Yield each hold with the times of its envelope's first transmission and of its verdict.
+
+    A new leader cannot tell which earlier envelopes have left, so none of those counts.
+    """
+    changes = _list_sender_changes(index, log.owner)
+    for run_id in log.holds.keys() & index.runs.keys():
+        answers = index.answers.get((log.owner, run_id), ())
+        sent_at = min((item.sent_at for item in answers if item.commitment), default=math.inf)
+        verdicts = index.verdicts.get((log.owner, run_id), ())
+        answered_at = min((item.sent_at for item in verdicts), default=math.inf)
+        submitted_at = index.runs[run_id].submitted_at
+        is_same_sender = bisect.bisect(changes, submitted_at) == bisect.bisect(changes, sent_at)
+        if sent_at < answered_at and is_same_sender:
+            later_changes = changes[bisect.bisect(changes, sent_at) :]
+            yield log.holds[run_id], sent_at, min([answered_at, *later_changes[:1]])
+
+
+def check_escrow_windows(index):
+    for log in index.ledgers.values():
+        windows, changes = _find_widest_windows(log), []
+        for hold, sent_at, answered_at in _list_flights(index, log):
+            changes += [(sent_at, hold.charge, hold.run_id), (answered_at, -hold.charge, "")]
+        total = 0
+        for time, charge, run_id in sorted(changes):
+            # A larger envelope goes alone.
+            if charge > 0 < total and total + charge > windows[run_id]:
+                yield Violation(
+                    "envelopes_stay_within_the_window", log.dataset, (run_id, time, total)
+                )
+            total += charge
 
 
 def check_tapped_releases(index):
@@ -138,7 +150,7 @@ def check_tapped_releases(index):
     tapped_owners = {owner for owner, _ in index.answers}
     for run in index.runs.values():
         for owner in tapped_owners.intersection(run.result.commitments) if run.result else ():
-            if owner not in index.restored_at and not any(
+            if not any(
                 answer.commitment == run.result.commitments[owner]
                 and answer.sent_at < run.results[0].completed_at
                 for answer in index.answers.get((owner, run.id), [])
@@ -149,20 +161,21 @@ def check_tapped_releases(index):
 def check_hub_verdicts(index):
     for (owner, run_id), verdicts in index.verdicts.items():
         run = index.runs.get(run_id)
-        if run and run.result and run.result.excluded.get(owner) == "removed":
-            # A removal refuses the delivery of an accepted strict claim.
-            refused_at = _get_first_verdict_time(index, owner, run_id, "refused")
-            verdicts = [item for item in verdicts if item.sent_at >= refused_at] or verdicts
-        if len({verdict.outcome for verdict in verdicts}) > 1:
+        lost_at = index.find_run_loss(run) if run else math.inf
+        outcomes = {item.outcome for item in verdicts if item.sent_at < lost_at}
+        # A run that is resumed asks the owners again that it had excluded, and keeps the others.
+        if not run or index.may_have_epoch(HUB_GROUP, *run.get_span()):
+            is_resumed = not (run and run.result) or run.result.is_resumed or lost_at < run.ended_at
+            outcomes -= {"interrupted", "refused"} if is_resumed else {"interrupted"}
+        if len(outcomes) > 1 or "interrupted" in outcomes:
             yield Violation("hub_verdicts_are_final", run_id, verdicts)
-        answers = index.answers.get((owner, run_id), [])
-        if run and run.result and not any(answer.decline_reason for answer in answers):
-            is_accepted = verdicts[0].outcome == "accepted"
+        elif outcomes and run and run.ended_at < lost_at:
+            is_accepted = "accepted" in outcomes
             if is_accepted != (owner in run.result.contributors):
-                yield Violation("results_match_hub_verdicts", run_id, (verdicts[0], run.result))
+                yield Violation("results_match_hub_verdicts", run_id, (verdicts, run.result))
     tapped_owners = {owner for owner, _ in index.answers}
     for log in index.ledgers.values():
         for run_id in log.holds.keys() & index.runs.keys() if log.owner in tapped_owners else ():
-            refused_at = _get_first_verdict_time(index, log.owner, run_id, "refused")
-            if log.get_state(run_id) == "voided" and refused_at == math.inf:
+            outcomes = {item.outcome for item in index.verdicts.get((log.owner, run_id), ())}
+            if log.states[run_id][1:2] == ["reserved"] and outcomes <= {"accepted"}:
                 yield Violation("voids_follow_a_refusal", run_id, log.holds[run_id])

@@ -7,9 +7,9 @@ from tests.faults.checker import (
     budgets,
     bursts,
     governance,
-    hub_restores,
     privacy_loss,
     releases,
+    restores,
     runs,
 )
 from tests.faults.checker.index import HistoryIndex
@@ -31,12 +31,13 @@ _CHECKS = (
     runs.check_noise,
     runs.check_listings,
     releases.check_debits,
-    releases.check_supersessions,
+    releases.check_escrow_windows,
     releases.check_charges,
     releases.check_owner_answers,
     releases.check_tapped_releases,
     releases.check_hub_verdicts,
     budgets.check_ledger_integrity,
+    budgets.check_transitions,
     budgets.check_limits,
     budgets.check_policies,
     budgets.check_audit_views,
@@ -44,6 +45,7 @@ _CHECKS = (
     budgets.check_budget_reads,
     privacy_loss.check_zcdp_holds,
     privacy_loss.check_years,
+    restores.check_losses,
 )
 _EXAMPLES_PER_RULE = 3
 _MAX_EXAMPLE_LENGTH = 2000
@@ -57,17 +59,17 @@ class Report:
     """The violations in events.
 
     deadline_slack_seconds also holds each run to its deadline, which is promised only while the
-    hub is available and under escrow release.
+    hub is available.
     """
 
     @history.suspend_garbage_collection()
     def __init__(self, events, deadline_slack_seconds=None):
-        self.index = HistoryIndex(hub_restores.drop_unanswered_results(events))
+        self.index = HistoryIndex(events)
         self.violations = [
             violation
             for check in _CHECKS
             for violation in check(self.index)
-            if not hub_restores.is_excused(self.index, violation)
+            if not restores.is_excused(self.index, violation)
         ]
         if deadline_slack_seconds is not None:
             self.violations += runs.check_deadlines(self.index, deadline_slack_seconds)
@@ -95,13 +97,19 @@ class Report:
         for run in self.index.runs.values():
             if run.result:
                 counts[f"Run {run.results[0].view.state}"] += 1
+                counts["Run resumed"] += run.result.is_resumed
+                counts["Run with another closure"] += run.id in self.index.other_closures
                 counts.update(f"Exclusion {reason}" for reason in run.result.excluded.values())
         for log in self.index.ledgers.values():
+            counts["Double loss"] += len(log.losses)
             for run_id, hold in log.holds.items():
                 counts[f"Debit {log.get_state(run_id)}"] += 1
-                counts["Debit strict"] += not hold.is_escrow
+                counts["Debit voided and refunded"] += "refunded" in log.states[run_id]
                 counts["Debit zcdp"] += bool(hold.rho)
-                counts["Debit recovered"] += hold.is_recovered
+                debit = log.debits.get(run_id)
+                counts["Debit recovered"] += bool(
+                    debit and debit.state == "settled" and not debit.partial
+                )
         for answers in self.index.answers.values():
             claims = [answer.commitment for answer in answers if not answer.decline_reason]
             counts["Claim sent"] += len(claims)

@@ -4,11 +4,12 @@ import collections
 import functools
 import math
 
+from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.index import FINAL_RUN_STATES, Violation, find_regression, get_owner
 
-_STATE_RANKS = {"pending": 0, "running": 0, "delivering": 1}
-_PROGRESS_STATES = ("pending", "accepted", "delivered")
+_OPEN_STATES = ("pending", "running", "interrupted")
+_PROGRESS_STATES = ("pending", "delivered")
 _EXPECTED_ERRORS = ("", "ConflictError", "OverloadedError", *history.INDEFINITE_ERRORS)
 # Laplace noise exceeds this many times its scale with probability 1e-13.
 _NOISE_BOUND_IN_SCALES = 30
@@ -22,22 +23,47 @@ _CLOCK_RATE_TOLERANCE = 0.01
 
 
 def _is_state_at_most(first, second):
-    return first == second or _STATE_RANKS.get(first, 2) < _STATE_RANKS.get(second, 2)
+    return first == second or first in _OPEN_STATES
 
 
-def _is_at_most(first, second):
-    return _is_state_at_most(first.state, second.state) and all(
-        answer in ("pending", second.owners.get(owner))
-        or (answer == "accepted" and second.owners.get(owner) in ("delivered", "lost", "removed"))
-        for owner, answer in first.owners.items()
+def _keeps_final_state(first, second):
+    return first.state in _OPEN_STATES or (first.state, first.owners) == (
+        second.state,
+        second.owners,
     )
+
+
+def _keeps_deliveries(first, second):
+    owners = (owner for owner, answer in first.owners.items() if answer == "delivered")
+    return all(second.owners.get(owner) == "delivered" for owner in owners)
+
+
+def _keeps_answers(first, second):
+    return (first.state == "interrupted" or second.state != "interrupted") and all(
+        answer in ("pending", second.owners.get(owner)) for owner, answer in first.owners.items()
+    )
+
+
+def _list_ordered_reads(index, run):
+    """Yield groups of the reads of run, each with the order that holds among them."""
+    yield run.observations, _keeps_final_state
+    lost_at = index.find_run_loss(run)
+    yield [item for item in run.observations if item.completed_at < lost_at], _keeps_deliveries
+    # An epoch asks again every owner that has not delivered.
+    reads_by_epoch = collections.defaultdict(list)
+    for item in run.observations:
+        epoch = index.count_epochs(HUB_GROUP, item.invoked_at)
+        if epoch == index.count_epochs(HUB_GROUP, item.completed_at):
+            reads_by_epoch[epoch].append(item)
+    for reads in reads_by_epoch.values():
+        yield reads, _keeps_answers
 
 
 def check_errors(index):
     for operation in index.events:
         if not isinstance(operation, history.Operation) or operation.error in _EXPECTED_ERRORS:
             continue
-        is_unknown_run = isinstance(operation, history.RunRead) and (
+        is_unknown_run = isinstance(operation, history.RunRead | history.RunResumption) and (
             operation.invoked_at < index.runs[operation.run_id].first_seen_at
         )
         if operation.error != "NotFoundError":
@@ -48,8 +74,28 @@ def check_errors(index):
 
 def check_run_reads(index):
     for run in index.runs.values():
-        if regression := find_regression(run.observations, _is_at_most):
-            yield Violation("run_reads_are_monotonic", run.id, regression)
+        for reads, is_at_most in _list_ordered_reads(index, run):
+            if regression := find_regression(reads, is_at_most):
+                yield Violation("run_reads_are_monotonic", run.id, regression)
+        for operation in run.operations:
+            view = operation.view
+            is_refused = operation.error == "ConflictError" and operation not in run.submissions
+            if (
+                (is_refused and "interrupted" in operation.message)
+                or (view and view.state == "interrupted")
+                or (view and view.result and view.result.is_resumed)
+            ):
+                if not index.may_have_epoch(HUB_GROUP, run.submitted_at, operation.completed_at):
+                    yield Violation("interruptions_follow_an_epoch", run.id, operation)
+                is_refused = is_refused and run.ended_at < operation.invoked_at
+            if is_refused:
+                yield Violation("results_stay_readable", run.id, operation)
+        for other in index.other_closures.get(run.id, ()):
+            shared_owners = other.result.partials.keys() & run.result.partials.keys()
+            if index.find_run_loss(run) == math.inf or any(
+                other.result.partials[name] != run.result.partials[name] for name in shared_owners
+            ):
+                yield Violation("second_closures_follow_a_loss", run.id, (run.result, other))
         if run.observations and not run.results:
             yield Violation("admitted_runs_end", run.id, run.operations[-1])
         for operation in run.results:
@@ -87,7 +133,7 @@ def check_exclusions(index):
         return min(
             remaining
             for year in years
-            for entry, remaining in log.replay_remaining(year)
+            for entry, _, remaining in log.replay_budget(year)
             if entry.position >= changes[0].position
         )
 
@@ -123,8 +169,23 @@ def check_exclusions(index):
                 and fault.injected_at < seen_at
                 for fault in index.list_events(history.Fault)
             )
-        if reason in ("restored", "lost"):
-            return run.submitted_at < index.restored_at.get(get_owner(dataset), -math.inf) < seen_at
+        if reason == "restored":
+            return index.find_loss(get_owner(dataset), run.submitted_at, seen_at) < seen_at
+        log = index.ledgers.get(dataset)
+        if reason in ("budget_unconfirmed", "needs_approval") and log:
+            groups = (HUB_GROUP, log.owner)
+            return log.losses and all(index.count_epochs(group, seen_at) for group in groups)
+        if reason == "already_answered" and log:
+            # The debit of an interrupted run was refunded before its resumption.
+            is_refunded = "refunded" in log.states.get(run.id, ())
+            return (
+                is_refunded or index.has_double_loss(log.owner, *run.get_span())
+            ) and index.may_have_epoch(HUB_GROUP, run.submitted_at, seen_at)
+        if reason == "max_runs" and log:
+            request = index.requests[run.submission.request_id]
+            debit_count = sum(item.id in log.holds for item in request.runs)
+            is_any_lost = any(index.find_run_loss(item) < seen_at for item in request.runs)
+            return debit_count >= request.submission.max_runs and is_any_lost
         if reason == "budget_exhausted" and dataset in index.ledgers:
             return get_minimum_remaining(dataset) < get_max_charge(dataset, run.submission.epsilon)
         if reason in ("request_cap", "researcher_cap") and dataset in index.ledgers:
@@ -231,7 +292,6 @@ def check_recovery(index):
 def check_deadlines(index, slack_seconds):
     """Hold each run to its deadline, counted from the acknowledgment of its submission."""
     for run in index.runs.values():
-        ended_at = run.results[0].completed_at if run.results else math.inf
-        overrun_seconds = ended_at - run.first_seen_at - run.submission.deadline_seconds
+        overrun_seconds = run.ended_at - run.first_seen_at - run.submission.deadline_seconds
         if run.observations and overrun_seconds > slack_seconds:
             yield Violation("runs_end_by_their_deadline", run.id, f"{overrun_seconds:.2f} s late")

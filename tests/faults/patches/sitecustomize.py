@@ -3,16 +3,47 @@
 import os
 import sys
 import time
-from pathlib import Path
 
 
-def inject_bug(name):
-    sys.path.append(str(Path(__file__).parents[3]))
-    from tests.simulation.mutations import mutate_function
-    from tests.simulation.release_mutations import RELEASE_BUGS
+def charge_late_owners():
+    from riverbend.owner.state.debits import TRANSITIONS
 
-    for mutation in RELEASE_BUGS[name][1:]:
-        mutate_function(*mutation).start()
+    TRANSITIONS["held", "not_accepted"] = "settled"
+    del TRANSITIONS["settled", "excluded"]
+
+
+def refund_sent_envelopes():
+    from riverbend.owner.state.debits import TRANSITIONS
+
+    TRANSITIONS["reserved", "excluded"] = "refunded"
+
+
+def ignore_escrow_window():
+    from riverbend.protocol.budgets import Policy
+
+    Policy.get_escrow_window = lambda policy: policy.budget
+
+
+def check_budget_at_proposal():
+    from unittest import mock
+
+    from riverbend.owner.state.release import ReleaseRule
+
+    hold_debit = ReleaseRule.hold_debit
+
+    def hold_unchecked(rule, *arguments):
+        with mock.patch.object(rule, "find_exceeded_limit", lambda run: None):
+            return hold_debit(rule, *arguments)
+
+    ReleaseRule.hold_debit = hold_unchecked
+
+
+BUGS = {
+    "charging a late owner": charge_late_owners,
+    "refunding a sent envelope": refund_sent_envelopes,
+    "ignoring the escrow window": ignore_escrow_window,
+    "checking the budget at proposal": check_budget_at_proposal,
+}
 
 
 def lower_storage_limits():
@@ -39,6 +70,6 @@ if "FAULTS_CLOCK_OFFSET_SECONDS" in os.environ:
     shift_clock(int(os.environ["FAULTS_CLOCK_OFFSET_SECONDS"]))
 if {"riverbend.owner", "riverbend.hub"}.intersection(sys.orig_argv):
     if "FAULTS_BUG" in os.environ:
-        inject_bug(os.environ["FAULTS_BUG"])
+        BUGS[os.environ["FAULTS_BUG"]]()
     if "FAULTS_SMALL_LOGS" in os.environ:
         lower_storage_limits()

@@ -1,0 +1,48 @@
+"""The hub loses every disk without a backup, and any group returns to any backup, under load."""
+
+import asyncio
+
+from riverbend.system.configuration import HUB_GROUP
+from tests.faults.restore_soak import (
+    Backup,
+    restore_group,
+    run_network_restore_soak,
+    run_restore_scenario,
+)
+from tests.faults.scenario import RUNS_PER_SECOND
+
+ABSENT = "hospital-03"
+# A hospital fetches a closure well within this time.
+CLOSURE_FETCH_SECONDS = 3
+
+
+async def test_the_hospitals_rebuild_an_erased_hub_and_an_absent_one_blocks_only_its_work(tmp_path):
+    async with run_restore_scenario(tmp_path, seed=0) as scenario:
+        workload, faults = scenario.workload, scenario.faults
+        hub_names, present_datasets = faults.list_nodes(HUB_GROUP), scenario.datasets[:2]
+        async with workload.generate_load(RUNS_PER_SECOND, has_races=True) as request_id:
+            for _ in range(2):
+                present_runs = await scenario.complete_runs(request_id, 20, present_datasets)
+                other_runs = await scenario.complete_runs(request_id, 20)
+                await asyncio.sleep(CLOSURE_FETCH_SECONDS)
+                await faults.kill(*hub_names)
+                faults.pause(*faults.list_nodes(ABSENT))
+                await restore_group(faults, Backup(HUB_GROUP))
+                # No researcher has returned these.
+                await workload.read_hub_results(present_runs)
+                await scenario.complete_runs(request_id, datasets=present_datasets)
+                new_request_id = await workload.integrate_request(present_datasets)
+                await scenario.complete_runs(new_request_id, datasets=present_datasets)
+                await faults.repair_all()
+                await workload.read_hub_results(other_runs)
+    assert not scenario.report.counts["Double loss"]
+
+
+async def test_restores_of_one_group_at_a_time_lose_no_record(tmp_path):
+    report = await run_network_restore_soak(tmp_path, 0, 40, RUNS_PER_SECOND, may_overlap=False)
+    assert report.counts["Debit recovered"] and not report.counts["Double loss"]
+
+
+async def test_overlapping_restores_free_no_budget_and_change_no_result(tmp_path):
+    report = await run_network_restore_soak(tmp_path, 0, 40, RUNS_PER_SECOND)
+    assert report.counts["Double loss"] and report.counts["Exclusion budget_unconfirmed"]
