@@ -9,7 +9,6 @@ import pytest
 
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.driver import ComputeDriver
-from riverbend.owner.state.commands import RaiseSlot
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import UnavailableError
 from tests.deploy.waiting import wait_until
@@ -97,19 +96,19 @@ def test_run_that_waits_for_a_deleted_snapshot_is_returned_to_its_caller():
         asyncio.run(replace_snapshot())
 
 
-def test_stored_slot_of_an_earlier_release_starts_again_and_keeps_its_overrun_count():
+def test_new_leader_continues_from_the_evidence_that_another_statistic_has_spent():
     state = OwnerHarness.create_empty().state
-    state.slots.raise_slot(YEAR, RaiseSlot(0, DATASET, CODE_DIGEST, 1000 * 10**6))
 
-    async def compute_partial():
-        replies = [tasks.PlanLimits(0.0001, 1), tasks.Computed([], b"", 0.1, 0.1)]
-        driver, call, commands = start_run("new", {"new"}, replies, state.slots)
+    async def overrun_padding():
+        """Return the evidence that a new leader stores after the first overrun of a statistic."""
+        replies = [tasks.PlanLimits(0.001, 1), tasks.Computed([], b"", 0.1, 0.1)]
+        _, call, commands = start_run("new", {"new"}, replies, state.slots)
         while not commands:
             assert not (await asyncio.wait([call], timeout=0.01))[0]
         call.cancel()
-        return commands[0], [slot.earlier_overrun_count for slot in driver._slots.values()]
+        [command] = [item for item in commands if not item.code_digest.startswith(CODE_DIGEST)]
+        state.slots.raise_slot(YEAR, command)
+        return command.microseconds / 1e12
 
-    command, earlier_counts = asyncio.run(compute_partial())
-    state.slots.raise_slot(YEAR, command)
-    assert earlier_counts == [1] and state.slots.get_slot(YEAR, DATASET, CODE_DIGEST) == (1000, 1)
-    assert state.slots.get_slot(YEAR, DATASET, command.code_digest)[0] < 1
+    first, second = (asyncio.run(overrun_padding()) for _ in range(2))
+    assert first == pytest.approx(1 / 36) and second == pytest.approx(2 / 36)

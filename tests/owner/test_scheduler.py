@@ -8,48 +8,50 @@ import pytest
 from riverbend.owner.compute.scheduler import DeadlineError
 from riverbend.owner.compute.tasks import ExecutionError
 from riverbend.system.errors import UnavailableError
-from tests.simulation.hospital_model import OVERHEAD_SECONDS, HospitalModel, create_slot
+from tests.simulation.hospital_model import OVERHEAD_SECONDS, HospitalModel, create_statistic
 
 
 def list_count_waits(hospital, run_count=100):
     """Submit ten cheap runs a second, and return their waits."""
-    slot, works = create_slot(seconds=0.004), []
+    statistic, works = create_statistic(seconds=0.004), []
     for index in range(run_count):
-        works.append(hospital.submit_run(slot, 0.001, f"researcher-{index % 7}"))
+        works.append(hospital.submit_run(statistic, 0.001, f"researcher-{index % 7}"))
         hospital.run_for(0.1)
     hospital.run_for(30)
     return list(map(hospital.get_wait, works))
 
 
 @pytest.mark.parametrize("scan_seconds", [0.023, 0.195, 2.0])
-def test_wait_is_the_slot_whatever_the_scan_takes(scan_seconds):
+def test_wait_is_the_padded_duration_whatever_the_scan_takes(scan_seconds):
     hospital = HospitalModel()
-    work = hospital.submit_run(create_slot(12.0), scan_seconds)
+    work = hospital.submit_run(create_statistic(12.0), scan_seconds)
     hospital.run_for(30)
     assert hospital.get_wait(work) == pytest.approx(0.25 + 1.02 * 12)
-    assert not hospital.stored_slots
+    assert not hospital.stored_estimates
 
 
 def test_run_that_cannot_meet_its_deadline_is_never_started():
     hospital = HospitalModel()
-    work = hospital.submit_run(create_slot(12.0), 0.023, timeout_seconds=2)
+    work = hospital.submit_run(create_statistic(12.0), 0.023, timeout_seconds=2)
     hospital.run_for(30)
     assert isinstance(hospital.releases[work][1], DeadlineError) and not hospital.attempts
 
 
-def test_no_scan_continues_after_the_deadline_and_an_interrupted_one_raises_its_slot():
-    hospital, slot = HospitalModel(), create_slot(1.0)
+def test_no_scan_continues_after_the_deadline_and_an_interrupted_one_raises_its_estimate():
+    hospital, statistic = HospitalModel(), create_statistic(1.0)
     for _ in range(12):
-        hospital.submit_run(slot, 100.0, timeout_seconds=2)
+        hospital.submit_run(statistic, 100.0, timeout_seconds=2)
     hospital.run_for(60)
     scans = [attempt for attempt in hospital.attempts if attempt.task.timeout_seconds]
     assert {scan.start_time + scan.task.timeout_seconds for scan in scans} == {2}
-    assert slot.seconds + slot.get_margin_seconds(1) > 2 and hospital.stored_slots
+    assert (
+        statistic.scan_seconds + statistic.get_margin_seconds(1) > 2 and hospital.stored_estimates
+    )
 
 
 def test_cancelled_queued_run_is_never_started():
     hospital = HospitalModel()
-    hospital.scheduler.cancel_work(hospital.submit_run(create_slot(), 0.001))
+    hospital.scheduler.cancel_work(hospital.submit_run(create_statistic(), 0.001))
     hospital.run_for(1)
     assert not hospital.attempts and not hospital.releases
 
@@ -58,60 +60,63 @@ def test_cancelled_queued_run_is_never_started():
 def test_long_jobs_leave_a_worker_for_short_ones(min_slot_seconds):
     hospital = HospitalModel()
     for index in range(12):
-        hospital.submit_run(create_slot(min_slot_seconds), 0.3, f"heavy-{index}")
+        hospital.submit_run(create_statistic(min_slot_seconds), 0.3, f"heavy-{index}")
     assert max(list_count_waits(hospital)) < 0.02
 
 
 def test_first_run_of_a_heavy_statistic_is_split_and_delays_others_by_one_job():
     hospital = HospitalModel(worker_count=4)
-    work = hospital.submit_run(create_slot(0.016), 40.0, "heavy")
+    work = hospital.submit_run(create_statistic(0.016), 40.0, "heavy")
     assert max(list_count_waits(hospital)) < 1
     assert hospital.get_wait(work) < 30
 
 
 def test_equal_runs_of_a_heavy_statistic_delay_others_by_one_job():
-    hospital, slot = HospitalModel(), create_slot(0.016, 10.0)
-    works = [hospital.submit_run(slot, 1.0, f"heavy-{index}", parameters=b"") for index in range(6)]
+    hospital, statistic = HospitalModel(), create_statistic(0.016, 10.0)
+    works = [
+        hospital.submit_run(statistic, 1.0, f"heavy-{index}", parameters=b"") for index in range(6)
+    ]
     assert max(list_count_waits(hospital)) < 0.25
     assert max(map(hospital.get_wait, works)) < 5
 
 
 def test_backlog_of_one_researcher_delays_others_by_one_job():
-    hospital, slot = HospitalModel(), create_slot(0.016, 0.064)
-    works = [hospital.submit_run(slot, 0.02, "busy") for _ in range(900)]
+    hospital, statistic = HospitalModel(), create_statistic(0.016, 0.064)
+    works = [hospital.submit_run(statistic, 0.02, "busy") for _ in range(900)]
     assert max(list_count_waits(hospital)) < 0.25
     assert 10 < max(map(hospital.get_wait, works)) < 30
 
 
 def test_queued_runs_of_one_statistic_share_scans_up_to_its_limit():
-    hospital, slot = HospitalModel(), create_slot(seconds=0.004)
-    slot.max_run_count = 10
-    works = [hospital.submit_run(slot, 0.0001, f"researcher-{index}") for index in range(90)]
+    hospital, statistic = HospitalModel(), create_statistic(seconds=0.004)
+    statistic.max_run_count = 10
+    works = [hospital.submit_run(statistic, 0.0001, f"researcher-{index}") for index in range(90)]
     hospital.run_for(1)
     assert max(len(attempt.task.runs) for attempt in hospital.attempts) == 10
     assert len(hospital.attempts) < 15 and max(map(hospital.get_wait, works)) < 0.2
 
 
 def test_runs_with_equal_parameters_take_the_time_of_one():
-    hospital, slot = HospitalModel(), create_slot(seconds=0.004)
-    works = [hospital.submit_run(slot, 0.0, parameters=b"equal") for _ in range(90)]
+    hospital, statistic = HospitalModel(), create_statistic(seconds=0.004)
+    works = [hospital.submit_run(statistic, 0.0, parameters=b"equal") for _ in range(90)]
     hospital.run_for(1)
-    assert max(map(hospital.get_wait, works)) == pytest.approx(0.004 + OVERHEAD_SECONDS)
+    # The second batch's margin is slightly wider, since the first has reserved evidence.
+    assert max(map(hospital.get_wait, works)) == pytest.approx(0.004 + OVERHEAD_SECONDS, rel=0.01)
 
 
 def test_no_two_overruns_have_the_same_noise_scale_although_their_batches_are_concurrent():
-    hospital, slot = HospitalModel(worker_count=8), create_slot(seconds=0.004)
+    hospital, statistic = HospitalModel(worker_count=8), create_statistic(seconds=0.004)
     for _ in range(20):
-        hospital.submit_run(slot, 0.05)
+        hospital.submit_run(statistic, 0.05)
         hospital.run_for(0.001)
     hospital.run_for(1)
-    scales = {attempt.job.batch.noise_scale for attempt in hospital.attempts}
-    assert len(scales) == slot.overrun_count == len(hospital.stored_slots) == 20
+    scales = {attempt.job.batch.padding.noise_scale for attempt in hospital.attempts}
+    assert len(scales) == statistic.overrun_count == len(hospital.stored_estimates) == 20
 
 
 def test_invalid_run_fails_alone():
-    hospital, slot = HospitalModel(), create_slot(seconds=0.004)
-    works = [hospital.submit_run(slot, 0.001, is_invalid=index == 4) for index in range(30)]
+    hospital, statistic = HospitalModel(), create_statistic(seconds=0.004)
+    works = [hospital.submit_run(statistic, 0.001, is_invalid=index == 4) for index in range(30)]
     hospital.run_for(1)
     assert isinstance(hospital.releases[works.pop(4)][1], ExecutionError)
     assert max(map(hospital.get_wait, works)) < 1
@@ -126,32 +131,33 @@ def test_job_of_a_stuck_worker_is_hedged(stuck_count):
 
 @pytest.mark.parametrize(("stuck_count", "max_seconds"), [(1, 0.2), (2, 0.35)])
 def test_stuck_workers_do_not_block_the_other_jobs_of_their_statistic(stuck_count, max_seconds):
-    hospital, slot = HospitalModel(), create_slot(seconds=0.004)
-    slot.max_run_count = 2
+    hospital, statistic = HospitalModel(), create_statistic(seconds=0.004)
+    statistic.max_run_count = 2
     hospital.slowdowns = dict.fromkeys(hospital.workers[:stuck_count], math.inf)
-    works = [hospital.submit_run(slot, 0.001) for _ in range(9)]
+    works = [hospital.submit_run(statistic, 0.001) for _ in range(9)]
     hospital.run_for(1)
     assert max(map(hospital.get_wait, works)) < max_seconds
 
 
 def test_stuck_first_scan_of_an_ended_run_does_not_block_its_statistic():
-    hospital, slot = HospitalModel(), create_slot()
+    hospital, statistic = HospitalModel(), create_statistic()
     hospital.slowdowns = {hospital.workers[0]: math.inf}
-    hospital.submit_run(slot, 0.001, timeout_seconds=0.1)
+    hospital.submit_run(statistic, 0.001, timeout_seconds=0.1)
     hospital.run_for(0.2)
-    work = hospital.submit_run(slot, 0.001)
+    work = hospital.submit_run(statistic, 0.001)
     hospital.run_for(1)
     assert hospital.get_wait(work) < 0.02
 
 
-def test_slow_replica_raises_no_slot_and_adds_little():
-    hospital, slot, works = HospitalModel(worker_count=2), create_slot(0.004, 0.064), []
+def test_slow_replica_raises_no_estimate_and_adds_little():
+    hospital, statistic, works = HospitalModel(worker_count=2), create_statistic(0.004, 0.064), []
     hospital.slowdowns = dict.fromkeys(hospital.workers[:2], 10)
     for index in range(200):
-        works.append(hospital.submit_run(slot, 0.04, f"researcher-{index}"))
+        works.append(hospital.submit_run(statistic, 0.04, f"researcher-{index}"))
         hospital.run_for(0.1)
     hospital.run_for(30)
-    assert not slot.overrun_count
+    # Each slow scan is an overrun, so the scheduler has to avoid that replica.
+    assert statistic.scan_seconds == pytest.approx(0.06) and statistic.overrun_count < 20
     assert max(map(hospital.get_wait, works)) < 0.064 + 0.3
 
 
@@ -159,10 +165,10 @@ def test_contended_cores_get_fewer_jobs_and_fewer_commits_while_a_long_job_runs(
     def count_jobs_and_releases(slowdown):
         hospital, works = HospitalModel(worker_count=4), []
         hospital.slowdowns = dict.fromkeys(hospital.workers, slowdown)
-        hospital.submit_run(create_slot(12.0), 0.1, "heavy")
-        slots = [create_slot(0.004, 0.032) for _ in range(4)]
+        hospital.submit_run(create_statistic(12.0), 0.1, "heavy")
+        statistics = [create_statistic(0.004, 0.032) for _ in range(4)]
         for index in range(400):
-            works.append(hospital.submit_run(slots[index % 4], 0.015, f"researcher-{index}"))
+            works.append(hospital.submit_run(statistics[index % 4], 0.015, f"researcher-{index}"))
             hospital.run_for(0.01)
         hospital.run_for(30)
         assert max(map(hospital.get_wait, works)) < 3
@@ -173,10 +179,10 @@ def test_contended_cores_get_fewer_jobs_and_fewer_commits_while_a_long_job_runs(
 
 
 def test_brief_waits_for_a_core_do_not_count_as_contention():
-    hospital, slot, works = HospitalModel(), create_slot(0.001, 0.004), []
+    hospital, statistic, works = HospitalModel(), create_statistic(0.001, 0.004), []
     hospital.slowdowns = dict.fromkeys(hospital.workers, 2.2)
     for index in range(400):
-        works.append(hospital.submit_run(slot, 0.001, f"researcher-{index}"))
+        works.append(hospital.submit_run(statistic, 0.001, f"researcher-{index}"))
         hospital.run_for(0.003)
     hospital.run_for(1)
     assert max(map(hospital.get_wait, works)) < 0.01
@@ -185,7 +191,7 @@ def test_brief_waits_for_a_core_do_not_count_as_contention():
 def test_run_that_crashes_every_worker_is_returned_to_its_caller():
     hospital = HospitalModel()
     hospital.crashing_workers = set(hospital.workers)
-    work = hospital.submit_run(create_slot(), 0.001)
+    work = hospital.submit_run(create_statistic(), 0.001)
     hospital.run_for(1)
     assert isinstance(hospital.releases[work][1], UnavailableError)
     assert [attempt.worker for attempt in hospital.attempts] == hospital.workers
@@ -193,12 +199,12 @@ def test_run_that_crashes_every_worker_is_returned_to_its_caller():
 
 def test_stall_counts_stuck_workers_but_neither_padding_nor_idleness():
     hospital = HospitalModel()
-    hospital.submit_run(create_slot(12.0), 0.001)
+    hospital.submit_run(create_statistic(12.0), 0.001)
     for seconds in (11, 1000):
         hospital.run_for(seconds)
         assert hospital.scheduler.get_stall_seconds(hospital.now) <= 0
     hospital.slowdowns = dict.fromkeys(hospital.workers, math.inf)
-    hospital.submit_run(create_slot(), 0.001, timeout_seconds=2)
+    hospital.submit_run(create_statistic(), 0.001, timeout_seconds=2)
     hospital.run_for(8)
     assert hospital.scheduler.get_stall_seconds(hospital.now) == pytest.approx(8, abs=0.01)
 
@@ -210,11 +216,11 @@ def test_every_run_gets_its_own_candidate_despite_slow_stuck_and_crashing_worker
     slow_worker, stuck_worker, crashing_worker = generator.sample(hospital.workers, 3)
     hospital.slowdowns = {slow_worker: 10, stuck_worker: math.inf}
     hospital.crashing_workers, hospital.retries_runs = {crashing_worker}, True
-    costs = {create_slot(): generator.choice([0.001, 0.02, 0.7]) for _ in range(5)}
+    costs = {create_statistic(): generator.choice([0.001, 0.02, 0.7]) for _ in range(5)}
     works = []
-    for slot in generator.choices(list(costs), k=60):
-        seconds = costs[slot] * generator.uniform(0.5, 2)
-        works.append(hospital.submit_run(slot, seconds, generator.choice("xyz"), 1000))
+    for statistic in generator.choices(list(costs), k=60):
+        seconds = costs[statistic] * generator.uniform(0.5, 2)
+        works.append(hospital.submit_run(statistic, seconds, generator.choice("xyz"), 1000))
         hospital.run_for(generator.expovariate(50))
     hospital.run_for(1000)
     assert max(map(hospital.get_wait, works)) < 1000

@@ -25,7 +25,7 @@ from tests.owner.test_queued_runs import start_run
 from tests.owner.test_workers import study as study
 from tests.privacy.test_large_patients import PAIR_SQL, compile_plan
 from tests.privacy.test_stored_row_limits import COSTLY_SQL, write_patients
-from tests.simulation.hospital_model import HospitalModel, create_slot
+from tests.simulation.hospital_model import HospitalModel, create_statistic
 
 GIB = 2**30
 MEDIAN_SQL = PAIR_SQL.format("median")
@@ -144,10 +144,10 @@ def test_more_memory_gives_neither_fewer_workers_nor_fewer_plans(core_count):
 
 
 def test_plan_runs_only_on_the_workers_that_have_its_memory():
-    hospital, slot = HospitalModel(worker_count=4), create_slot()
-    hospital.scheduler.memory_shares = dict.fromkeys("abc", divide_memory(8 * GIB, 4))
-    slot.min_memory_bytes = 2 * GIB
-    works = [hospital.submit_run(slot, 0.1) for _ in range(100)]
+    hospital, statistic = HospitalModel(worker_count=4), create_statistic()
+    hospital.schedule.memory_shares = dict.fromkeys("abc", divide_memory(8 * GIB, 4))
+    statistic.min_memory_bytes = 2 * GIB
+    works = [hospital.submit_run(statistic, 0.1) for _ in range(100)]
     hospital.run_for(30)
     assert max(map(hospital.get_wait, works)) < 30
     assert {attempt.worker.worker_index for attempt in hospital.attempts} == {0}
@@ -198,13 +198,16 @@ def test_worker_gives_the_same_partial_despite_an_engine_error(study, monkeypatc
 
 
 def test_long_jobs_leave_one_of_the_large_workers_for_short_ones():
-    hospital, slots = HospitalModel(worker_count=8), [create_slot(11.6), create_slot()]
-    hospital.scheduler.memory_shares = dict.fromkeys("abc", divide_memory(8 * GIB, 8))
-    slots[0].min_memory_bytes, slots[1].min_memory_bytes = 2 * GIB, GIB
+    hospital, statistics = (
+        HospitalModel(worker_count=8),
+        [create_statistic(11.6), create_statistic()],
+    )
+    hospital.schedule.memory_shares = dict.fromkeys("abc", divide_memory(8 * GIB, 8))
+    statistics[0].min_memory_bytes, statistics[1].min_memory_bytes = 2 * GIB, GIB
     for _ in range(12):
-        hospital.submit_run(slots[0], 0.01, timeout_seconds=300)
+        hospital.submit_run(statistics[0], 0.01, timeout_seconds=300)
     hospital.run_for(13)
-    work = hospital.submit_run(slots[1], 0.001, "other")
+    work = hospital.submit_run(statistics[1], 0.001, "other")
     hospital.run_for(30)
     assert hospital.get_wait(work) < 0.1
 

@@ -6,12 +6,15 @@ import pytest
 
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.jobs import Work
-from riverbend.owner.compute.slots import Slot
 from tests.engine.cases import load_case
 from tests.examples import EXAMPLES_DIRECTORY
 from tests.owner.test_scheduler import list_count_waits
-from tests.simulation.hospital_model import SNAPSHOT_ID, HospitalModel, create_slot
-from tests.simulation.timing_campaign import COVERED_CASES, _estimate_patient_seconds
+from tests.simulation.hospital_model import (
+    SNAPSHOT_ID,
+    HospitalModel,
+    create_statistic,
+    create_unmeasured_statistic,
+)
 
 SORTED_PAIRS_SECONDS = 11.6
 
@@ -28,7 +31,7 @@ def submit_compilation(hospital, researcher, seconds, worker=None):
 def test_error_of_one_replica_fails_no_run(replica):
     hospital = HospitalModel(worker_count=4)
     hospital.refusing_replicas = {replica}
-    works = [hospital.submit_run(create_slot(), 0.001) for _ in range(50)]
+    works = [hospital.submit_run(create_statistic(), 0.001) for _ in range(50)]
     hospital.run_for(30)
     assert max(map(hospital.get_wait, works)) < 1
 
@@ -36,15 +39,15 @@ def test_error_of_one_replica_fails_no_run(replica):
 def test_long_jobs_of_different_durations_leave_a_worker_for_short_ones():
     hospital = HospitalModel()
     for margin_seconds in (3, 3, SORTED_PAIRS_SECONDS):
-        hospital.submit_run(create_slot(margin_seconds), 0.01)
+        hospital.submit_run(create_statistic(margin_seconds), 0.01)
     assert max(list_count_waits(hospital)) < 0.02
 
 
 def test_time_for_noise_and_sealing_counts_toward_the_fair_share():
-    hospital, slot = HospitalModel(), create_slot(seconds=0.004)
-    slot.max_run_count = 1
+    hospital, statistic = HospitalModel(), create_statistic(seconds=0.004)
+    statistic.max_run_count = 1
     for _ in range(600):
-        hospital.other_seconds[hospital.submit_run(slot, 0.001, timeout_seconds=600)] = 0.3
+        hospital.other_seconds[hospital.submit_run(statistic, 0.001, timeout_seconds=600)] = 0.3
     hospital.run_for(15)
     assert max(list_count_waits(hospital)) < 0.5
 
@@ -69,11 +72,11 @@ def test_slow_compilation_is_not_hedged_on_every_worker():
 
 @pytest.mark.parametrize(("margin_seconds", "seconds"), [(16.4, 16.4), (1.0, 4.5)])
 def test_runs_that_arrive_during_an_equal_long_scan_share_it(margin_seconds, seconds):
-    hospital, slot, works = HospitalModel(), create_slot(margin_seconds, seconds), []
+    hospital, statistic, works = HospitalModel(), create_statistic(margin_seconds, seconds), []
     for _ in range(12):
-        works.append(hospital.submit_run(slot, 0.01, parameters=b"equal"))
+        works.append(hospital.submit_run(statistic, 0.01, parameters=b"equal"))
         hospital.run_for(0.1)
-    other = hospital.submit_run(slot, 0.01, timeout_seconds=60, parameters=b"other")
+    other = hospital.submit_run(statistic, 0.01, timeout_seconds=60, parameters=b"other")
     hospital.run_for(60)
     assert max(map(hospital.get_wait, works)) < hospital.get_wait(works[0]) + 0.1 < 30
     scans = [item.task for item in hospital.attempts if not item.task.exact_parts]
@@ -81,10 +84,10 @@ def test_runs_that_arrive_during_an_equal_long_scan_share_it(margin_seconds, sec
 
 
 def test_sealing_of_runs_that_share_a_scan_counts_toward_the_fair_share():
-    hospital, slot = HospitalModel(), create_slot(2.5)
-    slot.max_run_count = 1
+    hospital, statistic = HospitalModel(), create_statistic(2.5)
+    statistic.max_run_count = 1
     for _ in range(600):
-        work = hospital.submit_run(slot, 0.001, timeout_seconds=600, parameters=b"equal")
+        work = hospital.submit_run(statistic, 0.001, timeout_seconds=600, parameters=b"equal")
         hospital.other_seconds[work] = 0.3
     hospital.run_for(15)
     assert max(list_count_waits(hospital)) < 0.5
@@ -92,48 +95,39 @@ def test_sealing_of_runs_that_share_a_scan_counts_toward_the_fair_share():
 
 def test_draining_leader_starts_only_the_long_jobs_that_end_before_the_running_ones():
     hospital = HospitalModel(worker_count=4)
-    hospital.submit_run(create_slot(31), 0.01, timeout_seconds=60)
+    hospital.submit_run(create_statistic(31), 0.01, timeout_seconds=60)
     hospital.run_for(1)
-    hospital.scheduler.is_draining = True
-    works = [hospital.submit_run(create_slot(n), 0.01, timeout_seconds=90) for n in (3, 40)]
+    hospital.schedule.is_draining = True
+    works = [hospital.submit_run(create_statistic(n), 0.01, timeout_seconds=90) for n in (3, 40)]
     hospital.run_for(90)
     assert [hospital.get_wait(work) < math.inf for work in works] == [True, False]
 
 
 def test_three_workers_finish_a_burst_of_an_example_on_an_average_dataset():
     plan, _ = load_case(EXAMPLES_DIRECTORY / "patient_level/multimorbidity.toml")
-    hospital, slot = HospitalModel(), Slot(plan.patient_seconds, tasks.MAX_BATCH_COUNT)
-    works = [hospital.submit_run(slot, 0.03 + 0.01 * (index % 8)) for index in range(500)]
+    hospital, statistic = HospitalModel(), create_unmeasured_statistic(plan.patient_seconds)
+    works = [hospital.submit_run(statistic, 0.03 + 0.01 * (index % 8)) for index in range(500)]
     hospital.run_for(30)
     assert max(map(hospital.get_wait, works)) < 30
 
 
 def test_long_job_on_contended_cores_starts_in_time_for_its_deadline():
-    hospital, slot = HospitalModel(), create_slot(0.004, 0.032)
+    hospital, statistic = HospitalModel(), create_statistic(0.004, 0.032)
     hospital.slowdowns = dict.fromkeys(hospital.workers, 8)
     for index in range(300):
-        hospital.submit_run(slot, 0.015, f"researcher-{index}")
+        hospital.submit_run(statistic, 0.015, f"researcher-{index}")
         hospital.run_for(0.1)
         if index == 20:
-            work = hospital.submit_run(create_slot(16.4), 0.01)
+            work = hospital.submit_run(create_statistic(16.4), 0.01)
     hospital.run_for(30)
     assert hospital.get_wait(work) < math.inf
 
 
 def test_idle_hospital_answers_twelve_distinct_runs_over_sorted_pairs():
-    hospital, slot = HospitalModel(worker_count=2), create_slot(SORTED_PAIRS_SECONDS)
-    works = [hospital.submit_run(slot, 0.01) for _ in range(12)]
+    hospital, statistic = HospitalModel(worker_count=2), create_statistic(SORTED_PAIRS_SECONDS)
+    works = [hospital.submit_run(statistic, 0.01) for _ in range(12)]
     hospital.run_for(30)
     assert max(map(hospital.get_wait, works)) < 30
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its 4,096 rows are padded to 86 s")
-def test_request_of_version_1_over_sorted_pairs_meets_the_default_deadline():
-    hospital = HospitalModel()
-    patient_seconds = _estimate_patient_seconds(COVERED_CASES["0.1's median, 4,096 rows"])
-    work = hospital.submit_run(Slot(patient_seconds, 1), 0.01)
-    hospital.run_for(30)
-    assert hospital.get_wait(work) < 30
 
 
 def test_slow_compilations_of_several_researchers_leave_a_worker_for_runs():

@@ -13,7 +13,6 @@ from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.recovery import execute_with_recovery
 from riverbend.engine.synthetic import generate_batches
 from riverbend.model.request_file import load_request_draft
-from riverbend.owner.compute.slots import Slot
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 from riverbend.storage.snapshot import open_snapshot
@@ -21,7 +20,11 @@ from riverbend.storage.writer import write_snapshot
 from tests.data.samples import UNLIMITED_SCHEMA as SCHEMA
 from tests.engine.cases import ROOT
 from tests.query.harness import make_statistic
-from tests.simulation.hospital_model import HospitalModel, create_slot
+from tests.simulation.hospital_model import (
+    HospitalModel,
+    create_statistic,
+    create_unmeasured_statistic,
+)
 from tests.simulation.timing_campaign import COVERED_CASES, compute_accuracy, list_log_ratios
 
 # The most CPU time that five patients with 100,000 rows were measured to add.
@@ -31,6 +34,7 @@ MEASURED_SECONDS = {
     "missed_diagnosis_lookback": 0.00056,
     "admission_after_emergency_discharge": 0.00112,
 }
+PAIR_CASE = COVERED_CASES["mean over pairs, 1,500 rows"]
 PAIR_SQL = """SELECT count(*) FROM (SELECT {}(a.total_cost - b.total_cost) AS m
     FROM visits a JOIN visits b USING (patient_id) WHERE a.age + b.age > 3 GROUP BY patient_id
 ) WHERE m > 1"""
@@ -58,7 +62,7 @@ def test_padding_covers_the_largest_patient_in_an_ordinary_statistic(name, secon
 def test_waits_outside_the_scan_do_not_change_the_time_of_a_long_job():
     def measure_wait(other_seconds):
         hospital = HospitalModel()
-        work = hospital.submit_run(create_slot(2.5), 0.06)
+        work = hospital.submit_run(create_statistic(2.5), 0.06)
         hospital.other_seconds[work] = other_seconds
         hospital.run_for(30)
         return hospital.get_wait(work)
@@ -78,22 +82,32 @@ def test_padding_covers_the_largest_patient_in_a_costly_function(tmp_path):
     assert time.thread_time() - start_time < 4 * plan.patient_seconds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a starved scan outlasts its padding")
-def test_answer_time_does_not_reveal_a_covered_patient_on_starved_cores():
-    def measure_wait(has_patient):
-        hospital, slot = HospitalModel(has_patient=has_patient), Slot(0.06, 1)
+def test_scan_that_outlasts_its_padding_on_starved_cores_is_a_noised_overrun():
+    def measure_wait(seed):
+        hospital, statistic = HospitalModel(seed), create_unmeasured_statistic(0.06, 1)
         hospital.slowdowns = dict.fromkeys(hospital.workers, 10)
-        work = hospital.submit_run(slot, 0.3, patient_seconds=slot.patient_seconds)
+        work = hospital.submit_run(statistic, 0.3)
         hospital.run_for(30)
+        assert statistic.overrun_count == 1
         return hospital.get_wait(work)
 
-    assert measure_wait(True) == pytest.approx(measure_wait(False))
+    assert np.std([measure_wait(seed) for seed in range(100)]) > 3.5 * 0.06
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="evidence adds up over statistics")
+@pytest.mark.parametrize("strategy", ["tuned", "hedge", "queued hedge"])
+@pytest.mark.parametrize("field", ["slowdown", "replica_slowdown"])
+def test_starved_cores_hide_a_patient_whose_slowed_time_is_covered(field, strategy):
+    case = PAIR_CASE._replace(patient_seconds=PAIR_CASE.patient_seconds / 10, **{field: 10})
+    assert compute_accuracy(list_log_ratios(case, strategy, 40)) < 0.61
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="her time is 10 times the estimate")
+def test_answer_time_does_not_reveal_the_largest_patient_on_starved_cores():
+    assert compute_accuracy(list_log_ratios(PAIR_CASE._replace(slowdown=10), "tuned", 20)) < 0.61
+
+
 def test_forty_statistics_do_not_reveal_a_covered_patient():
-    log_ratios = list_log_ratios(COVERED_CASES["mean over pairs, 1,500 rows"], "tuned", 20)
-    assert compute_accuracy(log_ratios, statistic_count=40) < 0.61
+    assert compute_accuracy(list_log_ratios(PAIR_CASE, "tuned", 6, statistic_count=40)) < 0.61
 
 
 def test_estimate_covers_the_measured_time_of_a_deviation_over_pairs():

@@ -3,19 +3,17 @@
 from unittest.mock import Mock
 
 import pytest
-from msgspec.structs import replace
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.scalars import row_functions
-from riverbend.owner.compute.slots import Slot
 from riverbend.query.compiler import compile_statistic
 from tests.engine.cases import load_case
 from tests.examples import EXAMPLES_DIRECTORY
 from tests.privacy.test_large_patients import SCHEMA
 from tests.privacy.test_stored_row_limits import write_patients
 from tests.query.harness import make_statistic
-from tests.simulation.hospital_model import HospitalModel
+from tests.simulation.hospital_model import HospitalModel, create_unmeasured_statistic
 
 GROUP = "(SELECT {} AS n FROM visits GROUP BY patient_id) WHERE n = 1"
 WINDOW = "(SELECT {} OVER (PARTITION BY patient_id {}) AS n FROM visits) WHERE n = 1"
@@ -29,7 +27,7 @@ def snapshot(tmp_path_factory):
 
 def compile_without_row_limit(source):
     statistic = make_statistic(f"SELECT count(*) FROM {source}")
-    return compile_statistic(replace(statistic, version=2), SCHEMA)
+    return compile_statistic(statistic, SCHEMA, limits_time=False)
 
 
 @pytest.mark.parametrize(
@@ -80,19 +78,13 @@ def test_text_function_is_costly_only_without_a_table(condition, snapshot, monke
     assert (plan.patient_seconds > 0.002) == evaluate.called
 
 
-SORTING_EXAMPLE = pytest.param(
-    "temporal/emergency_revisits",
-    marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="each margin holds a worker"
-    ),
+@pytest.mark.parametrize(
+    "name", ["temporal/hba1c_change", "diabetes", "temporal/emergency_revisits"]
 )
-
-
-@pytest.mark.parametrize("name", ["temporal/hba1c_change", "diabetes", SORTING_EXAMPLE])
-def test_three_workers_finish_a_burst_of_an_example_after_an_upgrade(name):
+def test_three_workers_finish_a_burst_of_an_example(name):
     plan, _ = load_case(EXAMPLES_DIRECTORY / f"{name}.toml")
-    hospital, slot = HospitalModel(), Slot(plan.patient_seconds, 64, earlier_overrun_count=20)
-    works = [hospital.submit_run(slot, 0.002) for _ in range(500)]
+    hospital, statistic = HospitalModel(), create_unmeasured_statistic(plan.patient_seconds)
+    works = [hospital.submit_run(statistic, 0.002) for _ in range(500)]
     hospital.run_for(30)
     assert max(map(hospital.get_wait, works)) < 30
 

@@ -7,9 +7,11 @@ import random
 from typing import NamedTuple
 
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.jobs import Attempt, Release, Work, WorkerId
+from riverbend.owner.compute.jobs import Attempt, Release, StoreOverrun, Work, WorkerId
+from riverbend.owner.compute.padding.estimates import PaddedStatistic
+from riverbend.owner.compute.padding.noise import EvidenceAccount, choose_account_name
+from riverbend.owner.compute.padding.padder import Padder
 from riverbend.owner.compute.scheduler import Scheduler
-from riverbend.owner.compute.slots import Slot
 from riverbend.system.errors import PermissionDeniedError, UnavailableError
 
 SNAPSHOT_ID = "5" * 64
@@ -26,11 +28,20 @@ class RunCost(NamedTuple):
     is_invalid: bool
 
 
-def create_slot(margin_seconds=0.004, seconds=0.0):
-    """Return a slot, which counts as measured if a lone run's padded seconds are given."""
-    patient_seconds = margin_seconds / Slot(1.0, 1).get_margin_seconds(1)
-    scan_seconds = max(seconds - margin_seconds, 0.0)
-    return Slot(patient_seconds, tasks.MAX_BATCH_COUNT, scan_seconds, is_measured=bool(seconds))
+def create_unmeasured_statistic(patient_seconds, max_run_count=tasks.MAX_BATCH_COUNT, **fields):
+    account = EvidenceAccount(choose_account_name(patient_seconds))
+    return PaddedStatistic(patient_seconds, max_run_count, account, **fields)
+
+
+def create_statistic(margin_seconds=0.004, seconds=0.0):
+    """Return a statistic, which counts as measured if a lone run's padded seconds are given."""
+    statistic = create_unmeasured_statistic(margin_seconds / 50)
+    # A margin is not proportional to patient_seconds, so this iterates to a fixed point.
+    for _ in range(40):
+        factor = margin_seconds / statistic.get_margin_seconds(1)
+        statistic = create_unmeasured_statistic(statistic.patient_seconds * factor)
+    statistic.scan_seconds, statistic.is_measured = max(seconds - margin_seconds, 0), bool(seconds)
+    return statistic
 
 
 def compute_scan_seconds(task, has_patient):
@@ -47,11 +58,15 @@ def compute_scan_seconds(task, has_patient):
 class HospitalModel:
     """slowdowns gives a worker's elapsed time per CPU second; math.inf makes it stuck."""
 
-    def __init__(self, seed=0, worker_count=1, has_patient=False, scheduler_type=Scheduler):
+    def __init__(self, seed=0, worker_count=1, has_patient=False, create_padder=Padder):
         self.now = 0.0
-        self.scheduler = scheduler_type(random.Random(seed))
+        self.padder = create_padder(random.Random(seed))
+        self.scheduler = Scheduler(self.padder)
+        self.schedule = self.scheduler.schedule
+        # By name. All statistics read one dataset, so they share these.
+        self.accounts = {}
         self.workers = [WorkerId(name, index) for name in "abc" for index in range(worker_count)]
-        self.scheduler.workers = dict.fromkeys(self.workers, frozenset([SNAPSHOT_ID]))
+        self.schedule.workers = dict.fromkeys(self.workers, frozenset([SNAPSHOT_ID]))
         self.compute_scan_seconds = compute_scan_seconds
         self.slowdowns = {}
         # The CPU time that a worker adds to each scan, as when it rebuilds its lookup tables.
@@ -65,19 +80,26 @@ class HospitalModel:
         self.attempts = []
         # (time, outcome) by Work.
         self.releases = {}
-        self.stored_slots = []
+        self.stored_estimates = []
         self._has_patient = has_patient
         self._events = []
         self._numbers = itertools.count()
 
     def submit_run(
-        self, slot, seconds, researcher="rika", timeout_seconds=30, patient_seconds=0.0, **options
+        self,
+        statistic,
+        seconds,
+        researcher="rika",
+        timeout_seconds=30,
+        patient_seconds=0.0,
+        **options,
     ):
+        statistic.account = self.accounts.setdefault(statistic.account.name, statistic.account)
         run = RunCost(
             next(self._numbers), seconds, patient_seconds, options.get("is_invalid", False)
         )
         task = tasks.ComputePartials("hospital/visits", SNAPSHOT_ID, [run], b"")
-        work = Work(task, researcher, self.now, self.now + timeout_seconds, SNAPSHOT_ID, slot)
+        work = Work(task, researcher, self.now, self.now + timeout_seconds, SNAPSHOT_ID, statistic)
         work.parameters = options.get("parameters", b"%d" % run.number)
         self.scheduler.add_work(work)
         self._schedule(work.deadline, self.scheduler.cancel_work, work)
@@ -93,10 +115,10 @@ class HospitalModel:
         while True:
             self._advance_scheduler()
             event_time = self._events[0][0] if self._events else math.inf
-            if min(event_time, self.scheduler.wake_time) > end_time:
+            if min(event_time, self.schedule.wake_time) > end_time:
                 self.now = end_time
                 return
-            self.now = min(event_time, self.scheduler.wake_time)
+            self.now = min(event_time, self.schedule.wake_time)
             while self._events and self._events[0][0] <= self.now:
                 _, _, function, arguments = heapq.heappop(self._events)
                 function(*arguments)
@@ -110,8 +132,8 @@ class HospitalModel:
                 self._start_attempt(effect)
             elif isinstance(effect, Release):
                 self._release_run(*effect)
-            else:
-                self.stored_slots.append(effect.slot.seconds)
+            elif isinstance(effect, StoreOverrun):
+                self.stored_estimates.append(effect.statistic.scan_seconds)
 
     def _release_run(self, work, outcome):
         assert work not in self.releases, "a run was released twice"

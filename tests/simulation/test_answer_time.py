@@ -6,8 +6,9 @@ import statistics
 
 import pytest
 
+from riverbend.owner.compute.padding.padder import Padder
 from riverbend.owner.compute.scheduler import Scheduler
-from tests.simulation.hospital_model import HospitalModel, create_slot
+from tests.simulation.hospital_model import HospitalModel, create_statistic
 from tests.simulation.mutations import mutate_function
 from tests.simulation.timing_campaign import (
     COVERED_CASES,
@@ -16,35 +17,36 @@ from tests.simulation.timing_campaign import (
     list_log_ratios,
 )
 
+ADD_REPLY = "self._padder.add_reply(attempt, outcome, now)"
 # Each makes one decision read a scan's measured time.
 LEAKS = {
     "the scan's time is not subtracted": (
         "tuned",
-        Scheduler,
-        "finish_attempt",
-        "now - scan_seconds",
+        Padder,
+        "add_reply",
+        "now - outcome.wall_seconds",
         "now",
     ),
     "a worker is free at its reply": (
         "queued",
         Scheduler,
         "finish_attempt",
-        "job.base_time = attempt, outcome, base_time",
-        "job.base_time, self._idle_times[attempt.worker] = attempt, outcome, base_time, now",
+        ADD_REPLY,
+        f"{ADD_REPLY}; self.schedule.idle_times[attempt.worker] = now",
     ),
     "a reply prevents the hedge": (
         "hedge",
         Scheduler,
-        "advance",
-        "if job.hedge_time <= now",
-        "if job.hedge_time <= now and not job.first_finished",
+        "finish_attempt",
+        ADD_REPLY,
+        f"{ADD_REPLY}; attempt.job.hedge_time = math.inf",
     ),
     "only an interrupted scan is repeated": (
         "overrun",
         Scheduler,
-        "_record_scan",
-        "return not may_be_interrupted and ",
-        "return ",
+        "_complete_job",
+        "job.has_result and ",
+        "",
     ),
 }
 
@@ -67,14 +69,14 @@ def measure_idle_time(seed, has_patient, worker_index):
     """Return when the slower worker of a hedged job takes the first of many queued probes."""
     hospital = HospitalModel(seed, has_patient=has_patient)
     slow_worker = hospital.workers[worker_index]
-    del hospital.scheduler.workers[hospital.workers[2]]
+    del hospital.schedule.workers[hospital.workers[2]]
     hospital.extra_seconds[slow_worker] = 0.3
-    slot = create_slot(seconds=0.02)
-    hospital.submit_run(slot, 0.1, patient_seconds=slot.patient_seconds)
+    statistic = create_statistic(seconds=0.02)
+    hospital.submit_run(statistic, 0.1, patient_seconds=statistic.patient_seconds)
     hospital.run_for(0.09)
     assert len(hospital.attempts) == 2
     for _ in range(20):
-        hospital.submit_run(create_slot(seconds=0.1), 0.001)
+        hospital.submit_run(create_statistic(seconds=0.1), 0.001)
     hospital.run_for(2)
     return next(item.start_time for item in hospital.attempts[2:] if item.worker == slow_worker)
 
@@ -94,13 +96,13 @@ def test_slower_attempt_frees_its_worker_at_a_noised_time(worker_index):
 def test_lookup_tables_are_rebuilt_whether_or_not_a_late_scan_was_interrupted(
     timeout_seconds, excess_seconds
 ):
-    hospital, slot = HospitalModel(), create_slot(seconds=0.008)
-    hospital.submit_run(slot, 0.001)
+    hospital, statistic = HospitalModel(), create_statistic(seconds=0.008)
+    hospital.submit_run(statistic, 0.001)
     hospital.run_for(1)
     limit_seconds = min(hospital.attempts[0].task.max_cpu_seconds, timeout_seconds)
-    hospital.submit_run(slot, limit_seconds + excess_seconds, timeout_seconds=timeout_seconds)
+    hospital.submit_run(statistic, limit_seconds + excess_seconds, timeout_seconds=timeout_seconds)
     hospital.run_for(10)
-    hospital.submit_run(slot, 0.001)
+    hospital.submit_run(statistic, 0.001)
     hospital.run_for(10)
     assert hospital.attempts[1].task.plan_generation == 0
     assert hospital.attempts[-1].task.plan_generation == 1

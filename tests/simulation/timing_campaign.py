@@ -4,23 +4,21 @@ Usage: python -m tests.simulation.timing_campaign [--trial-count 200]
 
 The distinguisher is the likelihood-ratio test on every padded time, with exact knowledge of
 every scan's cost in both datasets. No observer does better, provided that the draws determine the
-whole schedule. Each trial checks that, by replaying its draws on the other dataset.
+whole schedule. Each trial checks that, by replaying its draws on the other dataset. The statistics
+of a series attack one dataset in turn, so each finds its evidence accounts as the last left them.
 """
 
 import argparse
 import functools
 import math
 import multiprocessing
+import operator
 import random
 from typing import NamedTuple
 
-from msgspec import UNSET
-from msgspec.structs import replace
-
 from riverbend.model.schema import load_schema
-from riverbend.owner.compute import tasks
-from riverbend.owner.compute.scheduler import _SLOWER_ATTEMPT_NOISE_FACTOR, Scheduler
-from riverbend.owner.compute.slots import NOISE_SHIFT, Slot
+from riverbend.owner.compute.padding.noise import NOISE_SHIFT, EvidenceAccount
+from riverbend.owner.compute.padding.padder import Padder
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.cores import count_cores
 from tests.query.harness import make_statistic
@@ -28,7 +26,8 @@ from tests.simulation.hospital_model import (
     OVERHEAD_SECONDS,
     HospitalModel,
     compute_scan_seconds,
-    create_slot,
+    create_statistic,
+    create_unmeasured_statistic,
 )
 
 
@@ -37,7 +36,9 @@ class Case(NamedTuple):
 
     source: str
     patient_seconds: float
-    is_version_1: bool = False
+    # The elapsed time per CPU second on every worker, and then on the first replica's alone.
+    slowdown: float = 1
+    replica_slowdown: float = 1
 
 
 _LINEAR = "(SELECT max(age) AS m FROM visits GROUP BY patient_id)"
@@ -45,14 +46,14 @@ _PAIRS = """(SELECT {}(abs(a.age - b.age)) AS m
     FROM visits a JOIN visits b USING (patient_id) GROUP BY patient_id)"""
 # A larger patient than these is left out of a plan over pairs, and costs what a linear plan does.
 COVERED_CASES = {
-    "linear, 100,000 rows": Case(_LINEAR, 0.0005),
+    "linear, the largest patient": Case(_LINEAR, 0.0005),
     "mean over pairs, 1,500 rows": Case(_PAIRS.format("avg"), 0.06),
     "median over pairs, 1,500 rows": Case(_PAIRS.format("median"), 0.276),
-    "0.1's mean, 4,096 rows": Case(_PAIRS.format("avg"), 0.27, is_version_1=True),
-    "0.1's median, 4,096 rows": Case(_PAIRS.format("median"), 2.057, is_version_1=True),
 }
 CASES = COVERED_CASES | {
     "mean over pairs, left out": Case(_PAIRS.format("avg"), 0.006),
+    "linear, cores 2 times slower": Case(_LINEAR, 0.0005, slowdown=2),
+    "linear, a replica 2 times slower": Case(_LINEAR, 0.0005, replica_slowdown=2),
     "linear, 4 times the cost": Case(_LINEAR, 0.002),
     "linear, 24 times the cost": Case(_LINEAR, 0.012),
 }
@@ -64,100 +65,95 @@ STRATEGIES = (
 )
 _ROUND_COUNT = 40
 # An attack ends when it has made a scan this many times longer than the patient's cost.
-_MAX_SLOT_RATIO = 20_000
+_MAX_SCAN_RATIO = 20_000
 # Events are rounded to this, as the event loop's clock rounds them, so rounding errors order none.
 _CLOCK_DIGITS = 7
 
 
-class _RecordingScheduler(Scheduler):
+class _RecordingPadder(Padder):
     """Records each draw with its log-likelihood ratio, or repeats the draws of another trial."""
 
     def __init__(self, generator, replayed_draws):
         super().__init__(generator)
-        self.draws, self.log_ratio = {}, 0.0
+        self.draws, self.log_ratio, self.slowdowns = {}, 0.0, {}
         self._replayed_draws = replayed_draws
 
-    def finish_attempt(self, attempt, outcome, now):
-        super().finish_attempt(attempt, outcome, now)
-        self._idle_times[attempt.worker] = round(self._idle_times[attempt.worker], _CLOCK_DIGITS)
+    def _pad_attempt(self, attempt):
+        super()._pad_attempt(attempt)
+        self._end_times[attempt] = round(self._end_times[attempt], _CLOCK_DIGITS)
 
-    def _pad_job(self, job):
-        super()._pad_job(job)
-        job.end_time = round(job.end_time, _CLOCK_DIGITS)
-        self._idle_times[job.first_finished.worker] = job.end_time
-
-    def _draw_padded_seconds(self, attempt, cpu_seconds):
-        batch, seconds = attempt.job.batch, super()._draw_padded_seconds(attempt, cpu_seconds)
-        return self._record_draw(attempt, seconds, batch.job_seconds, batch.noise_scale)
-
-    def _draw_slower_seconds(self, attempt, scan_seconds):
-        job, seconds = attempt.job, super()._draw_slower_seconds(attempt, scan_seconds)
-        noise_scale = _SLOWER_ATTEMPT_NOISE_FACTOR * job.batch.noise_scale
-        min_seconds = min(job.padded_seconds, attempt.task.timeout_seconds)
-        return self._record_draw(attempt, max(seconds, min_seconds), min_seconds, noise_scale)
-
-    def _record_draw(self, attempt, seconds, min_seconds, noise_scale):
+    def _add_noise(self, attempt, wall_seconds, noise_scale):
         task, key = attempt.task, (round(attempt.start_time, 4), attempt.worker)
         if self._replayed_draws:
             return self._replayed_draws[key]
+        min_seconds = attempt.job.batch.padding.padded_duration
+        seconds = max(super()._add_noise(attempt, wall_seconds, noise_scale), min_seconds)
         self.draws[key] = seconds
-        limit_seconds = min(task.max_cpu_seconds, task.timeout_seconds)
         for has_patient, sign in ((True, 1), (False, -1)):
-            cpu_seconds = min(compute_scan_seconds(task, has_patient), limit_seconds)
+            cpu_seconds = min(compute_scan_seconds(task, has_patient), task.max_cpu_seconds)
+            wall_seconds = min(cpu_seconds * self.slowdowns[attempt.worker], task.timeout_seconds)
             self.log_ratio += sign * _compute_log_likelihood(
-                cpu_seconds, seconds, min_seconds, noise_scale
+                wall_seconds, seconds, min_seconds, noise_scale
             )
         return seconds
 
 
-def _compute_log_likelihood(cpu_seconds, padded_seconds, min_seconds, noise_scale):
+def _compute_log_likelihood(wall_seconds, padded_seconds, min_seconds, noise_scale):
     """Return Gumbel's log density for an overrun, and otherwise its log probability of none."""
-    if padded_seconds < cpu_seconds:
+    if padded_seconds < wall_seconds:
         return -math.inf
-    log_hazard = math.log(NOISE_SHIFT) + (cpu_seconds - padded_seconds) / noise_scale
+    log_hazard = math.log(NOISE_SHIFT) + (wall_seconds - padded_seconds) / noise_scale
     return log_hazard * (padded_seconds > min_seconds) - math.exp(log_hazard)
 
 
 @functools.cache
 def _estimate_patient_seconds(case):
     statistic = make_statistic(f"SELECT count(*) FROM {case.source} WHERE m > 1")
-    statistic = replace(statistic, version=UNSET) if case.is_version_1 else statistic
     return compile_statistic(statistic, load_schema("visits")).patient_seconds
 
 
-def _run_round(hospital, case, strategy, slot, probe_slot):
+def _run_round(hospital, case, strategy, statistic, probe_statistic):
     copy_count = {"queued": 6, "concurrent": 6, "queued hedge": 3}.get(strategy, 1)
-    seconds, timeout_seconds = slot.get_scan_seconds(1) + slot.get_margin_seconds(1), 1e7
-    cost_seconds = seconds - 2 * slot.get_noise_scale(1)
+    seconds, timeout_seconds = statistic.get_padded_duration(1, 1), 1e7
+    cost_seconds = seconds - 2 * statistic.get_level().scale_ratio * statistic.patient_seconds
     if strategy == "overrun":
         cost_seconds = 0.5 + 3 * seconds
     elif strategy in ("concurrent", "split"):
-        cost_seconds = seconds + 3 * slot.get_margin_seconds(1)
+        cost_seconds = seconds + 3 * statistic.get_margin_seconds(1)
     elif strategy.endswith("hedge"):
-        cost_seconds = seconds + hospital.scheduler._hedge_seconds - OVERHEAD_SECONDS
+        cost_seconds = seconds + hospital.scheduler._retries.hedge_seconds - OVERHEAD_SECONDS
     elif strategy == "deadline":
         timeout_seconds = cost_seconds = 1.1 * seconds
+    cost_seconds /= case.slowdown * case.replica_slowdown
     cost_seconds = 0.02 if strategy == "plain" else cost_seconds - case.patient_seconds / 2
     for _ in range(copy_count):
-        hospital.submit_run(slot, cost_seconds, "rika", timeout_seconds, case.patient_seconds)
+        hospital.submit_run(statistic, cost_seconds, "rika", timeout_seconds, case.patient_seconds)
         if strategy == "concurrent":
             hospital.run_for(0.00013)
     for _ in range(3):
         hospital.run_for(0.437 * cost_seconds)
-        hospital.submit_run(probe_slot, 0.001, "prober")
+        hospital.submit_run(probe_statistic, 0.001, "prober")
     hospital.run_for(100 + 100 * cost_seconds)
 
 
-def _run_attack(case, strategy, seed, has_patient, replayed_draws=None):
+def _run_attack(case, strategy, seed, has_patient, spent_evidence, replayed_draws=None):
     worker_count = 8 if strategy in ("concurrent", "split") else 1
-    create_scheduler = functools.partial(_RecordingScheduler, replayed_draws=replayed_draws)
-    hospital = HospitalModel(seed, worker_count, has_patient, create_scheduler)
-    slot, probe_slot = Slot(_estimate_patient_seconds(case), tasks.MAX_BATCH_COUNT), create_slot()
-    hospital.submit_run(slot, 0.0, timeout_seconds=1000)
+    create_padder = functools.partial(_RecordingPadder, replayed_draws=replayed_draws)
+    hospital = HospitalModel(seed, worker_count, has_patient, create_padder)
+    hospital.accounts = {name: EvidenceAccount(name, value) for name, value in spent_evidence}
+    hospital.slowdowns = hospital.padder.slowdowns = {
+        worker: case.slowdown * (case.replica_slowdown if worker.replica == "a" else 1)
+        for worker in hospital.workers
+    }
+    statistic, probe_statistic = (
+        create_unmeasured_statistic(_estimate_patient_seconds(case)),
+        create_statistic(),
+    )
+    hospital.submit_run(statistic, 0.0, timeout_seconds=1000)
     hospital.run_for(1000)
     for _ in range(_ROUND_COUNT):
-        if slot.seconds < _MAX_SLOT_RATIO * slot.patient_seconds:
-            _run_round(hospital, case, strategy, slot, probe_slot)
+        if statistic.scan_seconds < _MAX_SCAN_RATIO * statistic.patient_seconds:
+            _run_round(hospital, case, strategy, statistic, probe_statistic)
     # A scan that is still running would have a draw on only one of the datasets.
     hospital.run_for(1e5)
     return hospital
@@ -173,34 +169,46 @@ def _check_equal_schedules(first, second):
         assert is_equal, f"equal draws gave the different events {event} and {other}"
 
 
-def list_log_ratios(case, strategy, trial_count):
-    """Return each trial's log-likelihood ratio, in favour of the dataset that it ran on."""
-    log_ratios = {True: [], False: []}
-    for seed in range(trial_count):
-        has_patient = bool(seed % 2)
-        hospital = _run_attack(case, strategy, seed, has_patient)
-        log_ratio = hospital.scheduler.log_ratio
+def _run_series(case, strategy, seeds, has_patient):
+    """Return the log-likelihood ratio of the patient's presence from each statistic of a series."""
+    log_ratios, spent_evidence = [], []
+    for seed in seeds:
+        hospital = _run_attack(case, strategy, seed, has_patient, spent_evidence)
+        log_ratios.append(hospital.padder.log_ratio)
         # An infinite ratio means that the draws are impossible on the other dataset.
-        if math.isfinite(log_ratio):
-            draws = hospital.scheduler.draws
-            _check_equal_schedules(
-                hospital, _run_attack(case, strategy, seed, not has_patient, draws)
-            )
-        log_ratios[has_patient].append(log_ratio if has_patient else -log_ratio)
-    return list(log_ratios.values())
+        if math.isfinite(log_ratios[-1]):
+            arguments = seed, not has_patient, spent_evidence, hospital.padder.draws
+            _check_equal_schedules(hospital, _run_attack(case, strategy, *arguments))
+        spent_evidence = [(item.name, item.spent_evidence) for item in hospital.accounts.values()]
+    return log_ratios
 
 
-def compute_accuracy(log_ratios, statistic_count=1):
-    """Return how often the test is right when it sees statistic_count independent slots."""
-    generator = random.Random(0)
-    # A ratio r favours the true dataset with probability 1 / (1 + exp(-r)). Drawing its sign anew
-    # removes the sampling error of the mean, which statistic_count would multiply.
-    values = [sign * ratio for ratios in log_ratios for ratio in ratios for sign in (1, -1)]
-    weights = [1 + math.tanh(value / 2) for value in values]
-    draws = generator.choices(values, weights, k=10_000 * statistic_count)
-    sums = [sum(draws[index::10_000]) for index in range(10_000)]
+def list_log_ratios(case, strategy, trial_count, statistic_count=1):
+    """Return the log-likelihood ratios of trial_count series of statistic_count statistics."""
+    starts = range(0, trial_count * statistic_count, statistic_count)
+    return [
+        _run_series(case, strategy, range(start, start + statistic_count), bool(index % 2))
+        for index, start in enumerate(starts)
+    ]
+
+
+def compute_accuracy(log_ratios):
+    """Return how often the test is right when it sees all statistics of one series."""
+    generator, totals = random.Random(0), [0.0] * 10_000
+    for ratios in zip(*log_ratios, strict=True):
+        # A ratio r favours the true dataset with probability 1 / (1 + exp(-r)). Drawing its sign
+        # anew removes the sampling error of the mean, which the statistics would add up.
+        values = [sign * ratio for ratio in ratios for sign in (1, -1)]
+        weights = [1 + math.tanh(value / 2) for value in values]
+        totals = list(map(operator.add, totals, generator.choices(values, weights, k=len(totals))))
     # Given the ratio, the test is right with this probability.
-    return sum(1 / (1 + math.exp(-abs(total))) for total in sums) / len(sums)
+    return sum(1 / (1 + math.exp(-abs(total))) for total in totals) / len(totals)
+
+
+def _measure_accuracies(case, strategy, trial_count):
+    series = list_log_ratios(case, strategy, max(trial_count // 10, 2), 40)
+    samples = list_log_ratios(case, strategy, trial_count), [item[:10] for item in series], series
+    return " ".join(f"{compute_accuracy(item):4.0%}" for item in samples)
 
 
 def main():
@@ -208,17 +216,11 @@ def main():
     parser.add_argument("--trial-count", type=int, default=200)
     trial_count = parser.parse_args().trial_count
     print("Accuracy with 1, 10 and 40 statistics")
-    print(f"{'':30}", *(f"{strategy:>14}" for strategy in STRATEGIES))
+    print(f"{'':32}", *(f"{strategy:>14}" for strategy in STRATEGIES))
     with multiprocessing.Pool(count_cores()) as pool:
         for name, case in CASES.items():
-            results = pool.starmap(
-                list_log_ratios, [(case, item, trial_count) for item in STRATEGIES], 1
-            )
-            cells = [
-                " ".join(f"{compute_accuracy(item, n):4.0%}" for n in (1, 10, 40))
-                for item in results
-            ]
-            print(f"{name:30}", *cells, flush=True)
+            arguments = [(case, strategy, trial_count) for strategy in STRATEGIES]
+            print(f"{name:32}", *pool.starmap(_measure_accuracies, arguments, 1), flush=True)
 
 
 if __name__ == "__main__":

@@ -12,10 +12,19 @@ from typing import Any, NamedTuple
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
-from riverbend.owner.compute.jobs import Attempt, Release, StoreOverrun, Work, WorkerId
+from riverbend.owner.compute.jobs import (
+    Attempt,
+    Release,
+    StoreEvidence,
+    StoreOverrun,
+    Work,
+    WorkerId,
+)
 from riverbend.owner.compute.memory_shares import describe_shortage
+from riverbend.owner.compute.padding.estimates import PaddedStatistic
+from riverbend.owner.compute.padding.noise import EvidenceAccount, choose_account_name
+from riverbend.owner.compute.padding.padder import Padder
 from riverbend.owner.compute.scheduler import Scheduler
-from riverbend.owner.compute.slots import Slot
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
@@ -34,11 +43,15 @@ _IDLE_SECONDS = 1.0
 # Workers plan this many of the newest requests before any run needs them.
 _PLANNED_REQUEST_COUNT = 256
 _PLANNING_INTERVAL_SECONDS, _PLANNING_TIMEOUT_SECONDS = 0.1, 2.0
-# Under the code's digest alone, the log has the overruns of releases before 0.3.
-_SLOT_KEY_SUFFIX, _SETUP_KEY_SUFFIX = b"/3", b"/3/setup"
+# The log keeps a maximum and a count under each key. A statistic's keys are its code's digest with
+# these suffixes, and hold microseconds. The count under the first is that of its overruns.
+_SCAN_KEY_SUFFIX, _SETUP_KEY_SUFFIX = b"/3", b"/3/setup"
+# An evidence account's key is its name after this prefix. It holds multiples of 1e-12, so the
+# state returns the evidence times this factor in place of seconds.
+_EVIDENCE_KEY_PREFIX, _EVIDENCE_FACTOR = b"evidence/", 1e6
 
 
-class _SlotKey(NamedTuple):
+class _StatisticKey(NamedTuple):
     year: int
     dataset: str
     code_digest: bytes
@@ -63,7 +76,8 @@ class ComputeDriver:
         peers: Peers,
         snapshots: SnapshotStore,
     ) -> None:
-        self._scheduler = Scheduler(random.SystemRandom())
+        self._scheduler = Scheduler(Padder(random.SystemRandom()))
+        self._schedule = self._scheduler.schedule
         self._state = state
         self._defer_command = defer_command
         self._workers = workers
@@ -74,16 +88,18 @@ class ComputeDriver:
         self._timer = Timer(self._advance_scheduler)
         self._futures: dict[Work, asyncio.Future[Any]] = {}
         self._works_by_source: dict[_RunSource, set[Work]] = {}
-        self._slots: dict[_SlotKey, Slot] = {}
-        self._slot_keys: dict[Slot, _SlotKey] = {}
-        self._planning_locks: dict[_SlotKey, asyncio.Lock] = {}
+        self._statistics: dict[_StatisticKey, PaddedStatistic] = {}
+        self._statistic_keys: dict[PaddedStatistic, _StatisticKey] = {}
+        # By year, dataset and name.
+        self._accounts: dict[tuple[int, str, str], EvidenceAccount] = {}
+        self._planning_locks: dict[_StatisticKey, asyncio.Lock] = {}
         self._last_run_time = -math.inf
         # Set when a worker may lack a plan.
         self.needs_planning = asyncio.Event()
 
     def get_queue_age_seconds(self) -> float:
         """Return how long the oldest queued work has waited."""
-        return self._scheduler.get_queue_age_seconds(self._loop.time())
+        return self._schedule.get_queue_age_seconds(self._loop.time())
 
     def get_stall_seconds(self) -> float:
         """Return how long pending work has made no progress."""
@@ -107,11 +123,11 @@ class ComputeDriver:
             for replica, count, ids in replicas
             for index in range(count)
         }
-        if shares != self._scheduler.memory_shares:
-            self._scheduler.memory_shares = shares
+        if shares != self._schedule.memory_shares:
+            self._schedule.memory_shares = shares
             self._timer.schedule_soon()
-        if snapshot_ids != self._scheduler.workers:
-            self._scheduler.workers = snapshot_ids
+        if snapshot_ids != self._schedule.workers:
+            self._schedule.workers = snapshot_ids
             self.cancel_obsolete_work()
             self.needs_planning.set()
             self._timer.schedule_soon()
@@ -128,7 +144,7 @@ class ComputeDriver:
     async def drain_long_jobs(self, timeout_seconds: float) -> bool:
         """Wait for the started long jobs, and start no longer one. Tell whether there were any."""
         deadline, has_waited = self._loop.time() + timeout_seconds, False
-        self._scheduler.is_draining = True
+        self._schedule.is_draining = True
         while (works := self._scheduler.list_long_works()) and self._loop.time() < deadline:
             futures, has_waited = [self._futures[work] for work in works], True
             await asyncio.wait(futures, timeout=deadline - self._loop.time())
@@ -140,11 +156,11 @@ class ComputeDriver:
         """Return the candidate for a task of one run. deadline is on the event loop's clock."""
         arrival_time = self._last_run_time = self._loop.time()
         digest = self._code.get_request(run.request_id, task.dataset).code_digest
-        key = _SlotKey(self._state.budgets.year, task.dataset, digest, task.snapshot_id)
-        slot = self._slots.get(key) or await self._load_slot(key, run.request_id, run.researcher)
-        self._check_memory(slot)
-        parameters = encode(run.parameters)
-        work = Work(task, run.researcher, arrival_time, deadline, key.snapshot_id, slot, parameters)
+        key = _StatisticKey(self._state.budgets.year, task.dataset, digest, task.snapshot_id)
+        statistic = self._statistics.get(key) or await self._load_statistic(key, run)
+        self._check_memory(statistic)
+        fields = run.researcher, arrival_time, deadline, key.snapshot_id
+        work = Work(task, *fields, statistic, encode(run.parameters))
         candidate: Candidate = await self._run_dataset_work(work, run.request_id, task.dataset)
         self._last_run_time = self._loop.time()
         return candidate
@@ -159,13 +175,14 @@ class ComputeDriver:
             await asyncio.sleep(delay_seconds)
 
     def clear_slots(self) -> None:
-        """Read each slot from the log again, since another leader may have raised it."""
-        self._slots.clear()
-        self._slot_keys.clear()
+        """Read all padding from the log again, since another leader may have raised it."""
+        self._statistics.clear()
+        self._statistic_keys.clear()
+        self._accounts.clear()
 
     async def plan_statistics(self) -> None:
         """Until cancelled, have every worker plan the newest requests ahead of their first run."""
-        planned: dict[_SlotKey, set[WorkerId]] = {}
+        planned: dict[_StatisticKey, set[WorkerId]] = {}
         digests: dict[tuple[str, str], bytes] = {}
         while True:
             self.needs_planning.clear()
@@ -177,19 +194,19 @@ class ComputeDriver:
             }
             for (request_id, dataset), digest in digests.items():
                 snapshot_id = self._state.governance.datasets[dataset].snapshot_id
-                key = _SlotKey(self._state.budgets.year, dataset, digest, snapshot_id)
-                workers = self._scheduler.workers.keys() & previous.get(key, ())
+                key = _StatisticKey(self._state.budgets.year, dataset, digest, snapshot_id)
+                workers = self._schedule.workers.keys() & previous.get(key, ())
                 await self._plan_on_workers(key, request_id, planned.setdefault(key, workers))
             await asyncio.sleep(_PLANNING_INTERVAL_SECONDS)
             await self.needs_planning.wait()
 
     async def _plan_on_workers(
-        self, key: _SlotKey, request_id: str, planned: set[WorkerId]
+        self, key: _StatisticKey, request_id: str, planned: set[WorkerId]
     ) -> None:
         """Plan on one replica at a time, so that a new run finds idle workers."""
         while workers := [
             worker
-            for worker, snapshot_ids in self._scheduler.workers.items()
+            for worker, snapshot_ids in self._schedule.workers.items()
             if key.snapshot_id in snapshot_ids and worker not in planned
         ]:
             await self.wait_until_idle()
@@ -200,37 +217,49 @@ class ComputeDriver:
                 async with asyncio.timeout(_PLANNING_TIMEOUT_SECONDS):
                     await asyncio.gather(*map(plan, workers), return_exceptions=True)
 
-    def _check_memory(self, slot: Slot) -> None:
+    def _check_memory(self, statistic: PaddedStatistic) -> None:
         """Raise ExecutionError, before any row is read, if no worker has the memory for a plan."""
-        if slot.min_memory_bytes > (max_bytes := max(self._workers.memory_shares)):
+        if statistic.min_memory_bytes > (max_bytes := max(self._workers.memory_shares)):
             statuses = (peer.status for peer in self._peers.list_peers() if peer.status)
             max_bytes = max([max_bytes, *(n for item in statuses for n in item.memory_shares)])
-            if slot.min_memory_bytes > max_bytes:
-                raise tasks.ExecutionError(describe_shortage(slot.min_memory_bytes, max_bytes))
+            if statistic.min_memory_bytes > max_bytes:
+                raise tasks.ExecutionError(describe_shortage(statistic.min_memory_bytes, max_bytes))
 
-    async def _load_slot(self, key: _SlotKey, request_id: str, researcher: str) -> Slot:
+    async def _load_statistic(self, key: _StatisticKey, run: RunDocument) -> PaddedStatistic:
         async with self._planning_locks.setdefault(key, asyncio.Lock()):
-            if key not in self._slots:
-                await self._plan_statistic(key, request_id, researcher, None)
+            if key not in self._statistics:
+                await self._plan_statistic(key, run.request_id, run.researcher, None)
                 self._planning_locks.pop(key, None)
-            return self._slots[key]
+            return self._statistics[key]
 
     async def _plan_statistic(
-        self, key: _SlotKey, request_id: str, researcher: str, worker: WorkerId | None
+        self, key: _StatisticKey, request_id: str, researcher: str, worker: WorkerId | None
     ) -> None:
-        """Have a worker plan a statistic, and create its slot from the plan's limits."""
+        """Have a worker plan a statistic, and read its padding from the log."""
         task = tasks.PlanStatistic(request_id, key.dataset, key.snapshot_id)
         work = Work(task, researcher, self._loop.time(), math.inf, key.snapshot_id)
         work.required_worker = worker
         limits: tasks.PlanLimits = await self._run_dataset_work(work, request_id, key.dataset)
-        if key not in self._slots:
-            get_slot = functools.partial(self._state.slots.get_slot, key.year, key.dataset)
-            seconds, count = get_slot(key.code_digest + _SLOT_KEY_SUFFIX)
-            slot = Slot(limits.patient_seconds, limits.max_run_count, seconds, count, count > 0)
-            _, slot.earlier_overrun_count = get_slot(key.code_digest)
-            slot.min_memory_bytes = limits.min_memory_bytes
-            slot.setup_seconds, _ = get_slot(key.code_digest + _SETUP_KEY_SUFFIX)
-            self._slots[key], self._slot_keys[slot] = slot, key
+        if key not in self._statistics:
+            statistic = self._statistics[key] = self._read_statistic(key, limits)
+            self._statistic_keys[statistic] = key
+
+    def _read_statistic(self, key: _StatisticKey, limits: tasks.PlanLimits) -> PaddedStatistic:
+        read_value = functools.partial(self._state.slots.get_slot, key.year, key.dataset)
+        name = choose_account_name(limits.patient_seconds)
+        evidence = read_value(_EVIDENCE_KEY_PREFIX + name.encode())[0] / _EVIDENCE_FACTOR
+        account_key = key.year, key.dataset, name
+        scan_seconds, overrun_count = read_value(key.code_digest + _SCAN_KEY_SUFFIX)
+        return PaddedStatistic(
+            limits.patient_seconds,
+            limits.max_run_count,
+            self._accounts.setdefault(account_key, EvidenceAccount(name, evidence)),
+            scan_seconds=scan_seconds,
+            setup_seconds=read_value(key.code_digest + _SETUP_KEY_SUFFIX)[0],
+            overrun_count=overrun_count,
+            is_measured=overrun_count > 0,
+            min_memory_bytes=limits.min_memory_bytes,
+        )
 
     def _find_obsolescence(self, source: _RunSource) -> str | None:
         """Return why no work of source may or can be done any more, if so."""
@@ -276,20 +305,31 @@ class ComputeDriver:
             match effect:
                 case Attempt():
                     self._start_attempt(effect)
-                case StoreOverrun(slot, has_raised_setup) if key := self._slot_keys.get(slot):
-                    self._store_seconds(key, _SLOT_KEY_SUFFIX, slot.seconds)
-                    if has_raised_setup:
-                        self._store_seconds(key, _SETUP_KEY_SUFFIX, slot.setup_seconds)
+                case StoreOverrun() | StoreEvidence():
+                    self._store_padding(effect)
                 case Release(work, outcome) if work in self._futures:
                     error = outcome if isinstance(outcome, RiverbendError) else None
                     complete_future(self._futures[work], outcome, error)
-        if (wake_time := self._scheduler.wake_time) < math.inf:
+        if (wake_time := self._schedule.wake_time) < math.inf:
             # The loop's clock counts whole milliseconds.
             self._timer.schedule_at(math.ceil(wake_time * 1000) / 1000)
 
-    def _store_seconds(self, key: _SlotKey, suffix: bytes, seconds: float) -> None:
-        fields = key.dataset, key.code_digest + suffix, round(seconds * 1e6)
-        self._defer_command(RaiseSlot(get_unix_milliseconds(), *fields))
+    def _store_padding(self, effect: StoreOverrun | StoreEvidence) -> None:
+        statistic, account = effect.statistic, effect.statistic.account
+        key = self._statistic_keys.get(statistic)
+        # The log applies each value to the open year.
+        if key is None or key.year != self._state.budgets.year:
+            return
+        if isinstance(effect, StoreEvidence):
+            value = account.spent_evidence * _EVIDENCE_FACTOR
+            values = {_EVIDENCE_KEY_PREFIX + account.name.encode(): value}
+        else:
+            values = {key.code_digest + _SCAN_KEY_SUFFIX: statistic.scan_seconds}
+            if effect.has_raised_setup:
+                values[key.code_digest + _SETUP_KEY_SUFFIX] = statistic.setup_seconds
+        for name, value in values.items():
+            fields = key.dataset, name, math.ceil(value * 1e6)
+            self._defer_command(RaiseSlot(get_unix_milliseconds(), *fields))
 
     def _start_attempt(self, attempt: Attempt) -> None:
         replica, worker_index = attempt.worker

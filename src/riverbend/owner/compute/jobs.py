@@ -11,10 +11,13 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.slots import Slot
+from riverbend.owner.compute.padding.batches import BatchPadding
+from riverbend.owner.compute.padding.estimates import PaddedStatistic
 
 # A scan that one patient prolongs also changes its worker's waits for a core before and after it.
 MIN_OVERHEAD_SHARE = 0.02
+# A batch grows until its margin takes this long, and is split until each part's scan does.
+PART_SECONDS = 0.07
 
 
 class WorkerId(NamedTuple):
@@ -26,7 +29,7 @@ class WorkerId(NamedTuple):
 
 @dataclass(slots=True, eq=False)
 class Work:
-    """A run has a slot. No other task reads patient rows, so none is padded."""
+    """A run has a statistic. No other task reads patient rows, so none is padded."""
 
     task: tasks.Task
     researcher: str
@@ -34,7 +37,7 @@ class Work:
     deadline: float = math.inf
     # The snapshot that a worker needs for the task, if any.
     snapshot_id: str = ""
-    slot: Slot | None = None
+    statistic: PaddedStatistic | None = None
     # Runs of a batch with equal encoded parameters are computed once.
     parameters: bytes = b""
     required_worker: WorkerId | None = None
@@ -43,42 +46,45 @@ class Work:
 
 @dataclass(slots=True, eq=False)
 class Batch:
-    """The fields from part_count to max_cpu_seconds are set when the first job starts."""
+    """A batch with a statistic scans rows. It gets its padding when its first job starts."""
 
     works: list[Work]
-    slot: Slot | None
+    statistic: PaddedStatistic | None
     accepts_runs: bool = True
+    padding: BatchPadding | None = None
     # Whether a scan of long jobs has started for its runs.
     is_long: bool = False
     # Whether its parts are those of a scan that was started for other runs.
     is_shared: bool = False
-    # The replies of the finished parts. A batch without a slot adds those of an earlier one.
+    # Whether its parts have to run at the same time to meet the deadline.
+    is_parallel: bool = False
+    # The replies of the finished parts. A batch without a statistic adds those of an earlier one.
     parts: list[tasks.Computed] = field(default_factory=list)
     # See ComputePartials.
     skipped_run_counts: tuple[int, int] = (0, 0)
-    part_count: int = 1
-    distinct_run_count: int = 1
-    # Whether it scans only a few rows, to measure the setup time. Its runs are then queued again.
-    is_calibration: bool = False
-    # Whether its slot was lowered for it. Other batches wait, so that at most one overruns.
-    is_trial: bool = False
-    # Whether no scan of its slot had finished at its start.
-    is_unmeasured: bool = False
-    # Whether its parts have to run at the same time to meet the deadline.
-    is_parallel: bool = False
-    scan_seconds: float = 0.0
-    setup_seconds: float = 0.0
-    # The time by which the margin is reduced, and the noise level to which alone that applies.
-    reduction_seconds: float = 0.0
-    reduced_level: int = 0
-    # The duration of each part unless it overruns, and what it would be for a single run.
-    job_seconds: float = 0.0
+    # The result of get_single_job_seconds when the first job started.
     single_job_seconds: float = 0.0
-    max_cpu_seconds: float = 0.0
-    # 0 until a part is due, which is when its duration has passed. That also fixes job_seconds.
-    noise_scale: float = 0.0
     started_part_count: int = 0
-    overrun_seconds: float = 0.0
+
+    @property
+    def part_count(self) -> int:
+        """The number of its jobs."""
+        return self.padding.part_count if self.padding else 1
+
+    @property
+    def distinct_run_count(self) -> int:
+        """The number of different parameters among its runs."""
+        return self.padding.run_count if self.padding else 1
+
+    def get_single_job_seconds(self) -> float:
+        """Return the padded duration of each job of a single run, or 0 if it scans nothing."""
+        if not self.statistic:
+            return 0.0
+        return self.single_job_seconds or self.statistic.split_scan(1, PART_SECONDS, 1)[1]
+
+    def get_expected_seconds(self) -> float:
+        """Return how long each of its scans is expected to occupy a worker."""
+        return self.padding.get_expected_seconds() if self.padding else 0.0
 
     def get_min_overhead_seconds(self) -> float:
         """Return the time to which a job's messages, waits and sealing are padded."""
@@ -91,15 +97,14 @@ class Batch:
 
 @dataclass(slots=True, eq=False)
 class Job:
-    """outcome is the reply or error of first_finished. The job is complete at end_time."""
+    """The first attempt that ends with a reply completes the job."""
 
     batch: Batch
-    # batch.works, which is replaced with an empty list when the runs are queued again.
+    # batch.works, which is replaced with an empty list when the batch ends.
     works: list[Work]
     task: tasks.Task
+    # Those that have not ended.
     attempts: list["Attempt"] = field(default_factory=list)
-    # The attempts that were lost, and the hedges that timed out while an earlier attempt ran.
-    ended_attempts: list["Attempt"] = field(default_factory=list)
     lost_attempt_count: int = 0
     # The replicas that have answered with an error.
     failed_replicas: set[str] = field(default_factory=set)
@@ -109,21 +114,29 @@ class Job:
     exceeded_seconds: float = 0.0
     # When another attempt is due.
     hedge_time: float = math.inf
-    first_finished: "Attempt | None" = None
-    outcome: object = None
-    # When the reply would have arrived if the scan had taken no time. Padding counts from then.
-    base_time: float = 0.0
-    padded_seconds: float = 0.0
-    end_time: float = math.inf
+    # Whether it is complete, with a reply that counts.
+    has_result: bool = False
 
 
-class Attempt(NamedTuple):
+@dataclass(slots=True, eq=False)
+class Attempt:
     """An effect: send task to worker, and pass the outcome to Scheduler.finish_attempt."""
 
     job: Job
     worker: WorkerId
     task: tasks.Task
     start_time: float
+    # Whether another attempt of its job was running at its start.
+    is_hedge: bool
+    # The padded duration of its scan, or the noised time if that is longer.
+    padded_seconds: float = 0.0
+
+    def may_be_interrupted(self) -> bool:
+        """Tell whether its padded time passes a limit. Its result then never counts."""
+        task, seconds = self.task, self.padded_seconds
+        if not seconds or not isinstance(task, tasks.ComputePartials):
+            return False
+        return seconds > task.max_cpu_seconds or seconds >= task.timeout_seconds
 
 
 class Release(NamedTuple):
@@ -134,10 +147,16 @@ class Release(NamedTuple):
 
 
 class StoreOverrun(NamedTuple):
-    """An effect: propose an overrun of slot to the log, ahead of the holds of later releases."""
+    """An effect: propose an overrun of statistic to the log, ahead of later releases' holds."""
 
-    slot: Slot
+    statistic: PaddedStatistic
     has_raised_setup: bool = False
 
 
-Effect = Attempt | Release | StoreOverrun
+class StoreEvidence(NamedTuple):
+    """An effect: propose the spent evidence of the statistic's account in the same way."""
+
+    statistic: PaddedStatistic
+
+
+Effect = Attempt | Release | StoreOverrun | StoreEvidence

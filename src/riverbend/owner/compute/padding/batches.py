@@ -1,0 +1,126 @@
+"""The padded duration of one batch, its noise level, and what its overruns change."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from riverbend.owner.compute.padding.estimates import PaddedStatistic, weigh_runs
+
+# A scan is interrupted after this much CPU time plus this many times its expected duration.
+_CPU_LIMIT_SECONDS, _CPU_LIMIT_FACTOR = 0.5, 3
+
+# scan         is padded to its share of the statistic's estimate, plus a margin
+# calibration  reads only a few rows, to measure the setup time; its runs are then queued again
+# measurement  is a scan that is padded to a margin alone, so it shows whether the estimate is high
+BatchKind = Literal["scan", "calibration", "measurement"]
+
+
+@dataclass(eq=False)
+class BatchPadding:
+    """A patient is in only one part, so a batch counts as at most one overrun."""
+
+    statistic: PaddedStatistic
+    kind: BatchKind = "scan"
+    # The runs with distinct parameters.
+    run_count: int = 1
+    part_count: int = 1
+    # The share of PaddedStatistic.get_optional_seconds by which the margin is reduced.
+    margin_reduction: float = 0.0
+    # Whether it is one of several concurrent first runs, each of which awaits and uses the
+    # estimate from an earlier one.
+    awaits_estimate: bool = False
+
+    def __post_init__(self) -> None:
+        statistic, weight = self.statistic, weigh_runs(self.run_count)
+        self._scan_seconds = statistic.scan_seconds * weight * (self.kind != "calibration")
+        self._setup_seconds = statistic.setup_seconds * weight
+        self._first_level = statistic.get_level()
+        self._reduction_seconds = self.margin_reduction * statistic.get_optional_seconds()
+        self._finished_part_count = 0
+        # How much time the parts that overran seem to need beyond their padded duration.
+        self._added_seconds = 0.0
+        self.has_overrun = False
+        # 0 until a part is due, which is when its duration has passed.
+        self.noise_scale = 0.0
+        # The seconds of each part unless it overruns. It is final once noise_scale is set.
+        self.padded_duration = self.compute_due_seconds()
+        self.max_cpu_seconds = _CPU_LIMIT_SECONDS + _CPU_LIMIT_FACTOR * self.get_expected_seconds()
+
+    def get_expected_seconds(self) -> float:
+        """Return how long each part takes if the statistic's estimate is right."""
+        return self.padded_duration + self._get_part_seconds() * (self.kind == "measurement")
+
+    def get_mean_overrun_seconds(self) -> float:
+        """Return how much longer than its padded duration the next part is likely to take."""
+        return self._added_seconds / max(self._finished_part_count, 1)
+
+    def compute_due_seconds(self) -> float:
+        """Return the padded duration of each part, if the batch took its noise level now."""
+        statistic = self.statistic
+        if self.awaits_estimate:
+            self._scan_seconds = statistic.scan_seconds * weigh_runs(self.run_count)
+        level = statistic.get_due_level(self.awaits_estimate and statistic.due_batch_count > 0)
+        seconds = level.margin_ratio * statistic.patient_seconds * self.run_count
+        seconds -= self._reduction_seconds * (level == self._first_level)
+        return seconds + self._get_part_seconds() * (self.kind != "measurement")
+
+    def reserve_level(self) -> None:
+        """Set noise_scale and padded_duration, and reserve the evidence of an overrun."""
+        statistic, scale_ratio = self.statistic, self.statistic.get_due_level().scale_ratio
+        self.padded_duration = self.compute_due_seconds()
+        self.noise_scale = scale_ratio * statistic.patient_seconds * self.run_count
+        statistic.account.reservations[self] = scale_ratio**-2
+        statistic.due_batch_count += 1
+
+    def release_level(self) -> float:
+        """End the reservation, if there is one, and return its evidence."""
+        evidence = self.statistic.account.reservations.pop(self, 0.0)
+        self.statistic.due_batch_count -= evidence > 0
+        return evidence
+
+    def charge_overrun(self) -> None:
+        """Spend the reserved evidence."""
+        evidence, statistic = self.release_level(), self.statistic
+        assert evidence, "a batch overran without a reservation"
+        statistic.account.spent_evidence += evidence
+        statistic.overrun_count += 1
+        self.has_overrun = True
+
+    def record_part(self, padded_seconds: float, may_be_interrupted: bool) -> None:
+        """Adjust the statistic's estimate to the noised time of one part."""
+        statistic = self.statistic
+        self._finished_part_count += 1
+        if self.kind == "calibration":
+            if padded_seconds > self.padded_duration:
+                statistic.raise_setup_seconds(padded_seconds)
+            statistic.calibrated_seconds = statistic.scan_seconds * (not may_be_interrupted)
+        elif padded_seconds > self.padded_duration:
+            self._raise_estimate(padded_seconds)
+        statistic.is_measured = padded_seconds <= self.max_cpu_seconds
+        if self._finished_part_count == self.part_count and not may_be_interrupted:
+            if self.kind == "measurement":
+                expected_seconds = self._get_part_seconds() * self.part_count
+                statistic.finish_measurement(self._added_seconds / expected_seconds)
+            statistic.punctual_batch_count += 1
+            statistic.punctual_batch_count *= not self.has_overrun
+
+    def _get_part_seconds(self) -> float:
+        return self._scan_seconds / self.part_count + self._setup_seconds
+
+    def _raise_estimate(self, padded_seconds: float) -> None:
+        statistic, seconds = self.statistic, padded_seconds - self.padded_duration
+        is_within_limit = padded_seconds <= self.max_cpu_seconds
+        if statistic.account.name == "short":
+            # A long overrun shows that real time has also used up the margin, so the next scan
+            # would overrun too. A margin of seconds has to hold real time, to meet deadlines.
+            seconds += min(2 * seconds, statistic.get_margin_seconds(self.run_count) / 2)
+        self._added_seconds += seconds
+        if not is_within_limit:
+            # The batch ends here, so this part stands for all of them.
+            self._added_seconds = max(self._added_seconds, seconds * self.part_count)
+        seconds = self._added_seconds
+        if is_within_limit and statistic.punctual_batch_count:
+            # A lone overrun may be a wait for a core, which is unlikely to repeat.
+            seconds = min(seconds, self.padded_duration * self.part_count) / 2
+        if self.kind == "scan":
+            seconds = (self._scan_seconds + seconds) / weigh_runs(self.run_count)
+            statistic.raise_scan_seconds(seconds, self.part_count)

@@ -1,0 +1,149 @@
+"""What noised times have shown about one statistic's cost. No choice here affects privacy."""
+
+import math
+from dataclasses import dataclass, field
+
+from riverbend.owner.compute.padding.noise import EvidenceAccount, NoiseLevel, choose_level
+
+# Runs of a batch share reads and average out their parameters, so n of them cost n to this power,
+# but at least this share of n.
+_BATCH_EXPONENT, _MIN_RUN_SHARE = 0.65, 0.35
+# A scan is split over idle workers down to this duration.
+_MIN_PART_SECONDS, _MAX_PART_COUNT = 0.005, 64
+# To meet a deadline, a margin may lose this many scales, down to this many. Noise alone then causes
+# an overrun in at most 1 of 500 scans.
+_MAX_OPTIONAL_SCALES, _MIN_REDUCED_SCALES = 3, 9
+# The setup time is measured once a scan takes this long and this many margins, and again whenever
+# the scan's time has grown by this factor.
+_MIN_CALIBRATED_SECONDS, _MIN_CALIBRATED_MARGINS, _CALIBRATION_FACTOR = 0.4, 8, 3
+# An estimate of over this many margins is measured again after this many batches without an
+# overrun. Each measurement that confirms the estimate multiplies the count by itself.
+_MIN_REMEASURED_MARGINS, _REMEASUREMENT_BATCH_COUNT = 4, 16
+# After such a measurement, no deadline causes another for this long, which grows by this factor.
+_BACKOFF_SECONDS, _BACKOFF_FACTOR = 600.0, 16
+
+
+def weigh_runs(run_count: int) -> float:
+    """Return how many times longer a scan for run_count distinct runs takes than for one."""
+    return max(math.pow(run_count, _BATCH_EXPONENT), _MIN_RUN_SHARE * run_count)
+
+
+@dataclass(slots=True, eq=False)
+class PaddedStatistic:
+    """What the scheduler knows of one statistic. run_count counts distinct parameters."""
+
+    # The CPU time that one patient can add to a run. It follows from the plan and the schema.
+    patient_seconds: float
+    max_run_count: int
+    account: EvidenceAccount
+    # The estimated time of one run that its parts divide among them.
+    scan_seconds: float = 0.0
+    # The estimated time that each part of a run takes however few its rows, as for lookup tables.
+    setup_seconds: float = 0.0
+    # The batches that have overrun in this budget year.
+    overrun_count: int = 0
+    # The batches that have a noise scale and may still overrun.
+    due_batch_count: int = 0
+    # False until a scan has finished within its CPU limit.
+    is_measured: bool = False
+    # Counts the scans that may have been interrupted, by their padded time. Every worker then
+    # rebuilds its lookup tables, so that a rebuild does not reveal an interrupt.
+    plan_generation: int = 0
+    # The workers that have built the statistic's lookup tables, and so scan faster.
+    used_workers: set[tuple[str, int]] = field(default_factory=set)
+    # The memory that a worker needs for the plan, whatever the data.
+    min_memory_bytes: int = 0
+    # The value of scan_seconds when setup_seconds was last measured.
+    calibrated_seconds: float = 0.0
+    # How many parts the batch had that last raised scan_seconds, each with its setup time.
+    raised_part_count: int = 1
+    # The batches without an overrun since the last overrun or measurement.
+    punctual_batch_count: int = 0
+    # The consecutive measurements that confirmed the estimate, each at the cost of an overrun.
+    confirmation_count: int = 0
+    # No deadline causes a measurement before this time.
+    min_measurement_time: float = -math.inf
+
+    def get_level(self) -> NoiseLevel:
+        """Return the level of the next batch, if none of the due batches overruns."""
+        share = self.account.get_remaining_share(counts_reservations=False)
+        return choose_level(self.patient_seconds, self.overrun_count, share)
+
+    def get_due_level(self, skipped_level_count: int = 0) -> NoiseLevel:
+        """Return the level of a batch that is due now. Each other due batch may still overrun."""
+        overrun_count = self.overrun_count + self.due_batch_count + skipped_level_count
+        share = self.account.get_remaining_share(counts_reservations=True)
+        return choose_level(self.patient_seconds, overrun_count, share)
+
+    def get_margin_seconds(self, run_count: int) -> float:
+        """Return the margin of each part of a batch. One part holds all of a patient's rows."""
+        return self.get_level().margin_ratio * self.patient_seconds * run_count
+
+    def get_optional_seconds(self) -> float:
+        """Return the most by which a deadline may reduce the margin of one run."""
+        scale_ratio, margin_ratio = self.get_level()
+        spare_ratio = max(margin_ratio - _MIN_REDUCED_SCALES * scale_ratio, 0.0)
+        return min(spare_ratio, _MAX_OPTIONAL_SCALES * scale_ratio) * self.patient_seconds
+
+    def get_padded_duration(self, run_count: int, part_count: int) -> float:
+        """Return the seconds of each part of a batch, with its setup time and margin."""
+        seconds = (self.scan_seconds / part_count + self.setup_seconds) * weigh_runs(run_count)
+        return seconds + self.get_margin_seconds(run_count)
+
+    def split_scan(self, run_count: int, max_seconds: float, idle_count: int) -> tuple[int, float]:
+        """Return the part count of a batch, and the padded duration of each part."""
+        weight = weigh_runs(run_count)
+        seconds = self.scan_seconds * weight
+        repeated_seconds = self.setup_seconds * weight + self.get_margin_seconds(run_count)
+        useful_count = min(idle_count, int(seconds / max(_MIN_PART_SECONDS, repeated_seconds / 2)))
+        needed_count = min(math.ceil(seconds / max_seconds), round(seconds / repeated_seconds / 2))
+        part_count = min(max(useful_count, needed_count, 1), _MAX_PART_COUNT)
+        return part_count, seconds / part_count + repeated_seconds
+
+    def needs_calibration(self) -> bool:
+        """Tell whether scan_seconds may consist of setup time, which more parts would multiply."""
+        return self.scan_seconds > max(
+            _MIN_CALIBRATED_SECONDS,
+            _MIN_CALIBRATED_MARGINS * self.get_margin_seconds(1),
+            _CALIBRATION_FACTOR * self.calibrated_seconds,
+        )
+
+    def raise_scan_seconds(self, seconds: float, part_count: int) -> None:
+        """Take the estimate for one run from a batch of part_count parts that overran."""
+        if seconds > 2 * self.scan_seconds:
+            # No measurement has confirmed an estimate of this size.
+            self.confirmation_count, self.min_measurement_time = 0, -math.inf
+        self.scan_seconds, self.raised_part_count = max(self.scan_seconds, seconds), part_count
+
+    def raise_setup_seconds(self, padded_seconds: float) -> None:
+        """Take the time of a calibration that overran, and remove it from scan_seconds."""
+        added_seconds = max(padded_seconds - self.setup_seconds, 0.0)
+        self.setup_seconds += added_seconds
+        self.scan_seconds = max(self.scan_seconds - added_seconds * self.raised_part_count, 0.0)
+
+    def needs_measurement(self) -> bool:
+        """Tell whether the estimate has gone without an overrun for so long that it may be high."""
+        min_count: int = _REMEASUREMENT_BATCH_COUNT ** (self.confirmation_count + 1)
+        is_stable = self.punctual_batch_count >= min_count
+        return is_stable and self._count_margins() > _MIN_REMEASURED_MARGINS
+
+    def allows_measurement(self, now: float) -> bool:
+        """Tell whether runs that would be late may risk an overrun to lower the estimate."""
+        return now >= self.min_measurement_time and self._count_margins() > 1
+
+    def start_measurement(self, now: float) -> None:
+        """Count a measurement as a confirmation, since it may not finish by its deadline."""
+        backoff_seconds = _BACKOFF_SECONDS * _BACKOFF_FACTOR**self.confirmation_count
+        self.min_measurement_time, self.punctual_batch_count = now + backoff_seconds, 0
+        self.confirmation_count += 1
+
+    def finish_measurement(self, measured_share: float) -> None:
+        """Lower the estimate to measured_share of itself, unless that is within its variation."""
+        if measured_share < 1 / 2:
+            self.scan_seconds *= measured_share
+            self.setup_seconds *= measured_share
+            self.calibrated_seconds = min(self.calibrated_seconds, self.scan_seconds)
+            self.confirmation_count, self.min_measurement_time = 0, -math.inf
+
+    def _count_margins(self) -> float:
+        return (self.scan_seconds + self.setup_seconds) / self.get_margin_seconds(1)

@@ -1,0 +1,108 @@
+"""Decides when and where a job is attempted again: after an error, or as a hedge if it is late."""
+
+import math
+
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.job_limits import (
+    LONG_JOB_SECONDS,
+    MAX_COMPILATION_SECONDS,
+    VERY_LONG_JOB_SECONDS,
+    JobLimits,
+)
+from riverbend.owner.compute.jobs import Attempt, Job, WorkerId
+from riverbend.owner.compute.schedule import Schedule
+from riverbend.system.errors import RiverbendError, UnavailableError
+
+# A job is hedged when it is overdue by this long plus this many times the mean delay of jobs.
+_HEDGE_SECONDS, _HEDGE_FACTOR, _DELAY_SMOOTHING = 0.06, 4, 0.2
+_LATE_HEDGE_SECONDS, _MAX_ATTEMPT_COUNT = 1.0, 3
+# A worker gets no job for this long after it has lost one.
+_LOSS_BACKOFF_SECONDS = 0.2
+# The same after a hedge has overtaken it. Each of its slow scans is an overrun, so the time
+# doubles until it completes a job.
+_MIN_SLOWNESS_BACKOFF_SECONDS, _MAX_SLOWNESS_BACKOFF_SECONDS = 1.0, 32.0
+
+
+class Retries:
+    """It sees an attempt's outcome only when the padded time has passed."""
+
+    def __init__(self, schedule: Schedule, limits: JobLimits) -> None:
+        # How long a job may be overdue before it is hedged.
+        self.hedge_seconds = _HEDGE_SECONDS
+        self._schedule = schedule
+        self._limits = limits
+        self._backoff_seconds: dict[WorkerId, float] = {}
+
+    def compute_hedge_time(self, job: Job) -> float:
+        """Return when job, whose last attempt starts now, needs another."""
+        if len(job.attempts) >= _MAX_ATTEMPT_COUNT:
+            return math.inf
+        batch, padding = job.batch, job.batch.padding
+        seconds = batch.get_expected_seconds() + batch.get_min_overhead_seconds()
+        seconds += padding.get_mean_overrun_seconds() if padding else 0.0
+        if self._schedule.is_contended() or (padding and not padding.statistic.is_measured):
+            # The job is likely to be late on any worker.
+            seconds += _LATE_HEDGE_SECONDS + _HEDGE_FACTOR * min(seconds, LONG_JOB_SECONDS)
+        return self._schedule.now + seconds + len(job.attempts) * self.hedge_seconds
+
+    def choose_worker(self, job: Job) -> WorkerId | None:
+        """Return a worker for another attempt of job, if possible on another replica."""
+        padding, work = job.batch.padding, job.works[0]
+        may_compile = (padding and padding.statistic.is_measured) or self._limits.may_compile(work)
+        if job.attempts and (not may_compile or (padding and not padding.noise_scale)):
+            return None
+        workers = self._schedule.list_idle_workers(work)
+        if untried_replicas := self._list_untried_replicas(job):
+            workers = [worker for worker in workers if worker.replica in untried_replicas]
+        if job.slow_replicas and not self._limits.may_compile_slowly(get_compilation_seconds(job)):
+            workers = [worker for worker in workers if worker.replica not in job.slow_replicas]
+        replicas = {attempt.worker.replica for attempt in job.attempts}
+        return min(workers, key=lambda worker: worker.replica in replicas, default=None)
+
+    def record_error(self, attempt: Attempt, error: RiverbendError) -> RiverbendError | None:
+        """Return the error that completes the attempt's job, or None to attempt it again.
+
+        UnavailableError means that the attempt was lost. Another error may be the fault of one
+        replica, so it counts only if a majority has one.
+        """
+        job, worker = attempt.job, attempt.worker
+        if isinstance(error, tasks.SlowCompilationError):
+            if (seconds := attempt.task.max_compilation_seconds) < MAX_COMPILATION_SECONDS:
+                job.exceeded_seconds = max(job.exceeded_seconds, seconds)
+                job.slow_replicas.add(worker.replica)
+                return None
+            error = UnavailableError(str(error))
+        if isinstance(error, UnavailableError):
+            self._schedule.idle_times[worker] = self._schedule.now + _LOSS_BACKOFF_SECONDS
+            job.lost_attempt_count += 1
+            is_final = not job.attempts and job.lost_attempt_count >= _MAX_ATTEMPT_COUNT
+        else:
+            job.failed_replicas.add(worker.replica)
+            is_final = len(job.failed_replicas) > len(self._list_untried_replicas(job))
+        return error if is_final else None
+
+    def record_first_reply(self, attempt: Attempt) -> None:
+        """Take an attempt that has completed its job, and follow the delay of scans."""
+        self._backoff_seconds.pop(attempt.worker, None)
+        if (batch := attempt.job.batch).padding:
+            seconds = batch.get_min_overhead_seconds() + attempt.padded_seconds
+            delay_seconds = self._schedule.now - attempt.start_time - seconds
+            seconds = _HEDGE_SECONDS + _HEDGE_FACTOR * min(delay_seconds, self.hedge_seconds)
+            self.hedge_seconds += _DELAY_SMOOTHING * (seconds - self.hedge_seconds)
+
+    def record_late_reply(self, attempt: Attempt) -> None:
+        """Take an attempt whose job is complete, and avoid its worker if a hedge overtook it."""
+        if not attempt.is_hedge and attempt.job.has_result and not self._schedule.is_contended():
+            seconds = self._backoff_seconds.get(attempt.worker, _MIN_SLOWNESS_BACKOFF_SECONDS)
+            self._schedule.idle_times[attempt.worker] = self._schedule.now + seconds
+            self._backoff_seconds[attempt.worker] = min(2 * seconds, _MAX_SLOWNESS_BACKOFF_SECONDS)
+
+    def _list_untried_replicas(self, job: Job) -> set[str]:
+        workers = self._schedule.list_workers(job.works[0])
+        return {worker.replica for worker in workers} - job.failed_replicas
+
+
+def get_compilation_seconds(job: Job) -> float:
+    """Return the limit of the next compilation on one of job.slow_replicas."""
+    is_very_slow = job.exceeded_seconds >= VERY_LONG_JOB_SECONDS
+    return MAX_COMPILATION_SECONDS if is_very_slow else VERY_LONG_JOB_SECONDS

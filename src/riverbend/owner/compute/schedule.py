@@ -1,0 +1,80 @@
+"""The workers, the queue and the running jobs: the state that the scheduler's policies read."""
+
+import bisect
+import math
+from collections.abc import Mapping, Sequence
+
+from riverbend.owner.compute.contention import ContentionDetector
+from riverbend.owner.compute.jobs import Batch, Job, Work, WorkerId
+from riverbend.owner.compute.padding.estimates import PaddedStatistic
+
+
+class Schedule:
+    """Nothing here changes when a worker replies, only when the reply's padded time has passed."""
+
+    def __init__(self) -> None:
+        self.now = 0.0
+        self.wake_time = math.inf
+        # In order of preference, with the snapshots that each can read. The driver sets this.
+        self.workers: Mapping[WorkerId, frozenset[str]] = {}
+        # By replica, the bytes of each worker. The driver sets this too.
+        self.memory_shares: Mapping[str, Sequence[int]] = {}
+        # Once the driver sets this, a long batch starts only if a running job would outlast it.
+        self.is_draining = False
+        # In order of arrival.
+        self.queue: list[Batch] = []
+        self.jobs: list[Job] = []
+        # When each busy worker becomes idle: math.inf until its attempt has ended.
+        self.idle_times: dict[WorkerId, float] = {}
+        # The workers whose task may compile slowly, with its limit in seconds.
+        self.compiling_workers: dict[WorkerId, float] = {}
+        self.contention = ContentionDetector()
+
+    def has_passed(self, time: float) -> bool:
+        """Tell whether time has come, and otherwise lower wake_time to it."""
+        if time > self.now:
+            self.wake_time = min(self.wake_time, time)
+        return time <= self.now
+
+    def is_contended(self) -> bool:
+        """Tell whether recent jobs have waited for cores."""
+        return self.contention.is_contended and self.now < self.contention.expiry_time
+
+    def get_queue_age_seconds(self, now: float) -> float:
+        """Return how long the oldest queued work has waited."""
+        return now - self.queue[0].works[0].arrival_time if self.queue else 0.0
+
+    def queue_batch(self, batch: Batch) -> None:
+        """Insert batch by the arrival of its first work, unless all its works have ended."""
+        if batch.is_needed():
+            bisect.insort(self.queue, batch, key=lambda item: item.works[0].arrival_time)
+
+    def take_works(self, batch: Batch) -> list[Work]:
+        """End a batch, so that none of its other parts starts or counts, and return its works."""
+        works, batch.works = batch.works, []
+        if works and batch.started_part_count < batch.part_count and batch in self.queue:
+            self.queue.remove(batch)
+        return works
+
+    def count_workers(self, share: float) -> int:
+        """Return how many workers make up share of all, but at least one."""
+        return max(1, int(share * len(self.workers)))
+
+    def list_workers(self, work: Work) -> list[WorkerId]:
+        """Return the workers that have the snapshot and the memory for work."""
+        return [
+            worker
+            for worker, snapshot_ids in self.workers.items()
+            if (work.snapshot_id in snapshot_ids or not work.snapshot_id)
+            and work.required_worker in (None, worker)
+            and (not work.statistic or self.has_memory(worker, work.statistic))
+        ]
+
+    def list_idle_workers(self, work: Work) -> list[WorkerId]:
+        """Return those of list_workers that can start a job now."""
+        return [worker for worker in self.list_workers(work) if worker not in self.idle_times]
+
+    def has_memory(self, worker: WorkerId, statistic: PaddedStatistic) -> bool:
+        """Tell whether the share of worker holds the statistic's largest possible patient."""
+        shares = self.memory_shares.get(worker.replica)
+        return not shares or shares[worker.worker_index] >= statistic.min_memory_bytes
