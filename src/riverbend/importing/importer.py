@@ -108,6 +108,7 @@ def import_files(
                 directory,
                 on_progress=lambda completed, total: report_progress("writing", completed, total),
                 checked_identifiers=list_identifier_names(mapping, schema, is_verbatim=False),
+                limits_own_texts=True,
                 pools=pools,
             )
             _, manifest = read_manifest(directory / snapshot_id)

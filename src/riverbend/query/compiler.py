@@ -39,7 +39,7 @@ from riverbend.query.analysis.costs import CostAnalysis
 from riverbend.query.analysis.kernel_memory import KernelMemory, bound_duckdb_bytes
 from riverbend.query.analysis.noise_flow import NoiseFlow
 from riverbend.query.analysis.noised_selection import SelectionAnalysis
-from riverbend.query.analysis.patient_time import estimate_patient_seconds
+from riverbend.query.analysis.patient_time import estimate_covered_seconds, estimate_patient_seconds
 from riverbend.query.analysis.plan_depth import check_plan_depth
 from riverbend.query.analysis.row_limits import add_row_limits
 from riverbend.query.analysis.time_limits import add_time_limits, find_max_stored_rows
@@ -130,12 +130,13 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         patient_bytes = min(patient_bytes, measure_memory(row_count).patient_bytes)
     patient_bytes += memory.table_bytes
     release = _build_release(query, aggregations, compilation)
+    analyses = cardinalities, compilation.inference, texts, schema
     return Plan(
         tuple(aggregations),
         renumber_columns(release),
         columns_read,
         cost_class,
-        estimate_seconds(aggregations),
+        estimate_covered_seconds(*analyses, cost_class, duckdb_reason is not None, aggregations),
         duckdb_reason,
         max(limits.MAX_PATIENT_BYTES // 2 // memory.row_bytes, 1),
         bound_duckdb_bytes(aggregations, row_count) if duckdb_reason else patient_bytes,

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import hashlib
+import itertools
 import os
 import shutil
 import tempfile
@@ -20,6 +21,7 @@ from riverbend.model.schema import Schema
 from riverbend.storage.arrow_columns import Array
 from riverbend.storage.format import FORMAT_VERSION, IMPORTER_VERSION, MANIFEST_NAME, Manifest
 from riverbend.storage.layout import Layout, list_ranked_identifiers, plan_layout
+from riverbend.storage.own_texts import check_own_texts
 from riverbend.storage.segment import WrittenSegment
 from riverbend.storage.shared_identifiers import SharedIdentifierCheck
 from riverbend.storage.spill import BUCKET_COUNT, RowSpill, read_spilled_rows
@@ -71,6 +73,7 @@ def write_snapshot(
     on_progress: Callable[[int, int], None] | None = None,
     segment_row_count: int = SEGMENT_ROW_COUNT,
     checked_identifiers: frozenset[str] = frozenset(),
+    limits_own_texts: bool = False,
     pools: WriterPools | None = None,
 ) -> str:
     """Write the rows of batches to output_directory/<snapshot_id>, and return snapshot_id.
@@ -78,7 +81,8 @@ def write_snapshot(
     For several tables, batches is by table. The rows may come in any order, which does not change
     the id. Once batches is exhausted, on_progress receives the written and the total row count.
     In the columns checked_identifiers, spellings such as 7 and 007 are refused, since they may be
-    one identifier. Without pools, the calling thread does all the work.
+    one identifier. limits_own_texts applies check_own_texts. Without pools, the calling thread does
+    all the work.
 
     The snapshot's schema lacks belongs_to_patient where patients share an identifier's values.
     """
@@ -94,6 +98,8 @@ def write_snapshot(
             spills.append(
                 RowSpill(file, table, batches_by_table[table.table], pool, check.add_rows)
             )
+            if limits_own_texts:
+                check_own_texts(spills[-1], pool)
             column_count = len(list_ranked_identifiers(table))
             identifier_counts = identifier_counts + spills[-1].slot_row_counts * column_count
         distinct_values = [
@@ -103,7 +109,7 @@ def write_snapshot(
         row_counts = np.sum([spill.bucket_row_counts for spill in spills], axis=0)
         total_row_count = int(row_counts.sum())
         block_row_count = max(_BLOCK_ROW_COUNT, total_row_count // _MAX_BLOCK_COUNT)
-        groups = _group_buckets(range(BUCKET_COUNT), row_counts, segment_row_count)
+        groups = _divide_buckets(row_counts, segment_row_count)
         thread_count = min(max(3, count_cores() // max(len(groups), 1)), _MAX_SEGMENT_THREAD_COUNT)
 
         def read_rows(table: Schema) -> Iterator[EncodedRows]:
@@ -204,6 +210,17 @@ def _build_manifest(layout: Layout, segments: list[WrittenSegment]) -> Manifest:
             for index, table in enumerate(layout.tables)
         ),
     )
+
+
+def _divide_buckets(row_counts: Array, segment_row_count: int) -> list[range]:
+    """Return equal ranges of buckets with at most segment_row_count rows on average, if not empty.
+
+    Only their number follows from the rows. If their ends did, one large patient would move others
+    between segments, and so between the parts of a scan, by more time than padding hides.
+    """
+    count = min(max(-(-int(row_counts.sum()) // segment_row_count), 1), BUCKET_COUNT)
+    ends = itertools.pairwise(BUCKET_COUNT * index // count for index in range(count + 1))
+    return [range(start, end) for start, end in ends if row_counts[start:end].any()]
 
 
 def _group_buckets(buckets: range, row_counts: Array, max_rows: int) -> list[range]:

@@ -4,7 +4,7 @@ import heapq
 import math
 from collections.abc import Sequence
 
-from riverbend.owner.compute.jobs import MIN_OVERHEAD_SHARE, Work
+from riverbend.owner.compute.jobs import MIN_OVERHEAD_SHARE, PART_SECONDS, Work
 from riverbend.system.errors import RiverbendError
 
 # The time that is kept for the messages of a job, and for adding its parts.
@@ -37,7 +37,7 @@ def count_late_runs(
     for work in works:
         statistic = work.statistic
         assert statistic
-        part_count, seconds = statistic.split_scan(1, 0.0, 1)
+        part_count, seconds = statistic.split_scan(1, PART_SECONDS, 1)
         optional_seconds = statistic.get_optional_seconds() * (not statistic.scan_seconds)
         seconds = add_overhead(seconds - reduction * optional_seconds)
         new_times, round_count = times.copy(), math.ceil(part_count / worker_count)

@@ -5,17 +5,20 @@ The factors were measured in journal/review-of-privacy.md.
 """
 
 import math
+import re
 from collections.abc import Sequence
 
 from riverbend.model.expressions import (
     DOUBLE,
     TEXT,
     Call,
+    Column,
     Constant,
     Expression,
     Operation,
     Value,
     get_column_names,
+    list_distinct_nodes,
     walk_expression,
 )
 from riverbend.model.relations import (
@@ -57,6 +60,9 @@ _CLASS_SECONDS: dict[CostClass, float] = {
 # The largest patient whom an import admits takes this long to read, filter, aggregate and verify.
 # She is read even if a row limit leaves her out.
 _READ_SECONDS, _DUCKDB_READ_SECONDS = 0.0004, 0.02
+# What a patient of any size adds by changing the method for her block: as the only one with a
+# NULL, with two values of a key, or over a bound. Only operators within patients have the second.
+_SINGLE_PASS_METHOD_SECONDS, _METHOD_SECONDS = 0.00015, 0.0006
 # An idle hospital pads a run to this many times the estimate, and needs this much time besides.
 _MIN_PADDING_RATIO, _RUN_OVERHEAD_SECONDS = 43, 2
 # All times are in nanoseconds. These are per row.
@@ -70,6 +76,9 @@ _FUNCTION_TIMES = {
     **dict.fromkeys(("year", "month", "day", "add_months", "remainder", "round_product"), 30),
     **dict.fromkeys(("make_date", "date_sub", "date_trunc", "date_part", "last_day"), 100),
 }
+# Per entry of a lookup table over a dictionary: for a text function, and for a comparison or a test
+# of a prefix, which is searched for.
+_TEXT_ENTRY_TIME, _SEARCHED_ENTRY_TIME = 500, 20
 # Within DuckDB a text is no Python object.
 _DUCKDB_TEXT_TIME = 50
 # DuckDB raises and catches an exception for each row that it has to pad with an empty text.
@@ -125,8 +134,32 @@ def estimate_patient_seconds(
     return max(seconds, _CLASS_SECONDS[cost_class] * share)
 
 
+def estimate_covered_seconds(
+    cardinalities: CardinalityAnalysis,
+    inference: DomainInference,
+    texts: TextLengthCheck,
+    schema: Schema,
+    cost_class: CostClass,
+    uses_duckdb: bool,
+    aggregations: Sequence[Aggregation],
+) -> float:
+    """Return the time that padding has to hide: that of the costliest patient whom schema admits.
+
+    Unlike estimate_patient_seconds, it chooses no row limit, so it never changes a release.
+    """
+    row_count = max(table.get_patient_row_limit() for table in schema.list_tables())
+    arguments = row_count, uses_duckdb, cardinalities, inference, texts, schema
+    times = [_PatientTime(aggregation, *arguments) for aggregation in aggregations]
+    read_seconds = _READ_SECONDS * row_count / MAX_PATIENT_ROW_COUNT
+    seconds = _DUCKDB_READ_SECONDS if uses_duckdb else read_seconds
+    seconds += _SINGLE_PASS_METHOD_SECONDS if cost_class == "single_pass" else _METHOD_SECONDS
+    seconds += sum(item.estimate_seconds() + item.estimate_own_text_seconds() for item in times)
+    share = limits.MAX_ENUMERATED_PAIRS / _ROW_COUNT**2 if cost_class.endswith("_pairs") else 1
+    return max(seconds, _CLASS_SECONDS[cost_class] * share)
+
+
 def compute_min_deadline_seconds(patient_seconds: float) -> int:
-    """Return the deadline that a run needs at an idle hospital, before any overrun of its slot."""
+    """Return the deadline that a run needs at an idle hospital, before any overrun."""
     return math.ceil(_MIN_PADDING_RATIO * patient_seconds + _RUN_OVERHEAD_SECONDS)
 
 
@@ -170,6 +203,36 @@ class _PatientTime:
         # Each lookup table has an entry for a code that only she has.
         time += sum(map(self._estimate_text_time, self._lengths))
         return (time + sum(map(self._estimate_operator_time, walk_relation(relation)))) / 1e9
+
+    def estimate_own_text_seconds(self) -> float:
+        """Return the time of the entries in lookup tables for the texts that only she has."""
+        time = 0.0
+        for part in (self._aggregation, *walk_relation(self._aggregation.input)):
+            is_bound = isinstance(part, Join) and _binds_constant_rows(part)
+            copy_count = self._count_rows(part.right) if isinstance(part, Join) and is_bound else 1
+            for node in list_distinct_nodes(*list_expressions(part)):
+                if isinstance(node, Operation | Call) and not self._uses_duckdb:
+                    entry_count = self._tables.count_entries_per_text(node, copy_count)
+                    time += entry_count and entry_count * self._estimate_entry_time(node)
+        return time * limits.MAX_OWN_TEXT_COUNT / 1e9
+
+    def _estimate_entry_time(self, node: Operation | Call) -> float:
+        if all(item.type != TEXT for item in (node, *node.arguments)):
+            return _SIMPLE_TIME
+        match node:
+            case Operation("like", (Column(), pattern)) if all(
+                re.fullmatch("[^%_]*%*", item) if isinstance(item, str) else False
+                for item in self._list_values(pattern)
+            ):
+                return _SEARCHED_ENTRY_TIME
+            case Call("starts_with", (Column(), _)):
+                return _SEARCHED_ENTRY_TIME
+            case Operation(operator) if operator != "like":
+                return _SEARCHED_ENTRY_TIME
+        # On a stored code, a pattern was measured to take at most the time of one character.
+        is_code = self._lengths[node.arguments[0]] <= _CODE_LENGTH
+        time = self._estimate_text_time(node) / (_CODE_LENGTH if is_code else 1)
+        return time + (_EXCEPTION_TIME if _may_raise(node) else _TEXT_ENTRY_TIME)
 
     def _measure_text(self, node: Expression) -> int:
         if node in self._lengths:
