@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from riverbend.views.results import describe_exclusion
 from tests.deploy.waiting import wait_until
 from tests.node.test_child_processes import list_child_pids
 
@@ -40,7 +41,7 @@ def list_worker_pids(cluster, node_name):
     return [pid for pid in list_child_pids(node_pid) if get_parent_pid(pid) != node_pid]
 
 
-def test_pair_statistic_takes_its_slot_and_a_shorter_deadline_costs_nothing(cluster):
+def test_pair_statistic_is_padded_and_a_shorter_deadline_costs_nothing(cluster):
     request_id = integrate_request(cluster, PAIR_SQL)
     with cluster.connect("rika") as rika, cluster.connect(f"{HOSPITAL}-owner-1") as owner:
         for _ in range(2):
@@ -49,7 +50,8 @@ def test_pair_statistic_takes_its_slot_and_a_shorter_deadline_costs_nothing(clus
             assert time.monotonic() - started_at >= 1
         spent = owner.get_budget(DATASET).spent
         result = rika.wait_for_result(rika.submit_run(request_id, deadline_seconds=0.9).id)
-        assert result.excluded == {HOSPITAL: "deadline"}
+        assert result.excluded == {HOSPITAL: "needs_deadline_5s"}
+        assert "deadline of at least 5 s" in describe_exclusion(result.excluded[HOSPITAL])
         assert owner.get_budget(DATASET).spent == spent
 
 

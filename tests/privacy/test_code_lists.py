@@ -1,7 +1,6 @@
 """Joins with lists of codes fit the default deadline, and a machine with 8 GB."""
 
 import pytest
-from msgspec.structs import replace
 
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.memory import compute_min_memory_bytes
@@ -22,23 +21,17 @@ UNDOTTED_TEST = "upper(left(replace(diagnosis_code, '.', ''), length(code))) = c
 LAPTOP_BYTES = int(7.6 * 2**30)
 
 
-def compile_join(code_count, condition, version=3):
+def compile_join(code_count, condition):
     values = ", ".join(f"('{code}', {n % 6 + 1})" for n, code in enumerate(CODES[:code_count]))
     statistic = make_statistic(f"""SELECT count(*) FROM (SELECT sum(weight) AS score FROM (
         SELECT DISTINCT patient_id, code, weight
         FROM visits JOIN (VALUES {values}) t(code, weight) ON {condition}
     ) GROUP BY patient_id) WHERE score > 0""")
-    return compile_statistic(replace(statistic, version=version), SCHEMA)
+    return compile_statistic(statistic, SCHEMA)
 
 
-EARLIER_REQUEST = pytest.param(
-    2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no row limit")
-)
-
-
-@pytest.mark.parametrize("version", [3, EARLIER_REQUEST])
-def test_long_list_fits_the_default_deadline(version):
-    plan = compile_join(400, POSITION_TEST, version)
+def test_long_list_fits_the_default_deadline():
+    plan = compile_join(400, POSITION_TEST)
     assert compute_min_deadline_seconds(plan.patient_seconds) < DEFAULT_DEADLINE_SECONDS
 
 
@@ -47,9 +40,8 @@ def test_limit_on_stored_rows_replaces_that_of_the_join(tmp_path):
     assert assert_same_values(compile_join(400, POSITION_TEST), snapshot, {}).tolist() == [2, 1]
 
 
-@pytest.mark.parametrize("version", [3, 2])
-def test_duckdb_executes_a_short_list_within_a_small_share(version, tmp_path):
-    plan = compile_join(20, UNDOTTED_TEST, version)
+def test_duckdb_executes_a_short_list_within_a_small_share(tmp_path):
+    plan = compile_join(20, UNDOTTED_TEST)
     memory_bytes = compute_min_memory_bytes(plan.patient_bytes)
     assert plan.duckdb_reason and memory_bytes < divide_memory(LAPTOP_BYTES, 8)[0]
     snapshot = write_patients(tmp_path, [3, 500], diagnosis_code=["e11.9"] * 503)

@@ -1,7 +1,6 @@
-"""SQL that makes one patient costly gets a first slot that covers her."""
+"""SQL that makes one patient costly gets padding that covers her."""
 
 import pytest
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from riverbend.engine import executor
@@ -12,11 +11,12 @@ from riverbend.model.schema import load_schema
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import PlanCache
 from riverbend.protocol.encoding import encode
-from riverbend.query.analysis import patient_time
 from riverbend.query.analysis.patient_time import _CLASS_SECONDS
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.functions import SIGNATURES
+from riverbend.query.limits import MAX_OWN_TEXT_COUNT
 from riverbend.query.render.evaluation import execute_query
+from tests.data.samples import UNLIMITED_SCHEMA
 from tests.examples import EXAMPLE_PATHS
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql, make_statistic
@@ -42,26 +42,12 @@ def snapshot(tmp_path_factory):
     return write_rows(generate_rows(0), tmp_path_factory.mktemp("snapshot"))
 
 
-@pytest.fixture(params=["real_estimate", "without_largest_patient"])
-def largest_patient_seconds(request, monkeypatch):
-    """Return the value to which a patient with over 4,096 rows may raise an estimate."""
-    if request.param == "real_estimate":
-        return 0.0021
-    ignore_largest_patient(monkeypatch)
-    return 0
-
-
-def ignore_largest_patient(monkeypatch):
-    monkeypatch.setattr(patient_time, "_READ_SECONDS", 0)
-    monkeypatch.setattr(patient_time, "MAX_PATIENT_ROW_COUNT", 4096)
-
-
 def compile_count(source):
     return compile_sql(f"SELECT count(*) FROM {source}")
 
 
 @pytest.mark.parametrize("source", MEASURED_SECONDS, ids=lambda source: source[:70])
-def test_a_costly_plan_gets_a_longer_slot(source, snapshot, tmp_path):
+def test_a_costly_plan_gets_longer_padding(source, snapshot, tmp_path):
     statistic, plan = make_statistic(f"SELECT count(*) FROM {source}"), compile_count(source)
     code = encode(tasks.Code(statistic, plan.release, plan.columns_read))
     seconds = PlanCache(snapshot, tmp_path).get_statistic(code).limits.patient_seconds
@@ -69,20 +55,18 @@ def test_a_costly_plan_gets_a_longer_slot(source, snapshot, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("function", "version", "row_count", "measured_seconds"),
+    ("function", "row_count", "measured_seconds"),
     [
-        ("avg", 2, 1500, 0.06),
-        ("avg", UNSET, 4096, 0.27),
-        ("median", 2, 1500, 0.27),
-        ("median", UNSET, 4096, 2.057),
+        ("avg", 1500, 0.06),
+        ("median", 1500, 0.27),
     ],
 )
-def test_the_slot_covers_the_largest_patient_whom_the_join_limit_admits(
-    function, version, row_count, measured_seconds, snapshot
+def test_padding_covers_the_largest_patient_whom_the_join_limit_admits(
+    function, row_count, measured_seconds, snapshot
 ):
     statistic = make_statistic(f"""SELECT count(*) FROM (
         SELECT {function}(abs(a.age - b.age)) AS m FROM {PAIRS} GROUP BY patient_id) WHERE m > 1""")
-    plan = compile_statistic(replace(statistic, version=version), snapshot.schema)
+    plan = compile_statistic(statistic, snapshot.schema)
     assert plan.aggregations[0].max_unchecked_rows == row_count
     assert plan.patient_seconds >= measured_seconds
 
@@ -95,11 +79,16 @@ def test_a_new_generation_plans_a_statistic_again(snapshot, tmp_path):
     assert list(map(prepared.index, prepared)) == [0, 0, 2, 2, 2]
 
 
-def test_the_examples_keep_the_slots_of_their_cost_classes(snapshot, largest_patient_seconds):
+def test_row_limit_shortens_the_padding_of_the_examples_and_changes_nothing_else():
     for path in EXAMPLE_PATHS:
-        plan = compile_statistic(load_request_draft(path).statistic, snapshot.schema)
-        seconds = _CLASS_SECONDS[plan.cost_class]
-        assert seconds <= plan.patient_seconds <= max(seconds, largest_patient_seconds), path
+        plan, unlimited_plan = (
+            compile_statistic(load_request_draft(path).statistic, schema)
+            for schema in (load_schema("visits"), UNLIMITED_SCHEMA)
+        )
+        assert plan.aggregations == unlimited_plan.aggregations, path
+        assert plan.release == unlimited_plan.release, path
+        assert _CLASS_SECONDS[plan.cost_class] <= plan.patient_seconds < 0.002, path
+        assert plan.patient_seconds + 0.0003 < unlimited_plan.patient_seconds < 0.003, path
         assert not any(item.limits_stored_rows for item in plan.aggregations), path
 
 
@@ -115,26 +104,26 @@ def test_the_examples_keep_the_slots_of_their_cost_classes(snapshot, largest_pat
         "age BETWEEN low AND high",
     ],
 )
-def test_a_constant_table_is_costly_only_if_its_rows_overlap(condition, largest_patient_seconds):
+def test_a_constant_table_is_costly_only_if_its_rows_overlap(condition):
     def estimate_seconds(entries):
         source = f"""(SELECT median(high * age) AS m FROM visits
             JOIN (VALUES {", ".join(map(str, entries))}) t(code, low, high) ON {condition}
             GROUP BY patient_id) WHERE m > 1"""
-        # Version 2 gets no row limit, which would shorten the time.
-        statistic = replace(make_statistic(f"SELECT count(*) FROM {source}"), version=2)
-        return compile_statistic(statistic, load_schema("visits")).patient_seconds
+        # A row limit would shorten the time.
+        statistic = make_statistic(f"SELECT count(*) FROM {source}")
+        return compile_statistic(statistic, UNLIMITED_SCHEMA, limits_time=False).patient_seconds
 
     seconds = estimate_seconds((f"E{100 + i}", i, i) for i in range(40))
-    # The largest patient's time is that of one sort.
-    sort_seconds = pytest.approx(0.0036, rel=0.05)
-    assert seconds == (sort_seconds if largest_patient_seconds else _CLASS_SECONDS["linear"])
+    # The largest patient's time is that of one sort, a block's method and her own codes.
+    code_seconds = 40 * MAX_OWN_TEXT_COUNT * 0.6e-6 * any(n in condition for n in ("ILIKE", "left"))
+    assert 0.004 < seconds < 0.0047 + code_seconds
     assert estimate_seconds((f"E{i // 39}", 0, i) for i in range(40)) > 2 * seconds
 
 
 @pytest.mark.parametrize(
     "test", ["regexp_matches(text, '(.*a){1000}b')", "regexp_extract(text, '.{0,999}a$') > 'a'"]
 )
-def test_a_slow_pattern_on_a_padded_code_gets_a_longer_slot(test):
+def test_a_slow_pattern_on_a_padded_code_gets_longer_padding(test):
     text = "CASE WHEN diagnosis_code = 'A81.0' THEN rpad(diagnosis_code, 1000, 'a') END"
     plan = compile_count(f"(SELECT {text} AS text FROM visits) WHERE {test}")
     assert plan.patient_seconds > 0.3 / 64
@@ -150,8 +139,11 @@ def test_a_slow_pattern_on_a_padded_code_gets_a_longer_slot(test):
     ],
 )
 def test_the_estimate_includes_each_call_of_duckdb(template, snapshot, monkeypatch):
-    ignore_largest_patient(monkeypatch)
-    plan, expressions = compile_count(f"visits WHERE {template.format(ANY_DATE)}"), []
+    statistic = make_statistic(f"SELECT count(*) FROM visits WHERE {template.format(ANY_DATE)}")
+    plan, expressions = (
+        compile_statistic(statistic, replace(snapshot.schema, patient_row_limit=4096)),
+        [],
+    )
 
     def record_call(expression, columns, evaluate=calls.evaluate_with_duckdb):
         expressions.append(expression)

@@ -10,6 +10,7 @@ import pyarrow as pa
 import pytest
 
 from riverbend.engine.executor import prepare_statistic
+from riverbend.engine.memory import keep_freed_memory, reserve_memory
 from riverbend.engine.recovery import execute_with_recovery
 from riverbend.engine.synthetic import generate_batches
 from riverbend.model.request_file import load_request_draft
@@ -146,25 +147,42 @@ def test_padding_covers_a_pattern_that_only_her_row_causes_to_be_compiled(tmp_pa
     assert time.thread_time() - start_time < 3 * plan.patient_seconds
 
 
-def try_scan_with_little_memory(directories):
-    """Return whether the scan of each snapshot succeeds with 16 MiB more than the first needed."""
-    plan, outcomes = compile_plan(PAIR_SQL.format("median")), []
+def try_scans_with_little_memory(sql, directories, is_short_at_start):
+    """Return whether each scan succeeds if the process can get only 2 MiB more."""
+    plan, outcomes = compile_plan(sql), []
     statistics = [prepare_statistic(plan, open_snapshot(item)) for item in directories]
+    keep_freed_memory()
     execute_with_recovery(statistics[0], [{}])
+    if not is_short_at_start:
+        reserve_memory(plan)
     byte_count = int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
-    resource.setrlimit(resource.RLIMIT_AS, (byte_count + (16 << 20),) * 2)
+    resource.setrlimit(resource.RLIMIT_AS, (byte_count + (2 << 20),) * 2)
     for statistic in statistics:
         try:
+            reserve_memory(plan)
             outcomes.append(bool(execute_with_recovery(statistic, [{}])))
-        except (MemoryError, ImportError):
+        except Exception:
             outcomes.append(False)
     return outcomes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="memory can shrink during a scan")
-def test_lack_of_memory_does_not_reveal_a_patient(tmp_path):
-    directories = [write_patient(tmp_path, row_count) for row_count in (1, 1500)]
+WINDOW_SQL = """SELECT count(*) FROM (SELECT rank() OVER (PARTITION BY patient_id
+    ORDER BY total_cost * age, hba1c) AS n FROM visits) WHERE n = 3"""
+TEXT_SQL = "SELECT count(*) FROM visits WHERE lpad(total_cost::VARCHAR, 900, 'a') LIKE '%7'"
+UNRESERVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not reserved")
+
+
+@pytest.mark.parametrize(
+    ("sql", "row_count", "is_short_at_start"),
+    [
+        *((PAIR_SQL.format(name), 1500, item) for name in ("median", "stddev") for item in (0, 1)),
+        *((WINDOW_SQL, MAX_PATIENT_ROW_COUNT, item) for item in (0, 1)),
+        pytest.param(TEXT_SQL, 4096, 0, marks=UNRESERVED),
+    ],
+    ids=range(7),
+)
+def test_lack_of_memory_does_not_reveal_a_patient(tmp_path, sql, row_count, is_short_at_start):
+    directories = [write_patient(tmp_path, count) for count in (1, row_count)]
     with multiprocessing.get_context("spawn").Pool(1) as pool:
-        call = pool.apply_async(try_scan_with_little_memory, [directories])
-        with_small_patient, with_large_patient = call.get(120)
-    assert with_small_patient == with_large_patient
+        call = pool.apply_async(try_scans_with_little_memory, [sql, directories, is_short_at_start])
+        assert call.get(120) == [not is_short_at_start] * 2

@@ -4,17 +4,18 @@ import time
 
 import pyarrow as pa
 import pytest
-from msgspec import UNSET
 from msgspec.structs import replace
 
-from riverbend.engine import _kernels as kernels
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.operators.storage import get_storage
 from riverbend.engine.recovery import execute_with_recovery
 from riverbend.engine.synthetic import generate_batches
 from riverbend.query.compiler import compile_statistic
+from riverbend.query.limits import MAX_OWN_TEXT_COUNT
+from riverbend.storage import own_texts
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
+from riverbend.system.errors import InvalidRequestError
 from tests.engine.test_error_recovery import inject_kernel_error
 from tests.privacy.test_large_patients import PAIR_SQL, SCHEMA, compile_plan
 from tests.privacy.test_stored_row_limits import COSTLY_SQL, write_patients
@@ -28,7 +29,7 @@ def mark_uncovered(reason):
 def measure_seconds(plan, snapshot):
     """Return the least CPU time of a scan, with its lookup tables."""
     durations = []
-    for _ in range(2):
+    for _ in range(20):
         statistic, start_time = prepare_statistic(plan, snapshot), time.thread_time()
         execute_with_recovery(statistic, [{}])
         durations.append(time.thread_time() - start_time)
@@ -40,22 +41,44 @@ def assert_is_covered(plan, snapshot, other_snapshot):
     assert abs(durations[1] - durations[0]) < plan.patient_seconds
 
 
-@mark_uncovered("a subquery of version 1 has no limit on its pairs")
-def test_request_of_version_1_limits_the_pairs_of_a_subquery():
-    statistic = make_statistic("""SELECT count(*) FROM visits a WHERE EXISTS (FROM visits b
-        WHERE a.patient_id = b.patient_id AND a.total_cost * b.age = b.total_cost * a.age + 1)""")
-    plan = compile_statistic(replace(statistic, version=UNSET), SCHEMA)
-    assert plan.aggregations[0].max_unchecked_rows <= 4096
+CODE_LIST = f"(VALUES {', '.join(f'({str(code)!r})' for code in range(100))}) t(code)"
 
 
-@mark_uncovered("the estimate counts one code of her own")
-def test_padding_covers_a_patient_with_thousands_of_her_own_codes(tmp_path):
-    plan = compile_plan("SELECT count(*) FROM visits WHERE regexp_matches(diagnosis_code, '1.*7')")
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "WHERE diagnosis_code LIKE '%1%7'",
+        f"JOIN {CODE_LIST} ON diagnosis_code LIKE '%' || code",
+        f"JOIN {CODE_LIST} ON left(diagnosis_code, length(code)) = code",
+    ],
+    ids=range(3),
+)
+def test_padding_covers_the_most_codes_that_only_one_patient_may_have(tmp_path, clause):
+    codes = [f"A{index:06}" for index in range(MAX_OWN_TEXT_COUNT)]
     snapshots = [
-        write_patients(tmp_path, [count], diagnosis_code=[f"A{n:06}" for n in range(count)])
-        for count in (1, 60_000)
+        write_patients(tmp_path, [len(codes)], diagnosis_code=item)
+        for item in (codes[:1] * len(codes), codes)
     ]
-    assert_is_covered(plan, *snapshots)
+    assert_is_covered(compile_plan(f"SELECT count(*) FROM visits {clause}"), *snapshots)
+
+
+@pytest.mark.parametrize("chunk_row_count", [50, 10**6])
+def test_writer_refuses_a_patient_with_more_codes_of_her_own(
+    tmp_path, monkeypatch, chunk_row_count
+):
+    def write_codes(own_count):
+        """She has 1,000 codes. Each other patient has one of those, or one of its own."""
+        codes = [*range(1000), *range(own_count, 2000)]
+        table = pa.Table.from_batches(generate_batches(SCHEMA, len(codes), 0)).to_pydict()
+        table["patient_id"] = [max(index - 999, 0) for index in range(len(codes))]
+        table["diagnosis_code"] = [f"A{code:06}" for code in codes]
+        batch = pa.record_batch(table, next(iter(generate_batches(SCHEMA, 1, 0))).schema)
+        write_snapshot([batch], SCHEMA, tmp_path, limits_own_texts=True)
+
+    monkeypatch.setattr(own_texts, "_CHUNK_ROW_COUNT", chunk_row_count)
+    write_codes(MAX_OWN_TEXT_COUNT)
+    with pytest.raises(InvalidRequestError, match=r"257 values of diagnosis_code .* 'A000000'"):
+        write_codes(MAX_OWN_TEXT_COUNT + 1)
 
 
 @pytest.mark.parametrize("part_count", [2, 3, 7])
@@ -77,7 +100,6 @@ def test_patient_who_is_left_out_moves_at_most_her_limit_between_parts(
     assert moved_count * row_counts[0] <= plan.aggregations[0].max_unchecked_rows
 
 
-@mark_uncovered("an import groups hash buckets into segments by their row counts")
 def test_one_patient_moves_no_other_between_segments(tmp_path):
     patient_counts = []
     for row_count in (1, 2000):
@@ -88,7 +110,7 @@ def test_one_patient_moves_no_other_between_segments(tmp_path):
         patient_counts.append(
             open_snapshot(tmp_path / snapshot_id).manifest.segments[0].patient_count
         )
-    assert patient_counts[0] == patient_counts[1]
+    assert 0 < patient_counts[0] == patient_counts[1] < 6000
 
 
 def test_one_row_does_not_decide_whether_a_whole_scan_uses_an_index(tmp_path):
@@ -102,15 +124,12 @@ def test_one_row_does_not_decide_whether_a_whole_scan_uses_an_index(tmp_path):
     assert partition_counts == [2, 2]
 
 
-@mark_uncovered("a block skips the bound on rows unless one of its patients passes it")
-def test_one_patient_over_the_bound_does_not_change_the_method_of_her_block(tmp_path):
-    plan, call_counts = compile_plan("SELECT sex, sum(age) FROM visits GROUP BY 1"), []
-    for row_count in (1, 60):
-        statistic = prepare_statistic(plan, write_patients(tmp_path, [1] * 5000 + [row_count]))
-        earlier_count = kernels.get_call_count()
-        statistic.execute({})
-        call_counts.append(kernels.get_call_count() - earlier_count)
-    assert call_counts[0] == call_counts[1]
+@pytest.mark.parametrize("aggregate", ["sum(age)", "count(DISTINCT patient_id)"])
+def test_padding_covers_a_small_patient_who_changes_the_method_of_her_block(tmp_path, aggregate):
+    """She alone is over the bound on rows, and has two values of the key."""
+    statistic = make_statistic(f"SELECT sex, {aggregate} FROM visits GROUP BY 1")
+    plan = compile_statistic(statistic, replace(SCHEMA, patient_row_limit=60))
+    assert_is_covered(plan, *(write_patients(tmp_path, [1] * 200_000 + [n]) for n in (1, 60)))
 
 
 @mark_uncovered("the estimate omits the bisection and DuckDB")

@@ -1,14 +1,19 @@
 """Divides a process's memory among one patient, a block, and the lookup tables that it keeps."""
 
+import ctypes
+import mmap
 import sys
 import threading
 import weakref
+
+import numpy as np
 
 from riverbend.engine.scalars.arrays import Array
 from riverbend.engine.scalars.binder import StaticCache
 from riverbend.engine.scalars.operands import Operand
 from riverbend.engine.scalars.tables import Table
 from riverbend.query.limits import MAX_PATIENT_BYTES
+from riverbend.query.plan import Plan
 
 # The total for all statistics of a process.
 MAX_STATIC_TABLE_BYTES = 512 << 20
@@ -16,6 +21,11 @@ MAX_STATIC_TABLE_BYTES = 512 << 20
 FULL_MEMORY_BYTES = 2 * MAX_PATIENT_BYTES
 # The interpreter, its libraries and the plans.
 _PROCESS_BYTES = 128 << 20
+# A reservation is made in chunks, which also fit the gaps of a fragmented heap. It includes this
+# much for the other patients of a block.
+_CHUNK_BYTES, _BLOCK_BYTES = 2 << 20, 4 << 20
+# From glibc's malloc.h.
+_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
 
 # A client's dry runs execute in threads.
 _lock = threading.Lock()
@@ -27,6 +37,28 @@ def compute_min_memory_bytes(patient_bytes: int) -> int:
     """Return the memory with which a process can execute a plan with patient_bytes on any data."""
     scaled_share = (MAX_PATIENT_BYTES // 2 + MAX_STATIC_TABLE_BYTES) / FULL_MEMORY_BYTES
     return int((patient_bytes + _PROCESS_BYTES) / (1 - scaled_share))
+
+
+def keep_freed_memory() -> None:
+    """Make the process keep all memory that it frees, until malloc_trim is called."""
+    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
+        set_option(_M_MMAP_MAX, 0)
+        set_option(_M_TRIM_THRESHOLD, -1)
+
+
+def reserve_memory(plan: Plan) -> None:
+    """Make the vectors of the largest possible patient resident, or raise MemoryError.
+
+    After keep_freed_memory, the next scan takes its vectors from these pages. So a lack of memory
+    fails here, on any data, and not when the scan reaches a large patient.
+    """
+    if plan.duckdb_reason:
+        # DuckDB has an allocator of its own, which could not use the pages.
+        return
+    chunks = []
+    for _ in range(0, plan.vector_bytes + _BLOCK_BYTES, _CHUNK_BYTES):
+        chunks.append(np.empty(_CHUNK_BYTES, np.uint8))
+        chunks[-1][:: mmap.PAGESIZE] = 0
 
 
 def limit_static_cache(statistic: object, cache: StaticCache, share: float) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import gc
+import threading
 import time
 from typing import NoReturn
 
@@ -13,6 +14,7 @@ _MAX_IDLE_CPU_SECONDS = 0.15
 _MIN_WORK_CPU_SECONDS = 0.1
 # Only glibc has this function. Its free() keeps every page below the highest live allocation.
 _trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", lambda _: None)
+_is_postponed = threading.Event()
 
 
 def release_memory() -> None:
@@ -21,14 +23,20 @@ def release_memory() -> None:
     _trim_heap(0)
 
 
+def postpone_memory_release() -> None:
+    """Count the present interval as busy, whatever its CPU time."""
+    _is_postponed.set()
+
+
 async def release_memory_when_idle() -> NoReturn:
     """Call release_memory in each idle period after work, and return free pages while it lasts."""
     released_at = 0.0
     while True:
         started_at = time.process_time()
+        _is_postponed.clear()
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         now = time.process_time()
-        if now - started_at >= _MAX_IDLE_CPU_SECONDS:
+        if _is_postponed.is_set() or now - started_at >= _MAX_IDLE_CPU_SECONDS:
             continue
         if now - released_at > _MIN_WORK_CPU_SECONDS:
             release_memory()

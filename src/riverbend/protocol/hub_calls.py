@@ -393,7 +393,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     """
 
     run_id: Name
-    decline_reason: Annotated[str, msgspec.Meta(pattern=r"^[a-z_]{0,40}\Z")] = ""
+    decline_reason: Annotated[str, msgspec.Meta(pattern=r"^[a-z0-9_]{0,40}\Z")] = ""
     # The encoded, signed PartialDocument, its commitment, and the publication that it read.
     partial: bytes = b""
     commitment: Digest = b""

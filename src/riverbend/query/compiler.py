@@ -130,6 +130,11 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         patient_bytes = min(patient_bytes, measure_memory(row_count).patient_bytes)
     patient_bytes += memory.table_bytes
     release = _build_release(query, aggregations, compilation)
+    row_limit = max(table.get_patient_row_limit() for table in schema.list_tables())
+    max_relation_rows = max(
+        limits.MAX_PATIENT_RELATION_ROWS if item.limits_stored_rows else item.max_row_product
+        for item in aggregations
+    )
     analyses = cardinalities, compilation.inference, texts, schema
     return Plan(
         tuple(aggregations),
@@ -140,6 +145,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         duckdb_reason,
         max(limits.MAX_PATIENT_BYTES // 2 // memory.row_bytes, 1),
         bound_duckdb_bytes(aggregations, row_count) if duckdb_reason else patient_bytes,
+        measure_memory(min(row_count, row_limit), max_relation_rows).vector_bytes,
     )
 
 

@@ -135,6 +135,8 @@ class Plan(msgspec.Struct, frozen=True):
     max_block_row_count: int
     # The most memory that the plan's executor needs for one patient.
     patient_bytes: int
+    # The memory of the kernels' vectors for the largest patient whom the schema and the plan admit.
+    vector_bytes: int
 
 
 def walk_plan(plan: Plan) -> Iterator[object]:

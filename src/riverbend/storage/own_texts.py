@@ -11,7 +11,7 @@ import numpy as np
 
 from riverbend.query.limits import MAX_OWN_TEXT_COUNT
 from riverbend.storage.arrow_columns import Array
-from riverbend.storage.identifiers import rank_identifiers
+from riverbend.storage.identifiers import hash_identifiers
 from riverbend.storage.spill import BUCKET_COUNT, RowSpill, read_spilled_rows
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value

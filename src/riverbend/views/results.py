@@ -1,6 +1,7 @@
 """A result's table, and the caveats that accompany it wherever it is shown or exported."""
 
 import math
+import re
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -88,6 +89,8 @@ class Caveats(NamedTuple):
 
 def describe_exclusion(reason: str) -> str:
     """Return a sentence about a hospital that a run excluded for reason."""
+    if match := re.fullmatch(r"needs_deadline_([0-9]+)s", reason):
+        return f"Its padding needs a deadline of at least {match[1]} s."
     return _EXCLUSION_DESCRIPTIONS.get(reason, "It declined the run.")
 
 

@@ -17,12 +17,14 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from riverbend.engine.memory import keep_freed_memory, reserve_memory
 from riverbend.engine.recovery import execute_with_recovery
 from riverbend.engine.scalars.binder import Parameters
 from riverbend.engine.version import ENGINE_VERSION
 from riverbend.model.request_file import validate_draft
 from riverbend.model.statistic import decode_parameters
 from riverbend.node.children import run_template
+from riverbend.node.memory import postpone_memory_release
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.compilations import limit_compilation
 from riverbend.owner.compute.memory_shares import ProcessMemory, describe_shortage
@@ -120,6 +122,7 @@ def _scan_verified_rows(
     part = statistic.plan, task.part_index, task.part_count
     cpu_limit = time.thread_time() + task.max_cpu_seconds
     deadline = time.monotonic() + task.timeout_seconds
+    reserve_memory(statistic.plan)
     verifier.load_pages(*part)
     while True:
         cpu_seconds, timeout_seconds = cpu_limit - time.thread_time(), deadline - time.monotonic()
@@ -156,6 +159,8 @@ class _Worker:
         node.on_message = self._handle_message
 
     def _handle_message(self, node: Connection, call_id: int, body: bytes) -> None:
+        # If CPU time alone decided, the page faults of the next scan would show this one's time.
+        postpone_memory_release()
         assignment = decode(body, tasks.Assignment)
         try:
             node.reply(call_id, encode(self._run_task(assignment)))
@@ -284,4 +289,5 @@ class _Worker:
 if __name__ == "__main__":
     lower_priority()
     raise_recursion_limit()
+    keep_freed_memory()
     run_template(_Worker)

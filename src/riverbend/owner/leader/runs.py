@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.deadlines import DeadlineError, compute_deadline_seconds
 from riverbend.owner.compute.driver import ComputeDriver
-from riverbend.owner.compute.scheduler import DeadlineError
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.integrations import Integrator
@@ -71,7 +71,7 @@ class RunServer:
     _compute: ComputeDriver
     _integrator: Integrator
     _queue: DebitQueue
-    # Called with a run's id and one of RUN_RESULTS.
+    # Called with a run's id and one of RUN_RESULTS, or a reason such as "needs_deadline_45s".
     _on_result: Callable[[str, str], None]
     # The runs that have no result yet.
     _run_ids: set[str] = field(default_factory=set)
@@ -106,6 +106,12 @@ class RunServer:
         except RiverbendError as error:
             _logger.warning("refused a run", extra={"run_id": terms.run_id, "reason": str(error)})
             result = _REASONS.get(type(error), "invalid_run")
+            # Otherwise the queue was the cause, and another leader may still be in time.
+            if (
+                isinstance(error, DeadlineError)
+                and error.padded_seconds > run.deadline_milliseconds / 1000
+            ):
+                result = f"needs_deadline_{compute_deadline_seconds(error.padded_seconds)}s"
         # Until now, the run's id may have had the debit of another question.
         if result == release.HELD:
             self._link.expiry_times[terms.run_id] = offer.expiry_time

@@ -183,7 +183,7 @@ class HubSession:
             self._link.tasks.create_task(record_time())
 
     def _finish_run(self, run_id: str, result: str) -> None:
-        self._run_results[result] += 1
+        self._run_results["deadline" if result.startswith("needs_deadline") else result] += 1
         # At the deadline the hub excludes this owner by itself, unless a last hold still arrives.
         if result not in (HELD, "deadline"):
             self._link.tasks.create_task(self._decline_run(run_id, result))

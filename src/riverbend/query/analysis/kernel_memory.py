@@ -56,7 +56,11 @@ class KernelMemory:
         texts: TextLengthCheck,
         inference: DomainInference,
         max_row_count: int = limits.MAX_PATIENT_ROW_COUNT,
+        max_relation_rows: int = limits.MAX_PATIENT_RELATION_ROWS,
     ) -> None:
+        self._max_relation_rows = max_relation_rows
+        # The part of patient_bytes that is in vectors, and not in text objects.
+        self.vector_bytes = 0
         self._max_row_count = max_row_count
         self._cardinalities = cardinalities
         self._texts = texts
@@ -133,6 +137,7 @@ class KernelMemory:
                 for node in vectors
                 if isinstance(node, Call) and node.type == TEXT
             ]
+        self.vector_bytes = max(self.vector_bytes, sum(count * size for count, size in steps))
         # If every text is a function of one stored text, they are all tables over dictionaries.
         has_only_tables = all(_reads_one_text(call) for _, call in text_calls)
         for row_count, call in text_calls:
@@ -153,7 +158,7 @@ class KernelMemory:
             self._row_counts[id(relation)] = min(
                 evaluate_bound(bound, self._max_row_count),
                 sum(counts) if counts else bound,
-                limits.MAX_PATIENT_RELATION_ROWS,
+                self._max_relation_rows,
             )
         return self._row_counts[id(relation)]
 
