@@ -165,7 +165,7 @@ class HospitalModel:
         candidates = task.runs if is_finished and task.part_count == 1 else []
         has_exact_values = is_finished and (task.part_count > 1 or task.returns_exact_values)
         exact_values = b"%3d" % task.part_index if has_exact_values else b""
-        times = cpu_seconds, cpu_seconds * slowdown, cpu_seconds * (slowdown - 1)
+        times = cpu_seconds * slowdown, cpu_seconds * slowdown, cpu_seconds * (slowdown - 1)
         outcome = tasks.Computed(candidates, exact_values, *times)
         if attempt.worker in self.crashing_workers:
             outcome = UnavailableError("the worker crashed")

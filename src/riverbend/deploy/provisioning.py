@@ -170,6 +170,7 @@ def provision_network(
             witness_directory=choose_witness_directory(name),
             hub_addresses=[] if group == HUB_GROUP else hub_addresses,
             worker_count=worker_counts.get(group, 0),
+            shares_cores=group in worker_counts,
             **get_relative_paths(files, node_directory),
         )
         write_config(node_directory / "node.toml", edit_config(config) if edit_config else config)

@@ -60,6 +60,10 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     peer_proxy: str = ""
     # Query workers of an owner, or gateways of the hub. 0 derives the count from the CPU count.
     worker_count: int = 0
+    # Whether padding ignores a scan's waits for a core, which can then reveal a patient. Turn it on
+    # only where many nodes share one machine, as in a local cluster: there, counting the waits
+    # makes a burst 2.5 times slower for the rest of the year (journal/noised-overruns.md).
+    shares_cores: bool = False
     # host:port of the HTTP endpoints /metrics and /health. Empty disables them.
     metrics_address: str = ""
     # The hub refuses a run while one of its owners, or its researcher, has this many open runs.

@@ -15,7 +15,7 @@ _MAX_CACHED_BYTES = 4 << 20
 
 
 class ApprovedRequest(NamedTuple):
-    """code is an encoded tasks.Code. Requests with equal code share plans, batches and slots."""
+    """code is an encoded Code. Requests with equal code share plans, batches and padding."""
 
     limits: RunLimits
     code: bytes

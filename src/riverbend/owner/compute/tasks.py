@@ -82,7 +82,8 @@ class Computed(msgspec.Struct, frozen=True, array_like=True):
     candidates: list[Candidate]
     exact_values: bytes
     # The times of the scan and its verification. The time of the rest does not depend on the data.
-    cpu_seconds: _Seconds
+    # Noise is added to the first: the elapsed time, or the CPU time with NodeConfig.shares_cores.
+    counted_seconds: _Seconds
     wall_seconds: _Seconds
     # How long the worker has waited for a core since its previous task.
     core_wait_seconds: _Seconds = 0.0

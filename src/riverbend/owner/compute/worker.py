@@ -231,7 +231,8 @@ class _Worker:
             exact_values = _scan_verified_rows(statistic, task, batch, verifier)
             cpu_seconds, wall_seconds = time.thread_time() - cpu_time, time.monotonic() - wall_time
         wait_seconds = max(read_core_wait_seconds() - self._core_wait_seconds, 0)
-        times = cpu_seconds, wall_seconds, wait_seconds
+        counted_seconds = cpu_seconds if self._config.shares_cores else wall_seconds
+        times = counted_seconds, wall_seconds, wait_seconds
         if not exact_values:
             # The interrupt may have left one of the statistic's lookup tables incomplete.
             plans.discard_statistic(code)

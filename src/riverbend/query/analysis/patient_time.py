@@ -62,7 +62,7 @@ _CLASS_SECONDS: dict[CostClass, float] = {
 _READ_SECONDS, _DUCKDB_READ_SECONDS = 0.0004, 0.02
 # What a patient of any size adds by changing the method for her block: as the only one with a
 # NULL, with two values of a key, or over a bound. Only operators within patients have the second.
-_SINGLE_PASS_METHOD_SECONDS, _METHOD_SECONDS = 0.00015, 0.0006
+_SINGLE_PASS_METHOD_SECONDS, _METHOD_SECONDS = 0.0003, 0.0006
 # An idle hospital pads a run to this many times the estimate, and needs this much time besides.
 _MIN_PADDING_RATIO, _RUN_OVERHEAD_SECONDS = 43, 2
 # All times are in nanoseconds. These are per row.

@@ -105,12 +105,12 @@ class Padder:
         padding = attempt.job.batch.padding
         if padding and padding.noise_scale and isinstance(outcome, tasks.Computed):
             noise_scale = self._hedge_noise_scales.get(attempt, padding.noise_scale)
-            seconds = self._add_noise(attempt, outcome.wall_seconds, noise_scale)
+            seconds = self._add_noise(attempt, outcome.counted_seconds, noise_scale)
             attempt.padded_seconds = max(padding.padded_duration, seconds)
             self._end_times[attempt] = base_time + attempt.padded_seconds
 
-    def _add_noise(self, attempt: Attempt, wall_seconds: float, noise_scale: float) -> float:
-        return wall_seconds + draw_noise_seconds(noise_scale, self._generator)
+    def _add_noise(self, attempt: Attempt, seconds: float, noise_scale: float) -> float:
+        return seconds + draw_noise_seconds(noise_scale, self._generator)
 
     def _end_attempt(self, attempt: Attempt) -> object:
         """Account for the noised time of attempt, and return its outcome."""
