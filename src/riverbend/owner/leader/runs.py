@@ -17,7 +17,12 @@ from riverbend.owner.state import release
 from riverbend.owner.state.commands import Candidate, Hold, Resume, RunTerms
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
-from riverbend.protocol.documents import RequestDocument, RunDocument, extract_signed_part, get_owner
+from riverbend.protocol.documents import (
+    RequestDocument,
+    RunDocument,
+    extract_signed_part,
+    get_owner,
+)
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import RESTORED_REASON, OpenRun
 from riverbend.system.errors import (
@@ -106,11 +111,9 @@ class RunServer:
         except RiverbendError as error:
             _logger.warning("refused a run", extra={"run_id": terms.run_id, "reason": str(error)})
             result = _REASONS.get(type(error), "invalid_run")
-            # Otherwise the queue was the cause, and another leader may still be in time.
-            if (
-                isinstance(error, DeadlineError)
-                and error.padded_seconds > run.deadline_milliseconds / 1000
-            ):
+            deadline_seconds = offer.run.deadline_milliseconds / 1000
+            # If only its wait made the run late, another leader may still be in time.
+            if isinstance(error, DeadlineError) and error.padded_seconds > deadline_seconds:
                 result = f"needs_deadline_{compute_deadline_seconds(error.padded_seconds)}s"
         # Until now, the run's id may have had the debit of another question.
         if result == release.HELD:
