@@ -60,6 +60,8 @@ from 8,195 to about 7,450 lines.
   and a loss. A hospital whose copy is lost may now return her removals, but not her admissions.
 - The random histories found that a gateway kept offering a run after a returned closure had ended
   it. The hospital's envelope was refused, which would have reserved its budget for nothing.
+- Fuzzing found that a synced hospital could still report a loss, and so block every list. Its own
+  restore from a discarded history would have done that. Only an unsynced one can now.
 
 ## Cost
 

@@ -4,6 +4,7 @@ import pytest
 
 from riverbend import ConflictError, NotFoundError, PermissionDeniedError, UnavailableError
 from riverbend.protocol import hub_calls
+from riverbend.protocol.network_records import NetworkRecords
 from tests.hub.histories import LOSSES, ScriptedHospital, get_run_id
 
 
@@ -182,6 +183,13 @@ def test_one_hospital_shows_a_rollback_to_those_that_have_not_synced(network):
     with pytest.raises(ConflictError, match="session"):
         network.c.report(is_complete=True)
     assert get_copy_state(network.c) == "lost"
+
+
+def test_a_hospital_that_has_synced_reports_no_loss_in_the_same_generation(network):
+    records = NetworkRecords(roster={"d": []})
+    network.a.call(hub_calls.ExchangeNetworkRecords(network.a.session.number, records, True))
+    assert list_requests(network) == [network.request_id]
+    assert get_copy_state(network.a) == "confirmed"
 
 
 def test_an_erased_hub_learns_from_the_roster_that_a_hospital_is_not_new(network):

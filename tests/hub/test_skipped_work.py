@@ -37,11 +37,11 @@ def test_a_client_verifies_a_run_unless_it_is_the_one_that_it_signed(cluster, re
         verifier = rika.asynchronous.credentials.verifier
         with mock.patch.object(verifier, "verify", wraps=verifier.verify) as verify:
             assert rika.wait_for_result(own_id).state == "complete"
-        assert [call.args[0] for call in verify.call_args_list] == ["partial"]
+        assert [call.args[0] for call in verify.call_args_list] == ["partial", "closure"]
         call_hub = rika.asynchronous.call_hub
 
-        async def change_signature(call, *arguments):
-            status = await call_hub(call, *arguments)
+        async def change_signature(call, *arguments, **options):
+            status = await call_hub(call, *arguments, **options)
             run = msgspec.structs.replace(status.run, signature=bytes(64))
             return msgspec.structs.replace(status, run=run)
 

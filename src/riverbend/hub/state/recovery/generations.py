@@ -95,12 +95,13 @@ class Generations:
         lost_names = {name for name in command.roster if name not in known_names}
         if command.is_history_lost and record.copy_state != "lost":
             lost_names.add(holder)
-        if lost_names:
+        # A synced hospital has told all that it knew. Its own restore can bring back other records.
+        if lost_names and not owners.is_synced(holder):
             self._record_loss(holder)
-        for name in sorted(lost_names):
-            self.lose_copy(name, keeps_session=name == holder)
-        for name, origins in sorted(command.roster.items()):
-            owners.add_origins(name, origins)
+            for name in sorted(lost_names):
+                self.lose_copy(name, keeps_session=name == holder)
+        for name in sorted(command.roster.keys() & owners.records.keys()):
+            owners.add_origins(name, command.roster[name])
         unverified = [
             signed
             for signed in command.unverified_memberships

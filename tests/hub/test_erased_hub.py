@@ -1,0 +1,63 @@
+"""A hub of real processes loses every disk, and has no backup."""
+
+import shutil
+
+import pytest
+
+from riverbend import ConflictError
+from tests.deploy.waiting import wait_until
+from tests.hub.test_blob_stores import HUB_NODES, assert_results_are_served
+from tests.hub.test_skipped_work import REQUEST
+
+DATASETS = ["hospital-01/visits", "hospital-02/visits"]
+ABSENT_NODES = [f"hospital-02-{number}" for number in (1, 2, 3)]
+
+
+def erase_hub(cluster):
+    cluster.stop(*HUB_NODES, force=True)
+    for name in HUB_NODES:
+        shutil.rmtree(cluster.load_node_config(name).data_directory)
+    for name in HUB_NODES:
+        cluster.start(name)
+    with cluster.connect("admin") as admin:
+        for name in HUB_NODES[:2]:
+            admin.vouch(cluster.load_node_config(name).get_own_member().address)
+    cluster.wait_until_ready(HUB_NODES)
+
+
+def test_the_hospitals_return_every_result_and_an_absent_one_blocks_only_its_own(create_cluster):
+    cluster = create_cluster(hospital_count=2)
+    source = REQUEST | {"datasets": DATASETS, "epsilon": 0.01, "max_runs": 200}
+    with (
+        cluster.connect("rika") as rika,
+        cluster.connect("hospital-01-owner-1") as first_owner,
+        cluster.connect("hospital-02-owner-1") as second_owner,
+    ):
+        request_id = first_owner.approve_request(rika.submit_request(source).id).id
+        second_owner.approve_request(request_id)
+        withdrawn_id = rika.submit_request(source | {"title": "Withdrawn"}).id
+        rika.withdraw_request(withdrawn_id)
+        runs = [rika.submit_run(request_id) for _ in range(100)]
+        results = [rika.wait_for_result(run.id) for run in runs]
+        cluster.stop(*ABSENT_NODES)
+        late_result = rika.wait_for_result(rika.submit_run(request_id, deadline_seconds=2).id)
+        open_id = rika.submit_run(request_id, deadline_seconds=600).id
+        wait_until(lambda: rika.get_run(open_id).list_awaited_owners() == ["hospital-02"])
+
+        erase_hub(cluster)
+        # Its hospital may not have fetched the newest closure, which the client's read returns.
+        assert rika.resume_run(late_result.run.id).state == "incomplete"
+        assert_results_are_served(cluster, "hub-1", [late_result])
+        own_run = rika.submit_run(request_id, datasets=DATASETS[:1])
+        assert rika.wait_for_result(own_run.id).state == "complete"
+
+        for name in ABSENT_NODES:
+            cluster.start(name)
+        assert_results_are_served(cluster, "hub-2", results)
+        assert rika.get_request(withdrawn_id).state == "withdrawn"
+        with pytest.raises(ConflictError, match="interrupted"):
+            rika.wait_for_result(open_id)
+        assert rika.wait_for_result(rika.resume_run(open_id).id).state == "complete"
+        assert rika.get_request(request_id).run_count == 103
+        assert first_owner.get_budget(DATASETS[0]).debit_count == 103
+        assert second_owner.get_budget(DATASETS[1]).debit_count == 101
