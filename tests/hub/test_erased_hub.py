@@ -20,6 +20,7 @@ def erase_hub(cluster):
     for name in HUB_NODES:
         cluster.start(name)
     with cluster.connect("admin") as admin:
+        wait_until(lambda: sum(map(bool, admin.get_group_status().values())) == len(HUB_NODES))
         for name in HUB_NODES[:2]:
             admin.vouch(cluster.load_node_config(name).get_own_member().address)
     cluster.wait_until_ready(HUB_NODES)
