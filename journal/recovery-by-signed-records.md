@@ -62,6 +62,8 @@ from 8,195 to about 7,450 lines.
   it. The hospital's envelope was refused, which would have reserved its budget for nothing.
 - Fuzzing found that a synced hospital could still report a loss, and so block every list. Its own
   restore from a discarded history would have done that. Only an unsynced one can now.
+- The first histories checked reads by id, and missed two bugs in lists: a resumed run was omitted,
+  and a request showed as pending between its recount and the confirmation. They now check lists too.
 
 ## Cost
 

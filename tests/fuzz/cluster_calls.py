@@ -7,7 +7,7 @@ from riverbend.hub.blobs import calls as blob_calls
 from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.blobs.format import HEADER, Extent
 from riverbend.owner.compute import tasks
-from riverbend.protocol import calls, hub_calls, owner_calls
+from riverbend.protocol import calls, hub_calls, owner_calls, snapshot_calls
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.encoding import encode
@@ -161,6 +161,9 @@ class CallGenerator:
         ]
         operator_calls = [
             owner_calls.ListDataOwners(),
+            snapshot_calls.GetPublication(DATASET),
+            snapshot_calls.GetRowCounts(snapshot_id),
+            snapshot_calls.ListSnapshots(),
             owner_calls.AddDataOwner(nonce, self._credentials["data_owner"].certificate, ()),
             owner_calls.RemoveDataOwner(nonce, "hospital-02-owner-2"),
             owner_calls.WriteSnapshotChunk(snapshot_id, "manifest.json", 0, b"{}"),

@@ -61,6 +61,9 @@ class MemoryReplica:
         self.members, self.dropped_types, self.commands = config.members, set(), []
         self._state = state
 
+    def get_file_quorum(self):
+        return frozenset(member.name for member in self.members), 0
+
     async def read_barrier(self):
         await asyncio.sleep(0.001)
 

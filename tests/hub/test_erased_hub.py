@@ -1,6 +1,7 @@
 """A hub of real processes loses every disk, and has no backup."""
 
 import shutil
+from decimal import Decimal
 
 import pytest
 
@@ -20,9 +21,8 @@ def erase_hub(cluster):
     for name in HUB_NODES:
         cluster.start(name)
     with cluster.connect("admin") as admin:
-        wait_until(lambda: sum(map(bool, admin.get_group_status().values())) == len(HUB_NODES))
-        for name in HUB_NODES[:2]:
-            admin.vouch(cluster.load_node_config(name).get_own_member().address)
+        for address in [cluster.wait_until_reachable(name).address for name in HUB_NODES][:2]:
+            admin.vouch(address)
     cluster.wait_until_ready(HUB_NODES)
 
 
@@ -60,5 +60,6 @@ def test_the_hospitals_return_every_result_and_an_absent_one_blocks_only_its_own
             rika.wait_for_result(open_id)
         assert rika.wait_for_result(rika.resume_run(open_id).id).state == "complete"
         assert rika.get_request(request_id).run_count == 103
-        assert first_owner.get_budget(DATASETS[0]).debit_count == 103
-        assert second_owner.get_budget(DATASETS[1]).debit_count == 101
+        # A debit that was reserved at the loss is settled once its hospital has the closure.
+        wait_until(lambda: first_owner.get_budget(DATASETS[0]).spent == Decimal("1.03"))
+        assert second_owner.get_budget(DATASETS[1]).spent == Decimal("1.01")

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from riverbend import ConflictError, NotFoundError, UnavailableError
-from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.hub_calls import GetRunStatus, ListRuns, Outcome
 from tests.hub.histories import LOSSES, get_run_id
 
 STEP_COUNT = 150
@@ -80,7 +80,9 @@ class RandomHistory:
             for hospital in network.hospitals.values() if statuses else ():
                 is_listed = hospital.partials.get(get_run_id(run)) in partials
                 assert hospital.query(run) == (Outcome.ACCEPTED if is_listed else Outcome.REFUSED)
-        assert network.get_request_status().run_count <= len(self._runs)
+        rows = network.call(ListRuns(None, None, None, 9)).rows
+        assert len(rows) == network.get_request_status().run_count <= len(self._runs)
+        assert all(row.state == network.call(GetRunStatus(row.id)).state for row in rows)
 
 
 @pytest.mark.parametrize("hub_options", [{}, {"archive_run_count": 1}])

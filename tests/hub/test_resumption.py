@@ -75,6 +75,9 @@ def test_a_resumed_run_keeps_its_partials_and_asks_every_other_hospital_again(
     status = network.read_run(run)
     assert status.partials == [item.build_claim(run).partial for item in network.hospitals.values()]
     assert decode_closure(status.closure, run).is_resumed
+    assert [row.state for row in network.call(hub_calls.ListRuns(None, None, None, 9)).rows] == [
+        "complete"
+    ]
     assert network.get_request_status().run_count == 1
 
 

@@ -73,7 +73,11 @@ def test_an_outcome_is_shown_only_once_a_second_commit_has_confirmed_it(network)
         network.start_run()
     with pytest.raises(UnavailableError):
         network.a.call(hub_calls.GetIntegration(network.request_id))
+    listing = hub_calls.ListRequests(None, None, None, None, 9)
+    with pytest.raises(UnavailableError):
+        network.call(listing)
     network.hub.replica.dropped_types.clear()
+    assert network.call(listing)[0].state == "integrated"
     assert network.get_request_state() == "integrated"
 
 

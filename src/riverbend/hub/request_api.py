@@ -155,6 +155,12 @@ class RequestApi:
         self, caller: Identity, call: hub_calls.ListRequests
     ) -> list[hub_calls.RequestRow]:
         await self._prepare_read(caller)
+        rows = self._catalog.list_requests(caller, call)
+        if not self._state.votes.tentative_outcomes:
+            return rows
+        # After an epoch, a client may have seen any of these outcomes already.
+        for request_id in list(self._state.votes.tentative_outcomes):
+            await self._wait_until_certain(request_id)
         return self._catalog.list_requests(caller, call)
 
     async def _resolve_id(self, caller: Identity, call: hub_calls.ResolveId) -> str:

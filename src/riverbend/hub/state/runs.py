@@ -135,9 +135,11 @@ class RunTable:
         run.sequence = self._last_sequence = self._last_sequence + 1
         self._enter_phase(run)
 
-    def show_attempt(self, run: Run, fingerprint: bytes) -> None:
-        """Make run the attempt that reads of its id show."""
-        query = "UPDATE runs SET shown_attempt = ?, fingerprint = ? WHERE id = ?"
+    def show_attempt(self, run: Run, fingerprint: bytes | None = None) -> None:
+        """Make run the attempt that reads of its id show. fingerprint is given if it may differ."""
+        query = (
+            "UPDATE runs SET shown_attempt = ?, fingerprint = coalesce(?, fingerprint) WHERE id = ?"
+        )
         self._store.execute(query, (run.sequence, fingerprint, run.id))
 
     def apply_event(self, run: Run, event: Event) -> None:
@@ -151,6 +153,7 @@ class RunTable:
         if run.phase == Phase.RUNNING:
             # The owners' cursors have passed its earlier sequence.
             self.add_attempt(run)
+            self.show_attempt(run)
         else:
             self._enter_phase(run)
 
