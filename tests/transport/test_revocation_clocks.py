@@ -19,6 +19,7 @@ from riverbend.system.errors import PermissionDeniedError
 from riverbend.transport.identity import Credentials, load_certificate
 from tests.console.studies import approve_study, run_study, submit_study
 from tests.deploy.test_revocation_finality import copy_authority
+from tests.deploy.waiting import wait_until
 
 SLOW_CLOCK_COMMAND = """
 import time
@@ -75,13 +76,16 @@ def test_backdated_run_does_not_pass_a_revoked_signer(
     cluster, stolen_credentials, monkeypatch, key, dishonest_methods
 ):
     request = approve_study(cluster, submit_study(cluster))
-    run_id = run_study(cluster, request, idempotency_key=key).run.id
+    with cluster.connect("rika") as rika:
+        # A client that has read the result keeps it, and would not ask the hub again.
+        run_id = rika.submit_run(request.id, idempotency_key=key).id
+        wait_until(lambda: rika.get_run(run_id).state == "complete")
     CertificateAuthority(cluster.directory / "authority").revoke_certificates("hospital-01-7")
     publish_list(cluster)
 
     def wrap_method(method):
-        async def forge_partial(*arguments):
-            status = await method(*arguments)
+        async def forge_partial(*arguments, **options):
+            status = await method(*arguments, **options)
             if not isinstance(status, hub_calls.RunStatus):
                 return status
             forged = stolen_credentials.sign("partial", decode(status.partials[0], Signed).payload)
