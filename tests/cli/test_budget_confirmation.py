@@ -35,7 +35,8 @@ def test_a_loss_of_both_copies_stops_runs_until_a_data_owner_acts(create_cluster
         cluster.stop(*cluster.get_node_names(HOSPITAL))
         erase_hub(cluster)
     assert run_study(cluster, request).excluded == {HOSPITAL: "budget_unconfirmed"}
-    assert "confirm-budget" in cluster.find_leader(HOSPITAL).warnings[0]
+    operator_path = cluster.get_profile_path("hospital-01-operator")
+    assert "confirm-budget" in str(cli.read_json("group", "status", "--profile", operator_path))
     budget = cli.read_json("dataset", "confirm-budget", *profile, "--remaining", 8)
     assert (Decimal(budget["reserved"]), budget["needs_confirmation"]) == (1, False)
     assert run_study(cluster, request).excluded == {HOSPITAL: "needs_approval"}
@@ -56,7 +57,7 @@ def test_an_operator_gives_the_same_patients_no_second_budget(create_cluster, cl
         year = data_owner.set_policy(dataset, budget=1).year
     assert run_study(cluster, request).state == "complete"
     profile = ("--profile", cluster.get_profile_path(DATA_OWNER))
-    assert "is not in" in cli.read_error(1, "dataset", "open-year", *profile, year + 1)
+    assert "is not in" in cli.read_error(6, "dataset", "open-year", *profile, year + 1)
 
 
 def test_a_policy_without_a_receipt_is_marked_as_unconfirmed(create_cluster):

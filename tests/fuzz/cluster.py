@@ -101,7 +101,9 @@ class ClusterFuzzer:
         try:
             reply = await self._send_call(role, group, rng.randrange(3), body)
         except UnavailableError as error:
-            is_failure = "internal error" in str(error) or "connect" in str(error)
+            # A fuzzed hospital can report a loss, and the hub then names it as not connected.
+            message = str(error).replace("has not connected since", "")
+            is_failure = "internal error" in message or "connect" in message
             assert not is_failure, f"{name} by {role}: {error}: {call!r:.1000}"
             return ["unavailable"]
         except RiverbendError:
