@@ -1,56 +1,30 @@
 """A HubState with two hospitals, "a" and "b", and one pending request."""
 
-import functools
 import itertools
 
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
 from riverbend.migrations import hub_schema
 from riverbend.migrations.schema import create_memory_database
-from riverbend.model.request_file import load_request_draft
 from riverbend.protocol.documents import (
     DecisionDocument,
     EndorsementDocument,
-    RequestDocument,
     RunDocument,
     compute_request_id,
 )
-from riverbend.protocol.encoding import Signed, encode
+from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import Answer, Report
 from riverbend.protocol.schema import load_default_schema
-from riverbend.query.compiler import compile_statistic
 from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import Identity
+from tests.owner.state_harness import build_request, wrap_document
 
 DATASETS = ("a/visits", "b/visits")
 STORE = commands.StoreSession("hub-1", 1)
 
 
-def wrap_document(document):
-    return Signed(encode(document), b"", b"")
-
-
 def build_leader(owner):
     return Identity(f"{owner}-1", "owner", owner, b"", "1", 0)
-
-
-@functools.cache
-def build_request(datasets, max_runs=100):
-    draft = load_request_draft(
-        {
-            "title": "Visits",
-            "purpose": "Test",
-            "datasets": list(datasets),
-            "epsilon": 5,
-            "max_runs": max_runs,
-            "max_rows_per_patient": 1,
-            "sql": "SELECT COUNT(*) AS n FROM visits",
-        }
-    )
-    plan = compile_statistic(draft.statistic, load_default_schema())
-    return RequestDocument(
-        author="rika", draft=draft, release=plan.release, columns_read=tuple(plan.columns_read)
-    )
 
 
 def build_confirmation(state):
