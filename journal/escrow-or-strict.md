@@ -9,7 +9,7 @@ extra commits of strict release cost.
 
 ## Measurement
 
-`python -m tests.faults.release_comparison --sync-delay-ms N`: 8 hospitals of 3 replicas and a few thousand rows,
+`python -m tests.faults.release_comparison --sync-delay-ms N`, at commit ba1bc707: 8 hospitals of 3 replicas and a few thousand rows,
 budget 10, the default allowance of 1 or 0. 500 counts at epsilon 0.01 arrive evenly over 2 s, with a 5 s
 deadline. Each reads hospital-01 and two others. With a pause, all of hospital-01 stops for 10 s after run 250.
 The protocols alternate, each trial has a new cluster, and every history passed the checker.

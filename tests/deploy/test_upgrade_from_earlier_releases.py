@@ -1,4 +1,4 @@
-"""Follows docs/upgrade.md on a network that release 0.1 has deployed and used."""
+"""Follows docs/upgrade.md on networks that the earlier releases have deployed and used."""
 
 import json
 import os
@@ -10,7 +10,7 @@ import pytest
 from tests.deploy.machines import DOCS_DIRECTORY, read_sections
 from tests.deploy.network import DATASET, OPERATOR, Network, deploy_network
 
-FIRST_RELEASE_COMMIT = "867ad61"
+RELEASE_COMMITS = {"0.1.0": "867ad61", "0.2.0": "ba74bd4", "0.3.0": "ba1bc707"}
 UPGRADE = read_sections("upgrade.md")
 SECOND_REQUEST_SCRIPT = """
 # On rika
@@ -52,13 +52,10 @@ def build_release(directory, commit):
     return directory / "src"
 
 
-def test_a_network_keeps_its_history_and_a_late_hospital_is_not_charged(tmp_path):
-    check_upgrade(tmp_path, FIRST_RELEASE_COMMIT, "0.1.0", "not_upgraded")
-
-
-def check_upgrade(tmp_path, commit, version, exclusion_reason):
+@pytest.mark.parametrize("version", RELEASE_COMMITS)
+def test_a_network_keeps_its_history_and_a_late_hospital_is_not_charged(tmp_path, version):
     network = UpgradingNetwork(tmp_path / "machines")
-    network.old_source = build_release(tmp_path / "old", commit)
+    network.old_source = build_release(tmp_path / "old", RELEASE_COMMITS[version])
 
     def read_json(machine, arguments):
         return json.loads(network.run_commands(machine, f"riverbend {arguments} --format json"))
@@ -76,19 +73,16 @@ def check_upgrade(tmp_path, commit, version, exclusion_reason):
             assert earlier.rows == old_rows
             request_id = network.request_id
             result = rika.wait_for_result(rika.submit_run(request_id, deadline_seconds=2).id)
-            assert result.excluded == {"hospital-01": exclusion_reason}
+            assert result.excluded == {"hospital-01": "deadline"}
             assert read_json(OPERATOR, f"dataset budget {DATASET}") == old_budget
 
             network.upgrade_machines("Upgrade a hospital", "hospital-01")
             assert network.get_spent() == earlier.run.epsilon
             result = rika.wait_for_result(rika.submit_run(request_id, deadline_seconds=120).id)
-            assert result.excluded == {"hospital-01": "needs_revision"}
-            assert network.get_spent() == earlier.run.epsilon
-            request_id = read_json("rika", f"request resubmit {request_id}")["id"]
-            network.run_commands(
-                "hospital-01-owner-1", f"riverbend request approve {request_id} --yes"
-            )
-            network.run_commands(OPERATOR, "riverbend dataset confirm")
-            run = rika.submit_run(request_id, deadline_seconds=120)
-            assert rika.wait_for_result(run.id).state == "complete"
+            if version != "0.3.0":
+                assert result.excluded == {"hospital-01": "needs_revision"}
+                assert network.get_spent() == earlier.run.epsilon
+                network.run_script(UPGRADE["Renew datasets and requests"])
+                result = network.run_request(network.request_id)
+            assert result.state == "complete"
             assert network.get_spent() == 2 * earlier.run.epsilon

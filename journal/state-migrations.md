@@ -1,0 +1,60 @@
+# Old logs replay in frozen code, up to one Migrate entry
+
+## The problem
+
+Release 0.3 converted its tables when a replica opened them, at whatever entry that replica's checkpoint was. The rest of the old
+log then had to apply to the new tables exactly as it once had to the old ones. So every rule that changed kept its old branch:
+the source read a version flag 174 times in 44 files, and 21 files had DDL. Format 4 replaces most of those rules, and could not
+have carried a third set.
+
+Opening also ran in autocommit mode. SQLite rolls back an implicit transaction to prepare a cached statement again after a schema
+change, which called the hook that ends a replica. One harmless `CREATE TABLE IF NOT EXISTS` thus stopped the upgrade from 0.1.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Keep flags in the running code | Rejected, as above. |
+| An offline `node migrate`, which needs a clean checkpoint | It deletes the most code. But a killed node and every backup have an unapplied log, and would first need their own release. Not built. |
+| Frozen state machines, and a `Migrate` that a task proposes | Reads and proposals would need a gate on every start. An epoch would begin in the old rules, and an empty database could not tell a new group from an old log. Not built. |
+| **Frozen state machines, and `Migrate` as each leader's first entry** | Chosen. |
+
+Raft already makes a leader, a read and a proposal wait for the first entry of the term. So that entry needs no further gate and no
+further commit. The conversion precedes the entry's own epoch, so a restored backup recovers by the new rules. A database without
+tables that meets `Migrate` first is a new group's; one that meets anything else is being sent an old log.
+
+The cost is 7,800 frozen lines beside 1,000 of conversion. The frozen code has its own structs and accounting, and an import contract
+keeps it so. Schemas stay encoded in it, since a new field would change the hashes of replayed ledger records. For 120 fuzzed logs
+that 0.3 recorded, it gives tables that are equal byte for byte.
+
+## A hospital that is not ready
+
+A rebooted or restored ledger may lack debits that only the hub's old receipts have, and only the old rules can apply those. Such a
+ledger ignores the first `Migrate`. Its leader runs the old recovery in wrapped commands, and proposes a second. Meanwhile reads fail
+and other commands are refused. Converting at once would have been shorter, but would have turned every such restore into a double
+loss with debits missing.
+
+For the same reason a hospital that was synced stays `confirmed` at the converted hub. The first plan made all of them `rebooted`, which
+is safe, but makes pending requests unreadable until the last hospital upgrades. `confirmed` needs one guard: the first upload of the new
+chain makes the copy unconfirmed until it is complete, or a hospital restored meanwhile would adopt half of it.
+
+**A wrong guess.** Readiness was first `confirmed_epoch >= epoch`, as in 0.3. Release 0.1 has neither, so both are 0, and a ledger that
+was killed within a recovery converted unchecked. Only an archive that 0.1 itself had written showed that.
+
+## Cost of a conversion
+
+Measured once, in memory, on a busy machine, for a hospital whose debits each have a partial of 900 bytes:
+
+| Debits | Time | Database before | After, with free pages |
+|--:|--:|--:|--:|
+| 10,000 | 0.8 s | 27 MB | 76 MB |
+| 100,000 | 12 s | 270 MB | 759 MB |
+
+It is one entry, during which a replica answers nobody. Steps would need a state that is half converted, and the group is down for
+the upgrade anyway.
+
+## Format 5
+
+Copy the state machines to `format4/`, and point the conversions from 3 at that copy. `MigratingState` then chooses the old state by
+`table_version`, and converts one step at a time up to the version in the entry. It must stop at that version, because an empty
+replica can be sent a log with entries of all three formats.
