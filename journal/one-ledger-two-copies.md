@@ -36,6 +36,10 @@ table: appending it would make a fork of every restore that someone reacts to.
 - **A `LossEntry` names the wall clock's year.** A backup from last year would otherwise get last year's budget confirmed, and
   then open this year's afresh.
 
+A restored hospital fetches its partials and closures back, and is unhealthy until it has. At first that covered only the debits
+with a verdict. But a settlement reaches the hub up to a second late, so the last debit came back as held. A test that erased the
+hub as soon as the hospital was healthy lost that run. The check now waits for those verdicts too.
+
 ## Changes
 
 A change's record carries its id, so a repeated call finds it in any history that has its effect. A call that started before an

@@ -1,28 +1,22 @@
 """What only a data owner can do for a budget, and what her reads show meanwhile."""
 
-import shutil
 from decimal import Decimal
-from pathlib import Path
 
 import pytest
 
 import riverbend
 from riverbend.audit.export import export_ledger
 from riverbend.audit.verify import verify_export
-from riverbend.consensus.witness import Witness
-from tests.console.studies import approve_study, restore_hospital_afterward, run_study, submit_study
+from tests.console.studies import (
+    approve_study,
+    erase_hub,
+    restore_hospital_afterward,
+    run_study,
+    submit_study,
+)
 from tests.deploy.waiting import wait_until
 
 HOSPITAL, DATASET, DATA_OWNER = "hospital-01", "hospital-01/visits", "hospital-01-owner-1"
-
-
-def erase_hub(cluster):
-    names = cluster.get_node_names("hub")
-    cluster.stop(*names)
-    for config in map(cluster.load_node_config, names):
-        shutil.rmtree(config.data_directory)
-        Witness(Path(config.witness_directory), config.group, config.name).delete()
-        cluster.start(config.name)
 
 
 def test_a_loss_of_both_copies_stops_runs_until_a_data_owner_acts(create_cluster, cli, tmp_path):

@@ -9,6 +9,7 @@ from pathlib import Path
 import aiohttp
 
 from riverbend import ConflictError
+from riverbend.consensus.witness import Witness
 from riverbend.console.server import serve_console
 from riverbend.deploy.backup import create_backup, restore_backup
 from tests.deploy.waiting import wait_until
@@ -115,3 +116,12 @@ def interrupt_run(cluster, client, request):
         wait_until(lambda: client.get_run(run.id).list_awaited_owners() == cluster.hospitals[-1:])
         reboot_hub(cluster)
     return run
+
+
+def erase_hub(cluster):
+    names = cluster.get_node_names("hub")
+    cluster.stop(*names)
+    for config in map(cluster.load_node_config, names):
+        shutil.rmtree(config.data_directory)
+        Witness(Path(config.witness_directory), config.group, config.name).delete()
+        cluster.start(config.name)

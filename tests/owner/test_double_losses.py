@@ -163,6 +163,7 @@ def test_a_statement_under_zcdp_reserves_the_same_share_of_rho(harness):
     harness.owner.set_policy(accountant="zcdp")
     lose_both_copies(harness)
     harness.owner.confirm_budget(5 * UNIT)
+    assert "may have lost a debit" in str(harness.owner.set_policy(accountant="basic"))
     harness.owner.decide(harness.owner.request_id, "approve")
     assert count_admitted_runs(harness.owner) == 218 // 2
     check_audit(harness.owner)

@@ -1,8 +1,12 @@
 """Wall clocks alone renew no budget."""
 
+import asyncio
+from unittest import mock
+
 import pytest
 
 from riverbend import ConflictError, PermissionDeniedError
+from riverbend.owner.leader.session import HubSession
 from riverbend.owner.leader.years import UptimeClock
 from riverbend.owner.state import commands
 from riverbend.owner.state.budgets import get_year_start
@@ -43,3 +47,22 @@ def test_uptime_counts_from_when_the_process_first_saw_the_committed_time():
     clock = UptimeClock()
     readings = [(5000, 100), (5000, 160), (9000, 161), (9000, 162)]
     assert [clock.read_milliseconds(*item) for item in readings] == [5000, 65_000, 9000, 10_000]
+
+
+@pytest.mark.parametrize(
+    ("uptime_days", "expected"), [(1, (2027, 2028)), (350, (2027, 2028)), (360, (2028, 0))]
+)
+def test_a_leader_opens_the_year_of_all_clocks_only_if_its_uptime_agrees(uptime_days, expected):
+    owner, unix_time = OwnerHarness(), get_year_start(2028) / 1000 + 1
+    replica = mock.Mock(members="abc")
+    replica.propose = mock.AsyncMock(side_effect=lambda command: owner.state.apply(0, command))
+    link = mock.Mock(get_time=lambda: uptime_days * 86_400)
+    link.tasks.create_task = asyncio.run
+    peers, clock = mock.Mock(list_clocks=lambda *_: [unix_time] * 3), UptimeClock()
+    clock.read_milliseconds(owner.state.budgets.elapsed_until, 0)
+    session = HubSession(owner.state, replica, link, None, None, None, peers, clock, {}, 0)
+    session._is_synced, session._opened_at = True, 0
+    with mock.patch("time.time_ns", lambda: int(unix_time) * 10**9):
+        while session._start_year_if_due(unix_time):
+            pass
+    assert (owner.state.budgets.year, session.blocked_year) == expected

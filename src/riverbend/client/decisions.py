@@ -56,6 +56,16 @@ def assess_block(
     """Compare data_owner's rejection or revocation with the request that the hub then reports."""
     standing, is_rejection = request.decisions[decision.dataset], decision.kind == "reject"
     error_type = ConflictError if is_rejection and request.state != "rejected" else None
+    if request.state == "pending":
+        remark = (
+            f"{get_owner(decision.dataset)} takes part in no run of the request, and this is "
+            "final. It had approved before, so the request stays pending until an undecided "
+            "hospital answers."
+        )
+        return DecisionOutcome(request, remark, UnavailableError if is_rejection else None)
+    # The hospital has vetoed the request, and so records no decision on it.
+    if standing.state == "pending":
+        return DecisionOutcome(request, f"The request was already {request.state}.", error_type)
     if (standing.data_owner, standing.reason) != (data_owner, decision.reason):
         return DecisionOutcome(request, _describe_earlier(standing, decision.reason), error_type)
     remark = ""

@@ -54,11 +54,12 @@ class RecordFetcher:
         """Store whatever is missing, until cancelled."""
         request_ids = self._state.kept_requests.list_missing_ids()
         self._request_fetch = self._link.tasks.create_task(self.fetch_requests(request_ids))
-        await self._fetch_due_runs()
-        self._has_fetched_runs = True
         while True:
-            await asyncio.sleep(_POLL_SECONDS)
+            # An adopted debit can be held. Its record is fetched only after its verdict.
+            awaits_verdict = not all(debit.partial for debit in self._state.debits.outbox.values())
             await self._fetch_due_runs()
+            self._has_fetched_runs |= not awaits_verdict
+            await asyncio.sleep(_POLL_SECONDS)
 
     async def fetch_requests(self, request_ids: list[str]) -> None:
         """Store those of the requests that the hub has."""
@@ -101,14 +102,14 @@ class RecordFetcher:
             records = {
                 debit.entry.run_id: self._drop_false_partials(debit, record)
                 for debit, record in zip(debits, reply, strict=False)
-                if record and record.closure
+                if record and (record.closure or record.partials)
             }
             if records and (is_awaited or with_partials or not self._has_fetched_runs):
                 fields = (get_unix_milliseconds(), self._state.session_id)
                 await commit_command(self._replica, Settle(*fields, run_records=records))
             elif records:
                 self._queue.add_run_records(records)
-            closed_ids |= records.keys()
+            closed_ids.update(run_id for run_id, record in records.items() if record.closure)
             del debits[: max(len(reply), 1)]
         return closed_ids
 
