@@ -4,12 +4,13 @@ import collections
 
 from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.state import commands
+from riverbend.hub.state.run import Run
 from riverbend.protocol.encoding import decode, decode_union
 from riverbend.system.errors import RiverbendError
 
 
 def list_report_results(command, result):
-    """Return each LoggedReport of an applied command, with its outcomes or its refusal."""
+    """Return each report and return of an applied command, with its outcomes or its refusal."""
     if not isinstance(command, commands.ApplyBatch):
         return []
     pairs = []
@@ -20,6 +21,10 @@ def list_report_results(command, result):
             results = [results] * len(reports)
         pairs += zip(reports, results, strict=True)
     return pairs
+
+
+def is_archived(entry):
+    return any(isinstance(attempt.record, Extent) for attempt in entry.final)
 
 
 def check_blob_copies(group, state):
@@ -48,13 +53,13 @@ def list_refused_blobs(command, result):
 def check_references(state):
     """Each blob's reference count is the number of its items that the state needs."""
     execute, runs = state.store.execute, state.runs
-    unarchived_runs = (*runs.unfinished.values(), *runs.iterate_archivable_runs())
+    rows = execute("SELECT record FROM run_records JOIN closures USING (attempt)")
+    unarchived_runs = (*runs.unfinished.values(), *(decode(record, Run) for (record,) in rows))
     items = [item for run in unarchived_runs for item in run.partials]
     rows = execute("SELECT item FROM receipts UNION ALL SELECT item FROM receipt_pages")
     items += [decode_union(item, Item) for (item,) in rows]
-    items += state.lost_results.list_items().values()
     counts = collections.Counter(item.blob_id for item in items if isinstance(item, Extent))
-    counts.update(row[0] for row in execute("SELECT blob_id FROM final_runs WHERE blob_id"))
+    counts.update(row[0] for row in execute("SELECT blob_id FROM closures WHERE blob_id"))
     registered_counts = dict(execute("SELECT id, reference_count FROM blobs"))
     assert counts == registered_counts, "a blob's reference count is wrong"
 

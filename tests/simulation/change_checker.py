@@ -31,16 +31,27 @@ class ChangeChecker:
         self._simulation = simulation
         # A logical clock, since one call can end and the next start at the same simulated time.
         self._clock = itertools.count()
-        self._writes = collections.defaultdict(list)
+        # By owner and field name.
+        self._writes = collections.defaultdict(lambda: collections.defaultdict(list))
+        # By nonce: the applied nonces of the same user's call.
+        self._applied_nonces = {}
+
+    def read_clock(self):
+        return next(self._clock)
+
+    def forget_writes(self, owner):
+        self._writes[owner].clear()
 
     @contextlib.contextmanager
     def record_change(self, owner, values):
+        """Yield a function that notes each nonce of the call."""
+        applied_nonces = set()
         writes = {name: Write(value, next(self._clock)) for name, value in values.items()}
         for name, write in writes.items():
-            self._writes[owner, name].append(write)
+            self._writes[owner][name].append(write)
         is_acknowledged = False
         try:
-            yield
+            yield lambda nonce: self._applied_nonces.setdefault(nonce, applied_nonces)
             is_acknowledged = True
         except UnavailableError:
             self._simulation.path_counts["change timed out"] += 1
@@ -49,10 +60,22 @@ class ChangeChecker:
             for write in writes.values():
                 write.end_time, write.is_acknowledged = next(self._clock), is_acknowledged
 
-    def check_values(self, owner, policy, listed_names):
+    def observe_application(self, nonce):
+        """Note that some history of a ledger has the change with nonce."""
+        applied_nonces = self._applied_nonces.get(nonce, set())
+        applied_nonces.add(nonce)
+        assert len(applied_nonces) == 1, "a change was applied twice"
+
+    def check_ledger(self, owner, model):
         """Check the state of a hospital that is not awaiting a recovery."""
-        for name, value in (asdict(policy) | {DEPUTY_NAME: DEPUTY_NAME in listed_names}).items():
-            writes = self._writes[owner, name]
-            if start_times := [write.start_time for write in writes if write.is_acknowledged]:
-                values = [write.value for write in writes if write.end_time >= max(start_times)]
-                assert value in values, f"an acknowledged change of {name} was undone"
+        values = asdict(model.find_policy()) | {DEPUTY_NAME: DEPUTY_NAME in model.listed_names}
+        self.check_values(owner, values, self.read_clock())
+
+    def check_values(self, owner, values, read_time):
+        """Check the values, by field name, of a read that started at read_time."""
+        for name, value in values.items():
+            writes = self._writes[owner][name]
+            earlier = [item for item in writes if item.is_acknowledged and item.end_time < read_time]
+            if start_times := [write.start_time for write in earlier]:
+                allowed = [write.value for write in writes if write.end_time >= max(start_times)]
+                assert value in allowed, f"an acknowledged change of {name} was undone"

@@ -11,16 +11,22 @@ from tests.simulation import network_campaign
 from tests.simulation.campaign import run_campaign
 from tests.simulation.connection import SimulatedConnection
 from tests.simulation.network_faults import NetworkFaultInjector
-from tests.simulation.test_envelope_scenarios import has_envelope
+from tests.simulation.network_scenario import has_envelope
 
 _CHANGING_CALLS = (
     "AddDataOwner",
+    "ConfirmBudget",
     "Decide",
+    "ExchangeNetworkRecords",
     "OpenSession",
     "PublishDataset",
     "PullWork",
     "RemoveDataOwner",
     "Report",
+    "ResumeRun",
+    "ReturnRecords",
+    "ReturnResult",
+    "SetMembership",
     "SetPolicy",
     "StartChange",
     "SubmitRequest",
@@ -32,8 +38,8 @@ _MEAN_DELAY_SECONDS = 3
 
 
 class DelayedCallInjector(NetworkFaultInjector):
-    def __init__(self, deployment):
-        super().__init__(deployment)
+    def __init__(self, deployment, workload):
+        super().__init__(deployment, workload)
         self._delay_probability = self._random.choice([0.1, 0.5])
         # By hospital: the delayed reports with an envelope.
         self._reports = {owner: [] for owner in deployment.owners}
@@ -76,8 +82,8 @@ def run_seed(seed):
     """Run one simulation, and return its path counts."""
     injectors = []
 
-    def create_injector(deployment):
-        injectors.append(DelayedCallInjector(deployment))
+    def create_injector(*arguments):
+        injectors.append(DelayedCallInjector(*arguments))
         return injectors[0]
 
     def dispatch_call(*call, dispatch=SimulatedConnection._dispatch_call):

@@ -7,16 +7,19 @@ from typing import NamedTuple
 
 from riverbend.hub.node import HubNode
 from riverbend.owner.node import OwnerNode
-from riverbend.protocol.hub_calls import Report
+from riverbend.protocol.encoding import encode
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.errors import UnavailableError
 from tests.simulation.connection import SimulatedConnection
+from tests.simulation.disk import Disk
 from tests.simulation.event_loop import SimulatedLoop
+from tests.simulation.fakes import raise_error
 from tests.simulation.group import SimulatedGroup
 from tests.simulation.hub_children import GatewayEnd
 from tests.simulation.promise_checker import PromiseChecker
 
 _NEW_YEAR_TIME = datetime.datetime(2031, 1, 1, tzinfo=datetime.UTC).timestamp()
+_PULL_TAG = encode("PullWork")
 
 
 class Process(SimulatedLoop):
@@ -73,27 +76,21 @@ class NodeProcess(Process):
 
     def open(self, database):
         self._machine.open(database)
-        self._observe_state()
+        index = self.replica.disk.snapshot.position.index
+        self._checker.observe_state(self._group_name, index, self.node.state)
 
     def apply_first_command(self, command, epoch):
         self.activate()
-        is_pending = self.get_migration_problem()
         self._machine.apply_first_command(command, epoch)
-        if is_pending:
-            self._observe_state()
+        self._checker.observe_state(self._group_name, self._get_entry_index(), self.node.state)
 
-    def _observe_state(self):
-        if self._group_name != HUB_GROUP:
-            self._checker.observe_owner_state(self._group_name, self.node.state)
+    def _get_entry_index(self):
+        return self.replica.node.applied_index + 1
 
     def apply(self, index, command):
         self.activate()
-        state = self.node.state
         result = self._machine.apply(index, command)
-        if self._group_name == HUB_GROUP:
-            self._checker.observe_hub_apply(index, command, result, state)
-        else:
-            self._checker.observe_owner_apply(self._group_name, index, command, result, state)
+        self._checker.observe_apply(self._group_name, index, command, result, self.node.state)
         return result
 
     def flush(self):
@@ -106,6 +103,7 @@ class NodeProcess(Process):
     def begin_epoch(self, is_history_lost):
         self.activate()
         self._machine.begin_epoch(is_history_lost)
+        self._checker.observe_epoch(self._group_name, self._get_entry_index())
 
     def accept_connection(self, connection, identity):
         """Return the end of connection at one of the gateways, or None if there are none."""
@@ -117,12 +115,23 @@ class NodeProcess(Process):
 
     def observe_call(self, body):
         self.pass_crash_point("before a call")
-        self._checker.observe_owner_call(self._group_name, self.replica, body)
+        self._checker.envelopes.observe_frame(self.replica, body.startswith(_PULL_TAG, 1))
 
-    def _call_hub(self, call_hub, call, *arguments):
-        if isinstance(call, Report) and not self.is_closed():
-            self._checker.observe_report(self._group_name, call)
-        return call_hub(call, *arguments)
+    async def _call_hub(self, call_hub, call, *arguments):
+        owner, envelopes = self._group_name, self._checker.envelopes
+        loss_count = self._checker.losses.count_losses(owner)
+        self._run_check(envelopes.observe_call, owner, self.replica, call)
+        reply = await call_hub(call, *arguments)
+        self._run_check(envelopes.observe_reply, owner, call, reply, loss_count)
+        return reply
+
+    def _run_check(self, check, *arguments):
+        """Raise a violation outside the node, whose tasks could catch or delay it."""
+        try:
+            if not self.is_closed():
+                check(*arguments)
+        except Exception as error:
+            self.simulation.schedule(0, raise_error, error)
 
     def _start_serving(self):
         self.activate()
@@ -158,7 +167,7 @@ class Backup(NamedTuple):
 class Deployment:
     """Draws its shape from the simulation's seed."""
 
-    def __init__(self, simulation, create_checker=PromiseChecker):
+    def __init__(self, simulation):
         choose = simulation.random.choice
         self.simulation = simulation
         self.owners = [f"hospital-{number + 1}" for number in range(choose([1, 2, 2, 2, 3]))]
@@ -173,10 +182,12 @@ class Deployment:
         self._learner_count = choose([0, 0, 0, 2])
         self.clock_offsets = collections.defaultdict(float)
         self._start_time = _NEW_YEAR_TIME - choose([simulation.random.uniform(3, 8), 10**7, 10**7])
-        self.checker = create_checker(self)
+        self.checker = PromiseChecker(self)
         self.client_process = Process(self, "clients", simulation.schedule)
         self.groups = {}
         self._processes = {}
+        # By group name: the (index, term) of each entry in the backup that it was restored from.
+        self._restored_positions = collections.defaultdict(set)
         for name in (HUB_GROUP, *self.owners):
             self._create_group(name, choose([3, 3, 3, 3, 3, 3, 4, 5]), choose([10, 40, 1000]))
 
@@ -205,8 +216,24 @@ class Deployment:
         for process in (self.client_process, *self._processes.values()):
             process.close()
 
+    def get_true_time(self):
+        return self._start_time + self.simulation.now
+
     def get_unix_time(self, name):
-        return self._start_time + self.simulation.now + self.clock_offsets[name]
+        return self.get_true_time() + self.clock_offsets[name]
+
+    def is_healthy(self, owner):
+        """Tell whether the hospital has a leader whose only problem, if any, is a missing import."""
+        if not (leader := self.groups[owner].find_leader()):
+            return False
+        process = self._processes[leader.name]
+        process.activate()
+        return all("import it again" in problem for problem in process.node.get_problems())
+
+    def is_replayed(self, group_name, index):
+        """Tell whether the committed entry at index is from the group's backup."""
+        entry, _ = self.groups[group_name].checker.committed[index - 1]
+        return (index, entry.term) in self._restored_positions[group_name]
 
     def get_leader_state(self, group_name):
         return self._processes[self.groups[group_name].find_leader().name].node.state
@@ -222,33 +249,42 @@ class Deployment:
         server.connections.append(connection)
         return connection
 
-    def create_backup(self, owner):
-        group = self.groups[owner]
+    def create_backup(self, group_name):
+        group = self.groups[group_name]
         return Backup(
             {name: replica.disk.copy() for name, replica in group.replicas.items()},
             {name for name, replica in group.replicas.items() if replica.has_lost_disk},
             list(group.checker.committed),
         )
 
-    def restore_backup(self, owner, backup, is_marked=True):
+    def restore_backup(self, group_name, backup, is_marked=True):
         """Replace every machine of a group with one that has its disk from backup.
 
         is_marked is False for machine images, which `node restore` has not marked as restored.
         """
-        old_group = self.groups[owner]
+        self._replace_group(group_name, backup, "restore" if is_marked else "rollback")
+
+    def erase_group(self, group_name):
+        disks = {name: Disk() for name in self.groups[group_name].replicas}
+        self._replace_group(group_name, Backup(disks, set(), []), "erasure")
+
+    def _replace_group(self, group_name, backup, kind):
+        old_group = self.groups[group_name]
         for replica in old_group.replicas.values():
             replica.lose_power()
-        if owner == HUB_GROUP:
-            self.checker.observe_hub_loss()
-        else:
-            self.checker.observe_restore(owner)
+        side = "hub" if group_name == HUB_GROUP else "hospital"
+        self.simulation.path_counts[f"{side} {kind}"] += 1
+        self.checker.observe_loss(group_name, kind)
         voter_count = sum(not member.is_learner for member in old_group.checker.members)
-        group = self._create_group(owner, voter_count, old_group.snapshot_interval)
+        group = self._create_group(group_name, voter_count, old_group.snapshot_interval)
         group.checker.committed = list(backup.committed)
+        positions = self._restored_positions[group_name] = set()
         for name, replica in group.replicas.items():
-            replica.disk = backup.disks[name].copy()
-            replica.disk.sync()
-            replica.disk.is_restored = is_marked
+            disk = replica.disk = backup.disks[name].copy()
+            disk.sync()
+            disk.is_restored |= kind == "restore"
             replica.has_lost_disk = name in backup.lost_disk_names
-            replica.has_lost_blobs = owner == HUB_GROUP
+            replica.has_lost_blobs = group_name == HUB_GROUP
+            entries = (entry for batch in disk.batches for entry in batch.entries)
+            positions.update((entry.index, entry.term) for entry in entries)
         group.start()

@@ -98,7 +98,7 @@ class FakeWorker:
         request = decode(payload, RequestDocument)
         RunLimits(request).check_run(run)
         assert assignment.code == encode(tasks.extract_code(request)), "a run executed other code"
-        self._deployment.checker.observe_execution(payload, run, dataset)
+        self._deployment.checker.requests.observe_execution(payload, run, dataset)
         return run
 
     def _create_candidate(self, task, signed_run, run):
@@ -107,7 +107,7 @@ class FakeWorker:
         inputs = (task.noise_secret, task.snapshot_id, signed_run.payload)
         plaintext = hashlib.sha256(encode(inputs)).digest()
         commitment = hashlib.sha256(plaintext).digest()
-        self._deployment.checker.observe_candidate(owner, commitment, plaintext)
+        self._deployment.checker.ledgers.observe_candidate(commitment, plaintext)
         document = PartialDocument(
             run_digest=hashlib.sha256(signed_run.payload).digest(),
             owner=owner,

@@ -152,10 +152,10 @@ class _FailureHandler(logging.Handler):
     def emit(self, record):
         process = get_process()
         if record.exc_info and not process.is_closed():
-            process.simulation.schedule(0, _raise_error, record.exc_info[1])
+            process.simulation.schedule(0, raise_error, record.exc_info[1])
 
 
-def _raise_error(error):
+def raise_error(error):
     raise error
 
 
@@ -187,20 +187,19 @@ def install_fakes(simulation):
         "hub.child.listen": hub_children.listen_as_gateway,
         "hub.blobs.store.asyncio.to_thread": hub_children.run_in_thread,
         "hub.blobs.maintenance.ORPHAN_PASS_COUNT": simulation.random.choice([1, 3]),
-        "hub.blobs.store.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "hub.messages.MAX_PULL_BYTES": 1000,
-        "hub.proposals.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "hub.gateway.server.check_signature": lambda *_: None,
         "hub.node.UtilizationMeter": lambda: SimpleNamespace(measure_utilization=lambda: 1.0),
         # A simulation has too few open runs for the real value to cause long periods.
         "hub.pacing._PERIOD_SECONDS_PER_RUN": 0.002,
         "hub.node.bind_socket": lambda *_: None,
-        "client.changes.os": SimpleNamespace(urandom=simulation.random.randbytes),
         "hub.gateway.pulls.time": clock,
         "node.base.Credentials": _create_credentials,
         "node.base.Replica": ReplicaAdapter,
         "node.base.time": clock,
-        "owner.dataset_api.os": SimpleNamespace(urandom=simulation.random.randbytes),
+        # The simulated replicas have no status.
+        "node.base.Node.get_problems": lambda _: [],
+        "hub.node.read_boot_id": lambda: get_process().replica.boot_id,
         "owner.dataset_api.time": clock,
         "owner.node.Witness": partial(FakeWitness, {}),
         "owner.node.SnapshotStore": FakeSnapshotStore,
@@ -213,8 +212,8 @@ def install_fakes(simulation):
         "owner.node.bind_socket": lambda *_: None,
         "owner.node.listen": _listen,
         "owner.peers.time": clock,
-        "owner.leader.envelopes.os": SimpleNamespace(urandom=simulation.random.randbytes),
-        "owner.leader.session.os": SimpleNamespace(urandom=simulation.random.randbytes),
+        "owner.leader.recovery.time": clock,
+        "owner.node.time": clock,
         "transport.endpoint.dial": _dial,
         "transport.group.random": simulation.random,
     }
@@ -222,6 +221,7 @@ def install_fakes(simulation):
     with contextlib.ExitStack() as stack:
         for name, replacement in replacements.items():
             stack.enter_context(mock.patch(f"riverbend.{name}", replacement))
+        stack.enter_context(mock.patch("os.urandom", simulation.random.randbytes))
         stack.enter_context(mock.patch.multiple(logger, handlers=[_FailureHandler()], propagate=0))
         stack.callback(asyncio._set_running_loop, None)
         yield

@@ -6,7 +6,7 @@ import contextlib
 
 from riverbend.hub.blobs.format import ITEM_HEADER, unpack_item
 from riverbend.hub.child import HubChild
-from riverbend.hub.state.run import DELIVERED
+from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.encoding import encode
 from riverbend.transport.rpc import Connection
 
@@ -79,7 +79,7 @@ class FakeBlobFiles:
             get_process().simulation.path_counts["blob collected"] += 1
         deployment = get_process().deployment
         deployment.collected_blob_ids.update(blob_ids)
-        if not deployment.checker.archived_blob_ids.isdisjoint(blob_ids):
+        if not deployment.checker.hub.archived_blob_ids.isdisjoint(blob_ids):
             deployment.on_archive_step("deletion")
 
 

@@ -4,199 +4,238 @@ import hashlib
 import math
 from dataclasses import dataclass
 from fractions import Fraction
+from typing import NamedTuple
 
 from riverbend.privacy.accountant import compute_cap
 from riverbend.privacy.sensitivity import compute_epsilon_shares
 from riverbend.protocol import ledger
+from riverbend.protocol.budgets import Policy, ZcdpMove
 from riverbend.protocol.documents import DecisionDocument, RequestDocument
 from riverbend.protocol.encoding import decode
+
+SPENT_STATES = ("held", "settled")
+_UNREFUNDED_STATES = (*SPENT_STATES, "reserved")
+_PREVIOUS_STATES = {
+    "settled": ("held", "reserved"),
+    "reserved": ("held", "settled"),
+    "refunded": ("reserved",),
+}
 
 
 @dataclass
 class Debit:
-    hold: ledger.HoldEntry
-    is_recovered: bool
+    entry: ledger.DebitEntry
+    record_hash: bytes
+    # The largest escrow window of any policy since the debit.
+    max_window: int
     state: str = "held"
-    is_unsent: bool = False
 
 
-def compute_expected_cost(policy, epsilon, release):
-    if policy.accountant == "basic":
-        return epsilon
-    shares = [share for shares in compute_epsilon_shares(release) for share in shares]
-    cost = sum(Fraction(epsilon * share, sum(shares)) ** 2 for share in shares) / 10**6
-    if move := policy.zcdp_move:
-        cost *= Fraction(move.remaining, compute_cap(ledger.Policy(move.remaining, "zcdp")))
-    return math.ceil(cost)
+class _Reserve(NamedTuple):
+    """What a data owner's confirmation takes from a budget."""
 
-
-def get_charge(hold):
-    """Return the epsilon that a debit takes from its budget, its caps and the allowance."""
-    return getattr(hold, "charge", hold.cost)
+    year: int
+    charge: int
+    rho: int
 
 
 def compute_rho_cap(epsilon):
-    return compute_cap(ledger.Policy(max(epsilon, 0), "zcdp"))
+    return compute_cap(Policy(max(epsilon, 0), "zcdp"))
 
 
-def compute_rho(hold):
-    if not isinstance(hold, ledger.ZcdpHoldEntry):
+def compute_expected_rho(policy, epsilon, release):
+    if policy.accountant == "basic":
         return 0
-    move = hold.zcdp_move
+    shares = [share for shares in compute_epsilon_shares(release) for share in shares]
+    rho = sum(Fraction(epsilon * share, sum(shares)) ** 2 for share in shares) / 10**6
+    move = policy.zcdp_move
     rate = Fraction(compute_rho_cap(move.remaining), move.remaining) if move else 1
-    return math.ceil(hold.cost * rate)
+    return math.ceil(math.ceil(rho / rate) * rate)
 
 
-def are_covered(holds, budget):
-    """Tell whether the charges of holds, and their privacy loss, are within budget."""
-    epsilon = sum(hold.epsilon for hold in holds if not compute_rho(hold))
-    is_rho_covered = sum(map(compute_rho, holds)) <= compute_rho_cap(budget - epsilon)
-    return is_rho_covered and sum(map(get_charge, holds)) <= budget
+def sum_charges(entries):
+    return sum(entry.charge for entry in entries)
+
+
+def are_covered(entries, budget):
+    """Tell whether the charges of entries, and their privacy loss, are within budget."""
+    epsilon = sum_charges(entry for entry in entries if not entry.rho)
+    rho = sum(entry.rho for entry in entries)
+    return sum_charges(entries) <= budget and (not rho or rho <= compute_rho_cap(budget - epsilon))
+
+
+def _get_window(policy):
+    return policy.budget // 20 if policy.escrow_allowance is None else policy.escrow_allowance
 
 
 class LedgerModel:
-    """The ledger of a hospital with one dataset. A restore from a backup starts a new model."""
+    """One chain of a hospital with one dataset. A restore or an adoption starts a new model."""
 
     def __init__(self):
         self.position = self.year = 0
         self.record_hash = ledger.GENESIS_HASH
         self.record_hashes = set()
         self.debits = {}
-        self.superseded_holds = []
-        self._policies = {}
-        self.listed_names = set()
-        self.blocked_ids, self._approved_ids = set(), set()
-        self._integrated_drafts, self._releases = {}, {}
+        self.listed_names, self.blocked_ids = set(), set()
+        # By request id: whether the first decision approves it, and the hash of that record.
+        self.votes = {}
+        # That of the last LossEntry.
+        self.loss_hash = None
+        self._loss_year, self._confirmed_year = 0, 0
+        self._policies, self._reserves = {}, []
+        self._change_ids, self._approved_ids, self._valid_approval_ids = set(), set(), set()
+        self._integrated_requests = {}
 
-    def get_policy(self, year):
-        policy = self._policies[max(item for item in self._policies if item <= year)]
-        return policy if year in self._policies else policy.clear_move()
+    def find_policy(self, year=None):
+        year = year or self.year
+        if not (years := [item for item in self._policies if item <= year]):
+            return None
+        return self._policies[year] if year in years else self._policies[max(years)].clear_move()
 
-    def sum_costs(self, year, is_included=lambda debit: debit.state != "voided"):
-        debits = filter(is_included, self.debits.values())
-        return sum(get_charge(debit.hold) for debit in debits if debit.hold.year == year)
+    def list_entries(self, year, states):
+        """Return what counts in the given states of a year's budget."""
+        entries = [debit.entry for debit in self.debits.values() if debit.state in states]
+        entries += self._reserves if "reserved" in states else []
+        return [entry for entry in entries if entry.year == year]
 
-    def is_covered(self, year, budget):
-        """Tell whether the year's charges, and its privacy loss, are within budget."""
-        debits = [debit for debit in self.debits.values() if debit.state != "voided"]
-        return are_covered([debit.hold for debit in debits if debit.hold.year == year], budget)
+    def list_run_ids(self, state):
+        return [run_id for run_id, debit in self.debits.items() if debit.state == state]
 
-    def append_record(self, encoded_record):
-        """Check and apply the next record, and return it decoded."""
+    def check_release(self, request_id):
+        """Require what a data owner must state after a LossEntry."""
+        is_confirmed = self._confirmed_year >= min(self.year, self._loss_year)
+        is_new = not self.find_policy(self._loss_year)
+        assert is_confirmed or is_new, "a release precedes the confirmation of the budget"
+        assert request_id in self._valid_approval_ids, "a release precedes the renewed approval"
+
+    def append_record(self, encoded_record, is_checked=True):
+        """Apply the next record, and return it decoded."""
         record = decode(encoded_record, ledger.LedgerRecord)
-        link = (record.position, record.previous_hash)
-        assert link == (self.position + 1, self.record_hash), "the hash chain is broken"
+        is_linked = (record.position - 1, record.previous_hash) == (self.position, self.record_hash)
+        assert is_linked or (record.starts_chain() and not self.position), "the chain is broken"
         self.position, self.record_hash = record.position, hashlib.sha256(encoded_record).digest()
         self.record_hashes.add(self.record_hash)
-        match entry := record.entry:
-            case ledger.HoldEntry():
-                assert entry.run_id not in self.debits, "a run has two debits"
-                self.debits[entry.run_id] = Debit(entry, record.is_recovered)
-                if not record.is_recovered:
-                    self._check_approval(entry)
-                    self._check_budget(entry)
-            case ledger.SettlementEntry():
-                for state, run_ids in (("settled", entry.settled), ("voided", entry.voided)):
-                    for run_id in run_ids:
-                        assert self.debits[run_id].state == "held", "a debit has two verdicts"
-                        self.debits[run_id].state = state
-            case ledger.UnsentEntry():
-                for debit in (self.debits[run_id] for run_id in entry.run_ids):
-                    assert debit.state != "held" and not debit.is_unsent, "a refund is not due"
-                    debit.state, debit.is_unsent = "voided", True
-            case ledger.SupersessionEntry():
-                debit = self.debits.pop(entry.run_id)
-                assert debit.state == "held", "a debit with a verdict was superseded"
-                self.superseded_holds.append(debit.hold)
-            case ledger.DecisionEntry():
-                decision = decode(entry.decision.payload, DecisionDocument)
-                ids = self._approved_ids if decision.kind == "approve" else self.blocked_ids
-                ids.add(decision.request_id)
+        if isinstance(record.entry, ledger.ChangeEntry):
+            assert record.entry.change_id not in self._change_ids, "a change was applied twice"
+            self._change_ids.add(record.entry.change_id)
+        if is_checked and not record.is_recovered:
+            self._check_entry(record.get_content())
+        self._apply_entry(record.get_content())
+        return record
+
+    def _check_entry(self, entry):
+        match entry:
+            case ledger.DebitEntry():
+                self._check_approval(entry)
+                self._check_budget(entry)
             case ledger.IntegrationEntry():
                 request_id = hashlib.sha256(entry.request.payload).hexdigest()
                 assert request_id in self._approved_ids, "an integration lacks the own approval"
-                request = decode(entry.request.payload, RequestDocument)
-                self._integrated_drafts[request_id] = request.draft
-                self._releases[request_id] = request.release
             case ledger.PolicyEntry():
-                if not record.is_recovered:
-                    self._check_accountant(entry)
-                self._policies[entry.year] = policy = entry.policy
-                is_covered = self.is_covered(entry.year, policy.budget)
-                assert is_covered or record.is_recovered, "a budget was set below what is spent"
+                self._check_accountant(entry)
+                spent = self.list_entries(entry.year, SPENT_STATES)
+                assert are_covered(spent, entry.policy.budget), "a budget is below what is spent"
+            case ledger.VetoEntry():
+                assert entry.request_id not in self.votes, "a veto follows a vote"
+            case ledger.ManualYearEntry():
+                assert entry.year > self.year, f"{entry.year} opened after {self.year}"
+            case ledger.YearEntry():
+                assert self.year in (0, entry.year - 1), f"{entry.year} opened after {self.year}"
+
+    def _apply_entry(self, entry):
+        match entry:
+            case ledger.DebitEntry():
+                assert entry.run_id not in self.debits, "a run has two debits"
+                window = _get_window(self.find_policy(entry.year))
+                self.debits[entry.run_id] = Debit(entry, self.record_hash, window)
+            case ledger.VerdictEntry():
+                for state, previous_states in _PREVIOUS_STATES.items():
+                    for debit in map(self.debits.get, getattr(entry, state)):
+                        assert debit.state in previous_states, f"a {debit.state} debit is {state}"
+                        debit.state = state
+            case ledger.DecisionEntry():
+                decision = decode(entry.decision.payload, DecisionDocument)
+                self._apply_decision(decision.request_id, decision.kind == "approve")
+            case ledger.VetoEntry():
+                self._apply_decision(entry.request_id, is_approval=False)
+            case ledger.IntegrationEntry():
+                request = decode(payload := entry.request.payload, RequestDocument)
+                self._integrated_requests[hashlib.sha256(payload).hexdigest()] = request
+            case ledger.PolicyEntry():
+                self._policies[entry.year] = entry.policy
+                for debit in self.debits.values():
+                    debit.max_window = max(debit.max_window, _get_window(entry.policy))
             case ledger.DataOwnerEntry():
                 self.listed_names.discard(entry.name)
                 if entry.public_key:
                     self.listed_names.add(entry.name)
             case ledger.YearEntry():
-                assert self.year in (0, entry.year - 1), f"{entry.year} opened after {self.year}"
                 self.year = entry.year
-        return record
+            case ledger.LossEntry():
+                self.loss_hash, self._confirmed_year = self.record_hash, 0
+                self._loss_year = max(self._loss_year, entry.year)
+                self._valid_approval_ids.clear()
+            case ledger.BudgetConfirmationEntry():
+                self._apply_confirmation(entry.remaining)
+
+    def _apply_decision(self, request_id, is_approval):
+        self.votes.setdefault(request_id, (is_approval, self.record_hash))
+        if is_approval:
+            self._approved_ids.add(request_id)
+            self._valid_approval_ids.add(request_id)
+        else:
+            self.blocked_ids.add(request_id)
+
+    def _apply_confirmation(self, stated_remaining):
+        remaining, remaining_rho = (max(item, 0) for item in self._compute_remainders())
+        assert stated_remaining <= remaining, "a confirmation freed budget"
+        if charge := remaining - stated_remaining:
+            is_zcdp = self.find_policy().accountant == "zcdp"
+            rho = math.ceil(Fraction(remaining_rho * charge, remaining)) if is_zcdp else 0
+            self._reserves.append(_Reserve(self.year, charge, rho))
+        self._confirmed_year = self.year
 
     def _check_accountant(self, entry):
-        if not self.sum_costs(entry.year, lambda debit: True):
+        if all(debit.entry.year != entry.year for debit in self.debits.values()):
             return
-        previous, policy = self.get_policy(entry.year), entry.policy
+        previous, policy = self.find_policy(entry.year), entry.policy
         expected = previous.accountant, previous.zcdp_move
         if (previous.accountant, policy.accountant) == ("basic", "zcdp"):
-            spent = self.sum_costs(entry.year)
-            held = self.sum_costs(entry.year, lambda debit: debit.state == "held")
-            expected = "zcdp", ledger.ZcdpMove(spent, policy.budget - spent, held)
+            spent = sum_charges(self.list_entries(entry.year, SPENT_STATES))
+            held = sum_charges(self.list_entries(entry.year, ["held"]))
+            expected = "zcdp", ZcdpMove(spent, policy.budget - spent, held)
         assert (policy.accountant, policy.zcdp_move) == expected, "the accountant changed wrongly"
 
-    def _check_approval(self, hold):
-        draft = self._integrated_drafts.get(hold.request_id)
-        assert draft, "a hold precedes its integration"
-        assert hold.request_id not in self.blocked_ids, "a hold follows a committed revocation"
-        assert 0 < hold.epsilon <= draft.epsilon, "a hold exceeds the request's epsilon"
-        debit_count = sum(item.hold.request_id == hold.request_id for item in self.debits.values())
-        assert debit_count <= draft.max_runs, "a hold exceeds max_runs"
+    def _check_approval(self, entry):
+        request = self._integrated_requests.get(entry.request_id)
+        assert request, "a debit precedes its integration"
+        assert entry.request_id not in self.blocked_ids, "a debit follows a committed revocation"
+        self.check_release(entry.request_id)
+        assert 0 < entry.epsilon <= request.draft.epsilon, "a debit exceeds the request's epsilon"
+        count = sum(item.entry.request_id == entry.request_id for item in self.debits.values())
+        assert count < request.draft.max_runs, "a debit exceeds max_runs"
 
-    def _list_reserved_holds(self, year):
-        """Return the voided and superseded debits whose envelopes may have left."""
-        debits = [item for item in self.debits.values() if item.state == "voided"]
-        holds = [debit.hold for debit in debits if not debit.is_unsent] + self.superseded_holds
-        return [hold for hold in holds if hold.is_escrow and hold.year == year]
-
-    def _compute_charge(self, hold, policy):
-        """Under zcdp, a run's share of the remaining rho is its share of the remaining budget."""
-        if policy.accountant == "basic":
-            return hold.epsilon
-        holds = [debit.hold for debit in self.debits.values() if debit.state != "voided"]
-        holds = [item for item in holds if item.year == hold.year and item is not hold]
-        reserved = self._list_reserved_holds(hold.year)
-        epsilon = sum(item.epsilon for item in holds + reserved if not compute_rho(item))
+    def _compute_remainders(self):
+        """Return the epsilon and the rho of the open year that are neither spent nor reserved."""
+        policy, entries = self.find_policy(), self.list_entries(self.year, _UNREFUNDED_STATES)
+        epsilon = sum_charges(entry for entry in entries if not entry.rho)
         if (move := policy.zcdp_move) and policy.budget < move.spent + move.remaining:
             epsilon = max(epsilon, move.spent)
-        holds += reserved
-        remaining_rho = compute_rho_cap(policy.budget - epsilon) - sum(map(compute_rho, holds))
-        remaining = policy.budget - sum(map(get_charge, holds))
-        return math.ceil(Fraction(compute_rho(hold) * remaining, remaining_rho))
+        rho = compute_rho_cap(policy.budget - epsilon) - sum(entry.rho for entry in entries)
+        return policy.budget - sum_charges(entries), rho
 
-    def _check_budget(self, hold):
-        assert hold.year == self.year, f"a hold charges {hold.year} in {self.year}"
-        policy = self.get_policy(hold.year)
-        assert hold.cost == compute_expected_cost(
-            policy, hold.epsilon, self._releases[hold.request_id]
-        ), "a hold has a wrong cost"
-        assert self.is_covered(hold.year, policy.budget), "the debits exceed the budget"
-        assert get_charge(hold) == self._compute_charge(hold, policy), "a hold has a wrong charge"
-        for field, cap in (
-            ("request_id", policy.request_cap),
-            ("researcher", policy.researcher_cap),
-        ):
-            cost = self.sum_costs(
-                hold.year,
-                lambda debit, field=field: (
-                    debit.state != "voided" and getattr(debit.hold, field) == getattr(hold, field)
-                ),
-            )
-            assert cap is None or cost <= cap, f"a {field} exceeds its cap"
-        if hold.is_escrow:
-            allowance = policy.escrow_allowance
-            limit = policy.budget // 4 if allowance is None else allowance
-            cost = self.sum_costs(
-                hold.year, lambda debit: debit.hold.is_escrow and debit.state == "held"
-            )
-            cost += sum(map(get_charge, self._list_reserved_holds(hold.year)))
-            assert cost <= limit, "held and voided escrow exceed the allowance"
+    def _check_budget(self, entry):
+        assert entry.year == self.year, f"a debit charges {entry.year} in {self.year}"
+        policy, release = self.find_policy(), self._integrated_requests[entry.request_id].release
+        expected_rho = compute_expected_rho(policy, entry.epsilon, release)
+        assert entry.rho == expected_rho, "a debit has a wrong rho"
+        entries = [*self.list_entries(entry.year, _UNREFUNDED_STATES), entry]
+        assert are_covered(entries, policy.budget), "the debits and the reserve exceed the budget"
+        # Under zcdp, a run's share of the remaining rho is its share of the remaining budget.
+        charge = entry.rho and math.ceil(entry.rho * Fraction(*self._compute_remainders()))
+        assert entry.charge == (charge or entry.epsilon), "a debit has a wrong charge"
+        caps = {"request_id": policy.request_cap, "researcher": policy.researcher_cap}
+        for field, cap in caps.items():
+            key = getattr(entry, field)
+            total = sum_charges(item for item in entries if getattr(item, field, None) == key)
+            assert cap is None or total <= cap, f"a {field} exceeds its cap"

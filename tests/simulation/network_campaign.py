@@ -120,27 +120,58 @@ def wait_until(simulation, is_done, description):
         simulation.run_for(0.05)
 
 
+def run_task(deployment, workload, coroutine):
+    task = workload.start_task(coroutine)
+    wait_until(deployment.simulation, task.done, coroutine.__name__)
+    return task.result()
+
+
+def wait_for_recovery(deployment):
+    """Wait until every group has converged, and every hospital has synced and is healthy."""
+    simulation, checker = deployment.simulation, deployment.checker
+
+    def has_recovered(owner):
+        is_synced = owner in checker.hub.synced_owners
+        is_synced = is_synced and not checker.losses.is_hub_copy_stale(owner)
+        return is_synced and deployment.is_healthy(owner)
+
+    for group in deployment.groups.values():
+        wait_until(simulation, group.is_converged, f"the convergence of {group.name}")
+        if group.name == "hub" and not simulation.path_counts["blob lost on every disk"]:
+            check_references(deployment.get_leader_state("hub"))
+    replicas = deployment.groups["hub"].replicas.values()
+    wait_until(simulation, lambda: not any(item.has_lost_blobs for item in replicas), "repairs")
+    wait_until(simulation, lambda: all(map(has_recovered, deployment.owners)), "every sync")
+
+
 def check_convergence(deployment, workload):
     simulation, checker = deployment.simulation, deployment.checker
-    groups = deployment.groups.values()
-    for group in groups:
-        wait_until(simulation, group.is_converged, f"the convergence of {group.name}")
-        if group.name == "hub":
-            check_references(deployment.get_leader_state("hub"))
+    ledgers = checker.ledgers
+    wait_for_recovery(deployment)
     wait_until(simulation, workload.is_idle, "the replies to earlier calls")
     wait_until(simulation, checker.has_only_final_runs, "the end of every run")
-    wait_until(simulation, workload.start_task(workload.check_progress()).done, "a new run")
-    run_count = None
-    # A delayed submission or proposal can add a run or a hold at any time.
-    while run_count != len(checker.answers) or not checker.has_no_held_debit():
-        run_count = len(checker.answers)
+    workload.admin.check_memberships()
+    run_task(deployment, workload, workload.check_progress())
+    run_task(deployment, workload, workload.read_requests())
+    attempt_count = None
+    # A delayed submission or proposal can add a run or a debit at any time.
+    while attempt_count != len(checker.hub.attempts) or not ledgers.has_no_held_debit():
+        attempt_count = len(checker.hub.attempts)
         wait_until(simulation, checker.has_only_final_runs, "the end of every run")
-        wait_until(simulation, checker.has_no_held_debit, "the verdict on every hold")
-        wait_until(simulation, workload.start_task(workload.read_results()).done, "the results")
-        for group in groups:
+        wait_until(simulation, ledgers.has_no_held_debit, "the verdict on every debit")
+        run_task(deployment, workload, workload.read_results())
+        wait_until(simulation, ledgers.has_no_unpaid_refund, "the refund of every unsent envelope")
+        deadline = simulation.now + PROGRESS_TIMEOUT_SECONDS
+        # A hospital learns of a returned closure when it next asks for it.
+        while attempt_count == len(checker.hub.attempts) and (error := ledgers.find_wrong_charge()):
+            assert simulation.now < deadline, error
+            simulation.run_for(0.2)
+        for group in deployment.groups.values():
             group.wait_until_converged()
-    wait_until(simulation, checker.has_no_unpaid_refund, "the refund of every unsent envelope")
-    checker.check_final_state()
+    for owner, model in ledgers.models.items():
+        years = sorted({debit.entry.year for debit in model.debits.values()})
+        budgets = deployment.get_leader_state(owner).budgets
+        ledgers.check_final_ledger(owner, [budgets.get_budget(f"{owner}/visits", y) for y in years])
     wait_until(simulation, checker.has_no_refused_envelope, "the erasure of refused envelopes")
 
 
@@ -152,7 +183,8 @@ def run_seed(seed):
         install_fakes(simulation),
         contextlib.closing(Deployment(simulation)) as deployment,
     ):
-        workload, faults = NetworkWorkload(deployment), NetworkFaultInjector(deployment)
+        workload = NetworkWorkload(deployment)
+        faults = NetworkFaultInjector(deployment, workload)
         deployment.start()
         wait_until(simulation, workload.start_task(workload.set_up()).done, "the set-up")
         faults.start()

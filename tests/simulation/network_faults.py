@@ -1,9 +1,8 @@
 """Random faults between groups and of whole groups, on top of the faults within each group."""
 
+import contextlib
 import itertools
 
-from riverbend.hub.state.commands import SetOwnerMembership
-from riverbend.protocol.encoding import encode
 from tests.simulation.faults import FaultInjector, randomize_network
 
 _CLOCK_OFFSETS = (0, -0.5, 2, -30, 3600, -400 * 86_400, 400 * 86_400)
@@ -23,8 +22,8 @@ class _GroupFaultInjector(FaultInjector):
 class NetworkFaultInjector:
     """Injects faults from start until stop. Each seed enables a different subset of them."""
 
-    def __init__(self, deployment):
-        self._deployment = deployment
+    def __init__(self, deployment, workload):
+        self._deployment, self._workload = deployment, workload
         self._checker = deployment.checker
         self._simulation = simulation = deployment.simulation
         self._random = simulation.random
@@ -98,7 +97,7 @@ class NetworkFaultInjector:
     def _react_to_transition(self, owner):
         """Aim a fault at the short windows after a hold, an acceptance or a recovered record."""
         if self._simulation.draw_chance(self._reaction_probability):
-            may_restore = self._checker.restore_counts.total() < _MAX_RESTORE_COUNT
+            may_restore = self._checker.losses.counts.total() < _MAX_RESTORE_COUNT
             delay_seconds = self._random.expovariate(self._random.choice([50, 1000]))
             self._simulation.schedule(delay_seconds, self._apply_random_fault, owner, may_restore)
 
@@ -124,7 +123,7 @@ class NetworkFaultInjector:
         self._checker.is_hub_healthy = False
         for replica in self._deployment.groups["hub"].replicas.values():
             replica.lose_power()
-            self._simulation.schedule(self._random.random() / 5, replica.start)
+            self._restart_later(replica, self._random.random() / 5)
 
     def react_to_delayed_reference(self, proposer):
         """Perhaps empty the disk of another store, which may have acknowledged the blob."""
@@ -135,7 +134,7 @@ class NetworkFaultInjector:
         if is_due and group.can_lose_disk(replica, len(voters)):
             self._checker.is_hub_healthy = False
             replica.replace_disk()
-            self._checker.emptied_disks[replica.name] = replica.disk
+            self._checker.hub.emptied_disks[replica.name] = replica.disk
             replica.start()
 
     def _apply_random_fault(self, owner, may_restore=True):
@@ -147,12 +146,12 @@ class NetworkFaultInjector:
     def _draw_outage_seconds(self):
         return 4 * self._random.random() ** 2
 
-    def _restart_later(self, replica):
+    def _restart_later(self, replica, delay_seconds=None):
         def restart_replica():
             if replica in self._list_replicas():
                 replica.start()
 
-        self._simulation.schedule(self._draw_outage_seconds() / 2, restart_replica)
+        self._simulation.schedule(delay_seconds or self._draw_outage_seconds() / 2, restart_replica)
 
     def _block_links(self, names, other_names):
         forward = set(itertools.product(names, other_names))
@@ -191,9 +190,8 @@ class NetworkFaultInjector:
             leader.arm_crash(self._random.randrange(12), lambda: self._restart_later(leader))
 
     def _remove_owner(self, owner, is_removed=True):
-        if self._is_running and (leader := self._deployment.groups["hub"].find_leader()):
-            command = SetOwnerMembership(owner, is_removed)
-            leader.propose(encode(command), lambda *_: None, timeout_seconds=0.05)
+        if self._is_running:
+            self._workload.admin.start_change(owner, is_removed)
             if is_removed:
                 delay_seconds = self._draw_outage_seconds()
                 self._simulation.schedule(delay_seconds, self._remove_owner, owner, False)
@@ -206,8 +204,7 @@ class NetworkFaultInjector:
             self._restart_later(replica)
 
     def _jump_clocks(self, _):
-        self._checker.observe_clocks()
-        self._checker.are_clocks_accurate = False
+        self._checker.ledgers.observe_clocks()
         self._simulation.path_counts["clock jump"] += 1
         offset_seconds = self._random.choice(_CLOCK_OFFSETS)
         for replica in self._list_replicas():
@@ -219,14 +216,19 @@ class NetworkFaultInjector:
 
     def _restore_owner(self, owner):
         """Restore any backup, and discard the later ones."""
-        self._simulation.path_counts["owner restored"] += 1
         backups = self._backups[owner]
         del backups[self._random.randrange(len(backups)) + 1 :]
-        if owner in self._injectors:
-            self._injectors[owner].stop()
-        self._deployment.restore_backup(owner, backups[-1])
-        if owner in self._injectors:
-            self._start_group_faults(owner)
+        with self._suspend_group_faults(owner):
+            self._deployment.restore_backup(owner, backups[-1])
+
+    @contextlib.contextmanager
+    def _suspend_group_faults(self, name):
+        """Let the block replace the group."""
+        if name in self._injectors:
+            self._injectors[name].stop()
+        yield
+        if name in self._injectors:
+            self._start_group_faults(name)
 
     def _restore_while_partitioned(self, owner):
         """Give users time to change the restored ledger before it recovers."""

@@ -26,6 +26,7 @@ class SimulatedReplica:
         self.name = name
         self.disk = Disk()
         self.witness = None
+        self.boot_id = b"%r" % group.simulation.now
         # Whether the disk has been replaced and the replica has not recovered since.
         self.has_lost_disk = False
         # The same for a hub replica's blobs, which it repairs after it has recovered.
@@ -128,7 +129,7 @@ class SimulatedReplica:
     def lose_power(self):
         """Crash, lose the witness, and perhaps lose the unsynced write."""
         self.crash()
-        self.witness = None
+        self.witness, self.boot_id = None, b"%r" % self._simulation.now
         if self.disk.unsynced_batch and self._simulation.draw_chance(0.7):
             self.disk.unsynced_batch = None
             self._simulation.path_counts["unsynced write lost"] += 1

@@ -23,7 +23,7 @@ async def probe_revocations(deployment, workload):
     """No gateway may answer the holder once its replica has had the list for that long."""
     credentials = FakeCredentials("researcher-1", "researcher", "consortium")
     credentials.identity = replace(credentials.identity, serial_number=_SERIAL_NUMBER)
-    call = GetRequestDocument(next(iter(deployment.checker.drafts)))
+    call = GetRequestDocument(workload.request_ids[0])
     group, numbers = deployment.groups["hub"], itertools.count(1)
 
     def get_revocations(replica):

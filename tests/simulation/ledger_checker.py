@@ -1,0 +1,307 @@
+"""Checks each hospital's committed ledger against what no loss of history may undo."""
+
+import collections
+import datetime
+
+from riverbend.owner.state import commands
+from riverbend.owner.state.release import HELD
+from riverbend.protocol import ledger
+from riverbend.system.configuration import HUB_GROUP
+from riverbend.system.errors import RiverbendError
+from tests.simulation.ledger_model import SPENT_STATES, LedgerModel, are_covered, sum_charges
+
+_WEEK_SECONDS = 7 * 86_400
+
+
+class LedgerChecker:
+    """A hospital continues its ledger when it commits a debit or sends an envelope."""
+
+    def __init__(self, deployment, checker):
+        self.models = {owner: LedgerModel() for owner in deployment.owners}
+        self.receipted_session_ids = set()
+        self._deployment, self._checker, self._losses = deployment, checker, checker.losses
+        self._simulation = deployment.simulation
+        self._path_counts = deployment.simulation.path_counts
+        # By hash, over all histories: each record, and the time at which it first appeared.
+        self._records, self._record_times = {}, {}
+        self._votes, self._receipted_hashes = set(), set()
+        # By owner: the hashes that its ledger must have, since a hospital or a user relies on them.
+        self._durable_hashes = collections.defaultdict(set)
+        # By owner: the (time, DebitEntry) of each envelope that left before a known double loss.
+        self._doubtful_entries = collections.defaultdict(list)
+        self._first_debit_times = {}
+        # By owner and run id: the only process that may have sent the envelope of a debit.
+        self._senders = collections.defaultdict(dict)
+        self._epoch_counts = collections.Counter()
+        self._max_clock_times = collections.defaultdict(float)
+        self._plaintexts = {}
+
+    def observe_candidate(self, commitment, plaintext):
+        self._plaintexts[commitment] = plaintext
+
+    def get_plaintext(self, commitment):
+        return self._plaintexts[commitment]
+
+    def has_vote(self, owner, request_id, is_approval):
+        """Tell whether any history of owner's ledger has had the given vote."""
+        return (owner, request_id, is_approval) in self._votes
+
+    def has_one_sender(self, owner, run_id):
+        return run_id in self._senders[owner]
+
+    def is_receipted(self, record_hash):
+        return record_hash in self._receipted_hashes
+
+    def observe_receipt(self, owner, receipt):
+        """The hub's reply to receipt has told owner that it has the chain up to that record."""
+        self._durable_hashes[owner].add(record_hash := receipt.record_hash)
+        while record_hash in self._records and not self.is_receipted(record_hash):
+            self._receipted_hashes.add(record_hash)
+            record = self._records[record_hash]
+            if isinstance(record.entry, ledger.LeaderEntry):
+                self.receipted_session_ids.add(record.entry.session_id)
+            record_hash = record.previous_hash
+
+    # Faults
+
+    def observe_epoch(self, group):
+        self._epoch_counts[group] += 1
+        self._senders[group].clear()
+
+    def observe_loss(self, owner):
+        self.models[owner] = LedgerModel()
+        self._senders[owner].clear()
+
+    def observe_double_loss(self, owner, is_detectable):
+        sent_entries = self._checker.envelopes.sent_entries[owner]
+        self._doubtful_entries[owner] += sent_entries.values()
+        if not is_detectable:
+            self._doubtful_entries[owner].clear()
+        sent_entries.clear()
+        self._durable_hashes[owner].clear()
+
+    def observe_clocks(self):
+        """Note the current clocks. Called before any of them jumps."""
+        for group in self._deployment.groups.values():
+            for name in group.replicas:
+                time = self._deployment.get_unix_time(name)
+                self._max_clock_times[name] = max(self._max_clock_times[name], time)
+
+    # A hospital's log
+
+    def observe_command(self, owner, command, result):
+        if not isinstance(command, commands.DebitBatch) or isinstance(result, RiverbendError):
+            return
+        senders = self._senders[owner]
+        for hold, outcome in zip(command.holds, result, strict=True):
+            run_id = hold.terms.run_id
+            if outcome != HELD:
+                self._path_counts[f"candidate dropped: {outcome}"] += 1
+            elif isinstance(hold, commands.Hold):
+                senders[run_id] = hold.sender
+            else:
+                self._path_counts["partial computed again"] += bool(hold.candidate)
+                if senders.get(run_id, hold.sender) != hold.sender:
+                    self._path_counts["debit taken over by another leader"] += 1
+                    del senders[run_id]
+
+    def observe_ledger(self, owner, chain, is_replayed):
+        """is_replayed is True for the state of a backup, which may never have been committed."""
+        model = self.models[owner]
+        if chain.record_hash == model.record_hash:
+            return
+        known_hashes = model.record_hashes
+        if model.position and not chain.has_record(model.position, model.record_hash):
+            self._path_counts["ledger cut at a fork"] += not is_replayed
+            model = self.models[owner] = LedgerModel()
+        for encoded in chain.list_records(model.position, 2**31, 2**62):
+            record_hash = ledger.compute_record_hash(encoded)
+            is_new, is_known = record_hash not in self._records, record_hash in known_hashes
+            record = self._records[record_hash] = model.append_record(encoded, is_checked=is_new)
+            if is_new:
+                self._record_times[record_hash] = self._simulation.now
+                if isinstance(record.entry, ledger.DebitEntry):
+                    self._first_debit_times.setdefault(record.entry.commitment, self._simulation.now)
+            if is_replayed or is_known:
+                continue
+            if is_new and not record.is_recovered:
+                self._check_new_record(owner, record)
+            else:
+                verb = "repeated" if is_new else "recovered"
+                self._path_counts[f"{verb} {type(record.get_content()).__name__}"] += 1
+                self._checker.on_transition(owner)
+        self._votes.update((owner, key, vote[0]) for key, vote in model.votes.items())
+
+    def _check_new_record(self, owner, record):
+        if isinstance(record.entry, ledger.ChangeEntry):
+            self._checker.changes.observe_application(record.entry.change_id)
+        match entry := record.get_content():
+            case ledger.DebitEntry():
+                self._check_debit(owner, entry)
+            case ledger.VerdictEntry():
+                self._check_verdicts(owner, entry)
+            case ledger.LossEntry():
+                self._path_counts["LossEntry"] += 1
+                assert self._losses.count_losses(owner), "a power loss has stopped a hospital"
+                for group in (owner, HUB_GROUP):
+                    # The first epoch founds the group.
+                    has_fault = self._epoch_counts[group] > 1 or self._losses.counts[group]
+                    assert has_fault, "the loss of one copy has stopped a hospital"
+            case ledger.VetoEntry() | ledger.BudgetConfirmationEntry() | ledger.ManualYearEntry():
+                self._path_counts[type(entry).__name__] += 1
+            case ledger.YearEntry():
+                self._check_year(owner, entry.year)
+
+    def _check_debit(self, owner, entry):
+        policy = self.models[owner].find_policy()
+        self._path_counts[f"{policy.accountant} debit"] += 1
+        self._path_counts["debit after a LossEntry"] += bool(self.models[owner].loss_hash)
+        sent_entries = self._checker.envelopes.sent_entries[owner]
+        assert entry.run_id not in sent_entries, "a run was noised again"
+        entries = [item for item in sent_entries.values() if item.year == entry.year]
+        assert are_covered([*entries, entry], policy.budget), "the sent envelopes exceed the budget"
+        self.check_continuation(owner)
+        is_refused = not sent_entries.keys().isdisjoint(self.models[owner].list_run_ids("reserved"))
+        self._path_counts["debit after a refused envelope"] += is_refused
+        self._checker.on_transition(owner)
+
+    def check_continuation(self, owner):
+        checker, model = self._checker, self.models[owner]
+
+        def is_debited(entry):
+            debit = model.debits.get(entry.run_id)
+            return debit and debit.entry == entry and debit.state != "refunded"
+
+        for entry in checker.envelopes.sent_entries[owner].values():
+            assert is_debited(entry), "a hospital continues without the debit of a sent envelope"
+        loss_time = self._record_times.get(model.loss_hash, -1)
+        for entry in self._doubtful_entries[owner]:
+            is_declared = loss_time > self._first_debit_times[entry.commitment]
+            assert is_declared or is_debited(entry), "a hospital continues after a double loss"
+        blocked_ids = checker.requests.blocked_ids[owner]
+        assert blocked_ids <= model.blocked_ids, "a restore undid an acknowledged revocation"
+        checker.changes.check_ledger(owner, model)
+        checker.requests.check_ledger(model)
+        is_whole = self._durable_hashes[owner] <= model.record_hashes
+        assert is_whole, "a hospital continues without a receipted record"
+
+    def _check_verdicts(self, owner, entry):
+        checker, model = self._checker, self.models[owner]
+        for run_id in entry.settled:
+            is_accepted = (run_id, owner) in checker.hub.accepted_keys
+            assert is_accepted, "a debit was settled without the hub's acceptance"
+            is_late = (run_id, owner) in checker.envelopes.unaccepted_keys
+            self._path_counts["debit settled after an interruption"] += is_late
+        for run_id in entry.reserved:
+            has_reply = (run_id, owner) in checker.envelopes.unaccepted_keys
+            assert has_reply, "a debit was voided without the hub's refusal"
+            self._path_counts["debit reserved"] += 1
+        for run_id in entry.refunded:
+            assert run_id not in checker.envelopes.sent_entries[owner], "a sent envelope is refunded"
+            self._path_counts["debit refunded"] += 1
+        for run_id in (*entry.settled, *entry.reserved):
+            is_late = model.debits[run_id].entry.year < model.year
+            self._path_counts["verdict after the new year"] += is_late
+
+    def _check_year(self, owner, year):
+        self.observe_clocks()
+        start_time = datetime.datetime(year, 1, 1, tzinfo=datetime.UTC).timestamp()
+        hub_votes, owner_votes = (
+            [self._max_clock_times[name] >= start_time for name in group.replicas]
+            for group in (self._deployment.groups[HUB_GROUP], self._deployment.groups[owner])
+        )
+        is_agreed = any(hub_votes) and 2 * sum(owner_votes) > len(owner_votes)
+        assert is_agreed, f"{year} opened without a majority of clocks and the hub's"
+        is_due = self._deployment.get_true_time() + _WEEK_SECONDS >= start_time
+        assert is_due or not self.models[owner].find_policy(), f"wall clocks alone opened {year}"
+
+    # What data owners see
+
+    def list_accepted_ids(self, owner):
+        sent_ids = self._checker.envelopes.sent_entries[owner]
+        return [key for key in sent_ids if (key, owner) in self._checker.hub.accepted_keys]
+
+    def check_budget(self, owner, budget, accepted_ids):
+        """accepted_ids is what list_accepted_ids returned at the start of the read."""
+        entries = map(self._checker.envelopes.sent_entries[owner].get, accepted_ids)
+        released = sum_charges(entry for entry in entries if entry and entry.year == budget.year)
+        # A debit is reserved while its run is interrupted.
+        total = budget.spent + budget.reserved * (not self._checker.is_hub_healthy)
+        assert total >= released, "a budget omits a released partial"
+        assert budget.spent <= budget.policy.budget or budget.needs_confirmation, (
+            "a read exceeds the budget"
+        )
+        self._path_counts["unconfirmed budget read"] += not budget.is_confirmed
+        entries = (self._records[key].get_content() for key in self._receipted_hashes)
+        assert not budget.is_confirmed or any(
+            (entry.dataset, entry.policy.clear_move()) == (budget.dataset, budget.policy.clear_move())
+            for entry in entries
+            if isinstance(entry, ledger.PolicyEntry)
+        ), "a read shows a policy as confirmed that a restore can undo"
+
+    def check_debit_rows(self, rows):
+        entries = (self._records[key].entry for key in self._receipted_hashes)
+        commitments = {item.commitment for item in entries if isinstance(item, ledger.DebitEntry)}
+        for row in rows:
+            is_durable = row.hold.commitment in commitments
+            assert is_durable or not row.is_confirmed, "a confirmed debit has no receipt"
+            key = (row.hold.run_id, row.hold.dataset.partition("/")[0])
+            is_released = row.state != "held" and key in self._checker.hub.accepted_keys
+            assert is_released or row.plaintext is None, "an unsettled value was shown"
+
+    # After the faults
+
+    def has_no_held_debit(self):
+        return not any(model.list_run_ids("held") for model in self.models.values())
+
+    def has_no_unpaid_refund(self):
+        """Tell whether each running process has answered for the envelopes that it never sent."""
+        return not any(
+            self._senders[owner].get(run_id) == node.debit_queue.sender.id
+            and not self._checker.envelopes.has_left(model.debits[run_id].entry.commitment)
+            for owner, model in self.models.items()
+            for run_id in model.list_run_ids("reserved")
+            for node in self._deployment.list_nodes(owner)
+        )
+
+    def find_wrong_charge(self):
+        """Compare what was released with what was charged. Every closure has been read."""
+        results = self._checker.results
+        for owner, model in self.models.items():
+            for run_id in model.list_run_ids("settled"):
+                commitments = results.released_commitments.get((run_id, owner), ())
+                if model.debits[run_id].entry.commitment not in commitments:
+                    return f"an excluded owner was charged: {owner} in run {run_id}"
+        for (run_id, owner), commitments in results.released_commitments.items():
+            debit = self.models[owner].debits.get(run_id)
+            # A hospital that holds a closure without its partial does not ask for a second one.
+            is_excluded = len({item[owner] for item in results.closure_answers[run_id].values()}) > 1
+            states = ("settled", "reserved") if is_excluded else ("settled",)
+            is_charged = debit and debit.state in states and {debit.entry.commitment} == commitments
+            if not (is_charged or results.may_have_lost_debit(run_id, owner)):
+                return f"a released partial has no debit: {owner} in run {run_id}"
+        return None
+
+    def check_final_ledger(self, owner, budgets):
+        """budgets has the hospital's reply to GetBudget for each year with a debit."""
+        self.check_continuation(owner)
+        model = self.models[owner]
+        for budget in budgets:
+            spent, reserved = (
+                model.list_entries(budget.year, states) for states in (SPENT_STATES, ["reserved"])
+            )
+            assert budget.policy == model.find_policy(budget.year), "a policy is not the ledger's"
+            assert are_covered(spent, budget.policy.budget), "the budget is overspent"
+            expected = (sum_charges(spent), 0, sum_charges(reserved))
+            totals = (budget.spent, budget.held, budget.reserved)
+            assert totals == expected, "the totals contradict the ledger"
+        leader = self._deployment.groups[owner].find_leader()
+        leader.flush_state()
+        dump = leader.dump_database()
+        for run_id in model.list_run_ids("refunded"):
+            plaintext = self._plaintexts[model.debits[run_id].entry.commitment]
+            assert plaintext.hex().upper() not in dump, "a refunded value is still stored"
+        commitments = {debit.entry.commitment for debit in model.debits.values()}
+        for commitment in self._plaintexts.keys() - commitments:
+            plaintext = self._plaintexts[commitment]
+            assert plaintext.hex().upper() not in dump, "a value without a debit is still stored"
