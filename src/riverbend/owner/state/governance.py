@@ -142,8 +142,13 @@ class Governance:
         if decision.dataset not in self.list_dataset_names():
             raise NotFoundError(f"this hospital has no dataset {decision.dataset!r}")
         record = self.requests[decision.request_id, decision.dataset]
-        is_repeated = decision.kind == "approve" and not self.needs_approval(record)
-        return record.block_position or record.approval_position * is_repeated
+        if decision.kind != "approve":
+            return record.block_position if self.has_own_block(record) else 0
+        return record.block_position or record.approval_position * (not self.needs_approval(record))
+
+    def has_own_block(self, request: RequestRecord) -> bool:
+        """A veto shows as pending, so a data owner's rejection is recorded after it too."""
+        return isinstance(self._read_entry(request.block_position), DecisionEntry)
 
     def veto_request(self, entry: entries.VetoEntry) -> None:
         """A dataset's first decision is its only vote, so a veto follows no other."""

@@ -253,8 +253,8 @@ class Recovery:
         if isinstance(entry, entries.DebitEntry):
             has_budget = self._budgets.find_budget(entry.dataset, entry.year)
             return bool(has_budget) and not self._debits.find_debit(entry.run_id)
-        block = _read_block(entry)
-        if not block or self._governance.requests[block.request_id, block.dataset].block_position:
+        block, requests = _read_block(entry), self._governance.requests
+        if not block or self._governance.has_own_block(requests[block.request_id, block.dataset]):
             return False
         return self.is_author_authorized(record, block.dataset)
 
