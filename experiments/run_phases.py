@@ -54,7 +54,8 @@ async def submit_runs(deployment, workload, arguments, times):
     async def submit_run(delay_seconds):
         await asyncio.sleep(delay_seconds)
         datasets = tuple(f"{owner}/visits" for owner in owners)
-        researcher, run = workload._create_run(workload._request_ids[0], datasets, EPSILON, 30_000)
+        user, run = workload.create_run(workload.request_ids[0], datasets, EPSILON, 30_000)
+        researcher = user.credentials
         client = GroupClient(list(deployment.groups["hub"].replicas), researcher, "hub")
         times[run.compute_id()]["start"] = simulation.now
         await client.call(hub_calls.SubmitRun(researcher.sign("run", encode(run))), 10)

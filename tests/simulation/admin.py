@@ -50,6 +50,8 @@ class Admin:
         for owner, (is_removed, loss_count, holders) in self._expectations.items():
             is_kept = loss_count == losses.counts[HUB_GROUP]
             if is_kept or (holders and not losses.has_double_loss(holders)):
-                self._deployment.simulation.path_counts["membership kept over a loss"] += not is_kept
+                self._deployment.simulation.path_counts[
+                    "membership kept over a loss"
+                ] += not is_kept
                 is_in_force = (owner in self._checker.hub.removed_owners) == is_removed
                 assert is_in_force, "a change of membership was undone"

@@ -1,13 +1,12 @@
 """Runs seeds in parallel: all of a range, or until one exposes a deliberate bug."""
 
-import contextlib
 import functools
 import os
 import re
 from collections import Counter
 
 from tests.simulation.campaign import map_seeds
-from tests.simulation.mutations import mutate_function
+from tests.simulation.injection import inject_bug
 
 # The search ends at the first seed that exposes the bug.
 BUG_SEEDS = range(1000)
@@ -39,10 +38,8 @@ def _find_violation(run_seed, pattern):
     return None
 
 
-def assert_bug_is_caught(run_seed, pattern, *mutations):
-    with contextlib.ExitStack() as stack:
-        for mutation in mutations:
-            stack.enter_context(mutate_function(*mutation))
+def assert_bug_is_caught(run_seed, pattern, *injections):
+    with inject_bug(*injections):
         notes = _find_violation(run_seed, pattern)
     assert notes, f"no seed exposed the bug with a violation that matches {pattern!r}"
     assert notes[-1].startswith("simulation seed: ")

@@ -18,7 +18,7 @@ def _run_without_collection(run_seed, seed):
 
 @contextlib.contextmanager
 def map_seeds(run_seed, seeds, process_count):
-    """Yield an iterator of the seeds' results. The forked processes inherit any mutations."""
+    """Yield an iterator of the seeds' results. The forked processes inherit any injected bug."""
     with multiprocessing.get_context("fork").Pool(process_count, gc.freeze) as pool:
         yield pool.imap(partial(_run_without_collection, run_seed), seeds)
 

@@ -75,7 +75,9 @@ class ChangeChecker:
         """Check the values, by field name, of a read that started at read_time."""
         for name, value in values.items():
             writes = self._writes[owner][name]
-            earlier = [item for item in writes if item.is_acknowledged and item.end_time < read_time]
+            earlier = [
+                item for item in writes if item.is_acknowledged and item.end_time < read_time
+            ]
             if start_times := [write.start_time for write in earlier]:
                 allowed = [write.value for write in writes if write.end_time >= max(start_times)]
                 assert value in allowed, f"an acknowledged change of {name} was undone"

@@ -167,7 +167,7 @@ class Backup(NamedTuple):
 class Deployment:
     """Draws its shape from the simulation's seed."""
 
-    def __init__(self, simulation):
+    def __init__(self, simulation, seconds_to_new_year=None):
         choose = simulation.random.choice
         self.simulation = simulation
         self.owners = [f"hospital-{number + 1}" for number in range(choose([1, 2, 2, 2, 3]))]
@@ -177,11 +177,14 @@ class Deployment:
         # Until then, no disk of the hub can read an item.
         self.blob_outage_end_time = 0.0
         self.collected_blob_ids = set()
+        # What follows the plaintext in each envelope.
+        self.envelope_padding = b""
         # Called with each of ARCHIVE_STEPS, and with a replica whose CommitReports is delayed.
         self.on_archive_step = self.on_reference_delayed = lambda _: None
         self._learner_count = choose([0, 0, 0, 2])
         self.clock_offsets = collections.defaultdict(float)
-        self._start_time = _NEW_YEAR_TIME - choose([simulation.random.uniform(3, 8), 10**7, 10**7])
+        drawn_seconds = choose([simulation.random.uniform(3, 8), 10**7, 10**7])
+        self._start_time = _NEW_YEAR_TIME - (seconds_to_new_year or drawn_seconds)
         self.checker = PromiseChecker(self)
         self.client_process = Process(self, "clients", simulation.schedule)
         self.groups = {}
@@ -223,7 +226,7 @@ class Deployment:
         return self.get_true_time() + self.clock_offsets[name]
 
     def is_healthy(self, owner):
-        """Tell whether the hospital has a leader whose only problem, if any, is a missing import."""
+        """Tell whether owner has a leader whose only problem, if any, is a missing import."""
         if not (leader := self.groups[owner].find_leader()):
             return False
         process = self._processes[leader.name]

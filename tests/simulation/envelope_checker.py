@@ -1,4 +1,4 @@
-"""Checks what hospitals send to the hub against their ledgers and the replies that they have got."""
+"""Checks what hospitals send to the hub against their ledgers and the replies that they got."""
 
 import collections
 import math

@@ -112,7 +112,7 @@ class FakeWorker:
             run_digest=hashlib.sha256(signed_run.payload).digest(),
             owner=owner,
             commitment=commitment,
-            envelope=plaintext,
+            envelope=plaintext + self._deployment.envelope_padding,
         )
         signed = encode(credentials.sign("partial", encode(document)))
         return Candidate(run.researcher, plaintext, commitment, signed, ENGINE_VERSION)

@@ -1,172 +1,205 @@
-"""Deliberate bugs in the hub, in the form of release_mutations.RELEASE_BUGS."""
+"""Deliberate bugs in the hub's normal path, in the form of release_bugs.RELEASE_BUGS."""
 
+import functools
+
+from msgspec.structs import replace
+
+from riverbend.hub import messages
 from riverbend.hub.blobs.maintenance import StoreMaintenance
 from riverbend.hub.blobs.store import BlobStore
+from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.gateway.reports import ReportApi
 from riverbend.hub.gateway_api import GatewayApi
 from riverbend.hub.link import ReplicaLink
+from riverbend.hub.request_api import RequestApi
+from riverbend.hub.state import verdicts, votes
 from riverbend.hub.state.blobs import BlobTable
-from riverbend.hub.state.lost_results import LostResults
+from riverbend.hub.state.commands import LoggedReport
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.membership import MembershipTable
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.requests import RequestTable
-from riverbend.hub.state.verdicts import VerdictRule
-from riverbend.owner.state.released_partials import ReleasedPartials
+from riverbend.hub.state.runs import RunTable
+from riverbend.protocol.hub_calls import Outcome
+from riverbend.system.errors import UnavailableError
+from tests.simulation.blob_checker import is_archived
+from tests.simulation.injection import Injection, limit_to_caller, replace_result
+
+
+def _require_one_copy(write_chunk, store, builder):
+    store._map = replace(store._map, voter_count=1)
+    return write_chunk(store, builder)
+
+
+async def _skip_fence(call_replica, link, call, *arguments):
+    is_fence = isinstance(call, messages.FenceStore)
+    return None if is_fence else await call_replica(link, call, *arguments)
+
+
+async def _release_blobs_first(call_replica, link, call, *arguments):
+    if isinstance(call, messages.FinishArchive):
+        command = call.command
+        first = replace(command, runs=[], last_receipt_sequence=0, receipt_pages=[])
+        await call_replica(link, messages.FinishArchive(first))
+        second = replace(command, generation=command.generation + 1, released_counts=[])
+        call = messages.FinishArchive(second)
+    return await call_replica(link, call, *arguments)
+
+
+def _overlook_orphan_blobs(collect_garbage, maintenance, sizes):
+    known_ids = maintenance._sizes.keys() | maintenance._registered_ids
+    return collect_garbage(maintenance, {key: sizes[key] for key in sizes if key in known_ids})
+
+
+def _overlook_orphan_chunks(collect_garbage, maintenance, sizes):
+    sizes = {key: min(size, maintenance._sizes.get(key, size)) for key, size in sizes.items()}
+    return collect_garbage(maintenance, sizes)
+
+
+def _skip_report_numbers(apply_report, state, logged, adopted_items):
+    if isinstance(logged, LoggedReport):
+        record = state.owners.get_session(logged.owner, logged.report.session)
+        record.report_number = max(record.report_number, logged.report.number - 1)
+    return apply_report(state, logged, adopted_items)
+
+
+def _accept_any_session(get_session, owners, owner, session):
+    record = owners.records.get(owner)
+    return get_session(owners, owner, record.session if record else session)
+
+
+async def _hide_unreachable_receipts(read_receipts, *arguments):
+    try:
+        return await read_receipts(*arguments)
+    except UnavailableError:
+        return []
+
+
+def _forget_archived_verdicts(derive_verdict, entry, owner):
+    return derive_verdict(None if entry and is_archived(entry) else entry, owner)
+
+
+def _hide_archived_entries(find_entry, *arguments):
+    entry = find_entry(*arguments)
+    return None if entry and is_archived(entry) else entry
+
+
+async def _find_runs_locally(_, api, _caller, call):
+    return [api._describe_entry(run_id, api._find_entry(run_id)) for run_id in call.run_ids]
+
+
+async def _trust_stale_feed(_, link, caller):
+    link._credentials.revocations.check_identity(caller)
+
+
+def _reject_on_revocation(add_record, table, record):
+    add_record(table, record)
+    if record.kind == "block":
+        query = "UPDATE requests SET state = 'rejected' WHERE id = ? AND state = 'integrated'"
+        table._execute(query, (record.request_id,))
+
+
+def _assume_one_approval(derive_outcome, known_votes):
+    is_last = list(known_votes).count(None) == 1
+    return derive_outcome([vote or "approved" for vote in known_votes] if is_last else known_votes)
+
+
+def accept_instead_of(outcome):
+    def derive_wrong_verdict(derive_verdict, *arguments):
+        verdict = derive_verdict(*arguments)
+        return Outcome.ACCEPTED if verdict == outcome else verdict
+
+    return Injection(verdicts, "derive_verdict", derive_wrong_verdict)
+
+
+def _scale_deadline(factor, track_run, deadlines, run, is_replayed):
+    milliseconds = round(factor * run.deadline_milliseconds)
+    track_run(deadlines, replace(run, deadline_milliseconds=milliseconds), is_replayed)
+
 
 _NO_QUORUM = "not on a quorum"
-_LOST_DEBIT = "precedes the recovery|has no debit|noised again|omits a released|was undone"
-_REVERSAL = "outcome .* became"
+_NO_ERASURE = "erasure of refused envelopes"
 
-# network_campaign must catch these.
 HUB_BUGS = {
     "referencing a blob after one copy": (
         _NO_QUORUM,
-        (BlobStore, "write_chunk", "self._map.voter_count // 2 + 1", "1"),
+        Injection(BlobStore, "write_chunk", _require_one_copy),
     ),
     "counting the copy of an earlier incarnation": (
         _NO_QUORUM,
-        (BlobTable, "check_quorum", "current_count < blob.quorum_count", "False"),
+        replace_result(BlobTable, "check_quorum"),
     ),
-    "collecting without a fence": (
-        _NO_QUORUM,
-        (
-            StoreMaintenance,
-            "_collect_garbage",
-            "await self._link.call(messages.FenceStore())",
-            "pass",
-        ),
-    ),
-    "repairing no blob": (
-        _NO_QUORUM,
-        (StoreMaintenance, "_run_pass", "sorted(missing_ids)", "[]"),
-    ),
+    "collecting without a fence": (_NO_QUORUM, Injection(ReplicaLink, "call", _skip_fence)),
+    "repairing no blob": (_NO_QUORUM, replace_result(StoreMaintenance, "_repair_blobs", 0)),
     "keeping a refused envelope": (
-        "erasure of refused envelopes",
-        (HubState, "_apply_report_group", "len(adopted), erasures)", "len(adopted))"),
+        _NO_ERASURE,
+        Injection(BlobTable, "erase_items", lambda _, blobs, items: blobs.release_items(items)),
     ),
     "keeping an unreferenced blob": (
-        "erasure of refused envelopes",
-        (StoreMaintenance, "_collect_garbage", "count >= ORPHAN_PASS_COUNT", "False"),
+        _NO_ERASURE,
+        Injection(StoreMaintenance, "_collect_garbage", _overlook_orphan_blobs),
     ),
     "keeping an unreferenced chunk": (
-        "erasure of refused envelopes",
-        (StoreMaintenance, "_collect_garbage", "sorted(orphan_ids - garbage_ids)", "()"),
+        _NO_ERASURE,
+        Injection(StoreMaintenance, "_collect_garbage", _overlook_orphan_chunks),
+    ),
+    "releasing the small blobs before the archive's commit": (
+        "reference count is wrong",
+        Injection(ReplicaLink, "call", _release_blobs_first),
     ),
     "applying a report that overtakes another": (
         "receipts have a gap",
-        (HubState, "_count_report", "report.number > record.report_number + 1", "False"),
+        Injection(HubState, "_apply_report", _skip_report_numbers),
+    ),
+    "ignoring the session fence": (
+        "report of an ended session",
+        Injection(OwnerTable, "get_session", _accept_any_session),
+        Injection(HubState, "_apply_report", _skip_report_numbers),
     ),
     "reading an unreachable receipt as none": (
-        _LOST_DEBIT,
-        (
-            ReportApi,
-            "open_session",
-            "for sequence, receipt in await self._read_receipts(caller.group, 2**62, 1):",
-            "read = self._read_receipts(caller.group, 2**62, 1)\n"
-            "        [page] = await asyncio.gather(read, return_exceptions=True)\n"
-            "        for sequence, receipt in page if isinstance(page, list) else ():",
-        ),
+        "loss of one copy has stopped|continues without|noised again|was undone",
+        Injection(ReportApi, "_read_receipts", _hide_unreachable_receipts),
     ),
     "forgetting the verdicts of an archived run": (
-        "settled without the hub's acceptance",
-        (
-            VerdictRule,
-            "_decide_answer",
-            "_get_outcome(owner not in entry.refused_owners)",
-            "Outcome.UNKNOWN_RUN",
-        ),
+        "no verdict on an open or final run",
+        Injection(verdicts, "derive_verdict", _forget_archived_verdicts),
     ),
     "admitting an archived run again": (
         "UNIQUE constraint failed: runs.id",
-        (
-            HubState,
-            "_admit_run",
-            "if entry := self.runs.find_entry(admission.run_id):",
-            "if (entry := self.runs.find_entry(admission.run_id)) and entry.run:",
+        limit_to_caller(
+            HubState, "_admit_run", Injection(RunTable, "find_entry", _hide_archived_entries)
         ),
+    ),
+    "admitting the hedge of a refused submission": (
+        "both refused and admitted",
+        replace_result(RequestTable, "check_attempt"),
     ),
     "reading a run without a barrier": (
         "stale or invented|no run has the id",
-        (GatewayApi, "_find_runs", "await self._pass_barrier()", "pass"),
+        Injection(GatewayApi, "_find_runs", _find_runs_locally),
+    ),
+    "reading a request without a barrier": (
+        "a status omits",
+        replace_result(RequestApi, "_prepare_read"),
     ),
     "answering from a stale feed": (
         "answered a revoked caller",
-        (ReplicaLink, "check_caller", "await self._feed_checks.submit_input(None)", "pass"),
+        Injection(ReplicaLink, "check_caller", _trust_stale_feed),
     ),
-}
-
-# hub_loss_campaign must catch these.
-HUB_LOSS_BUGS = {
-    "showing an outcome that no hospital has": (
-        _REVERSAL,
-        (
-            RequestTable,
-            "_announce_outcome",
-            "self._replace_witnesses(request_id)",
-            "self.set_outcome(request_id, entry.outcome)",
-        ),
+    "rejecting an integrated request": (
+        "outcome .* became rejected",
+        Injection(votes.VoteTable, "add_record", _reject_on_revocation),
     ),
-    "deciding before the hospitals are synced": (
-        _REVERSAL,
-        (RequestTable, "find_doubt", "self._owners.find_recovery_error()", "None"),
+    "integrating without the last approval": (
+        "integrated without the votes",
+        Injection(votes, "derive_outcome", _assume_one_approval),
     ),
-    "forgetting the outcome of a lost request": (
-        _REVERSAL,
-        (
-            RequestTable,
-            "apply_outcome",
-            "self._defer_report(request_id, owner, None, outcome)",
-            "0",
-        ),
+    "accepting a late claim": ("accepts an excluded owner", accept_instead_of(Outcome.REFUSED)),
+    "closing runs late": (
+        "outlasted its deadline",
+        Injection(Deadlines, "track_run", functools.partial(_scale_deadline, 2)),
     ),
-    "closing an inherited run before its hospitals are synced": (
-        "complete run became|contributor was excluded",
-        (VerdictRule, "can_announce_expiry", "not self._is_inherited(run)", "True"),
-    ),
-    "ignoring the verdicts that hospitals hold": (
-        "complete run became|contributor was excluded",
-        (HubState, "_apply_ledger_changes", "report.verdicts.items()", "()"),
-    ),
-    "refusing an envelope that may have been released": (
-        "released partial has no debit",
-        (VerdictRule, "_decide_lost_claim", "= _may_have_left(answer, partial)", "= False"),
-    ),
-    "charging before the witnesses are synced": (
-        "refusal became a charge",
-        (VerdictRule, "_decide_lost_claim", "and may_be_refuted", "and False"),
-    ),
-    "showing an approval that an unsynced hospital may have revoked": (
-        "omits an acknowledged rejection",
-        (OwnerTable, "list_uncertain_owners", "self.may_know_outcomes(name)", "False"),
-    ),
-    "ignoring the declines of a lost history": (
-        "a decline became",
-        (
-            VerdictRule,
-            "_decide_answer",
-            "if run and owner not in run.owners:",
-            "if run and owner not in run.owners or answer.decline_reason and not is_synced:",
-        ),
-    ),
-    "forgetting the removals of a lost history": (
-        "change of membership was undone",
-        (MembershipTable, "_apply_entry", "key > (change.number, change.is_removed)", "False"),
-    ),
-    "excluding a removed hospital that may have contributed": (
-        "released partial has no debit|contributor was excluded|complete run became",
-        (VerdictRule, "_exclude_removed_owner", "(is_uncertain and", "(False and"),
-    ),
-    "ignoring the partials that hospitals return": (
-        "result that its hospitals hold was lost",
-        (LostResults, "_rebuild_run", "_UNKNOWN in answers", "True"),
-    ),
-    "keeping no partial that a restored hospital fetches": (
-        "result that its hospitals hold was lost",
-        (ReleasedPartials, "keep_partial", "and partial:", "and False:"),
-    ),
-    "ignoring a witness": (
-        "refusal became a charge",
-        (VerdictRule, "apply_expiry", "owner in entry.excluded_owners:", "owner in ():"),
+    "closing runs early": (
+        "closed early",
+        Injection(Deadlines, "track_run", functools.partial(_scale_deadline, 0.8)),
     ),
 }

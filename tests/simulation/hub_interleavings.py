@@ -3,31 +3,7 @@
 Each names a path that its campaign must reach, and a deliberate bug that it must then catch.
 """
 
-from riverbend.hub.blobs import maintenance
-from riverbend.hub.state.machine import HubState
-
 ARCHIVE_STEPS = ("plan", "first copy", "quorum", "commit", "deletion")
-
-# In the form of release_mutations.RELEASE_BUGS. network_campaign must catch these.
-INTERLEAVING_BUGS = {
-    "admitting the hedge of a refused submission": (
-        "both refused and admitted",
-        (HubState, "_admit_run", "if admission.attempt_id:", "if False:"),
-    ),
-    "releasing the small blobs before the archive's commit": (
-        "reference count is wrong",
-        (
-            maintenance,
-            "write_archive",
-            "await link.call(messages.FinishArchive(command))",
-            "replace = msgspec.structs.replace\n"
-            "    first = replace(command, runs=[], last_receipt_sequence=0, receipt_pages=[])\n"
-            "    second = replace(command, generation=plan.generation + 1, released_counts=[])\n"
-            "    await link.call(messages.FinishArchive(first))\n"
-            "    await link.call(messages.FinishArchive(second))",
-        ),
-    ),
-}
 
 # The paths and the bugs of each interleaving.
 INTERLEAVINGS = {

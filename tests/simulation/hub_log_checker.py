@@ -81,7 +81,7 @@ class HubLogChecker:
                 reports.append((logged, outcomes))
         self._checker.requests.observe_hub_state(state)
         if not isinstance(result, RiverbendError):
-            self._observe_result(command, result)
+            self._observe_result(command, result, state)
         elif isinstance(command, commands.CommitArchive):
             self._path_counts["archive refused"] += 1
         for run_id in dict.fromkeys(run_ids):
@@ -102,7 +102,7 @@ class HubLogChecker:
         self.open_attempts.clear()
         self.synced_owners.clear()
 
-    def _observe_result(self, command, result):
+    def _observe_result(self, command, result, state):
         match command:
             case commands.ApplyBatch():
                 for admission, entry in zip(command.admissions, result.admissions, strict=True):
@@ -119,7 +119,10 @@ class HubLogChecker:
             case commands.DropBlob() if result:
                 assert self._checker.losses.counts[HUB_GROUP], "a blob was lost"
                 self._path_counts["blob lost on every disk"] += 1
-                self._checker.losses.observe_loss(HUB_GROUP, "restore")
+                # The hub ends the session of each owner whose receipts were in the blob.
+                owners = [name for name, item in state.owners.records.items() if not item.is_open]
+                self.synced_owners.difference_update(owners)
+                self._checker.losses.observe_loss(HUB_GROUP, "restore", owners)
 
     def _observe_admission(self, admission, entry):
         if isinstance(entry, RiverbendError):

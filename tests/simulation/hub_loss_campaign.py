@@ -7,6 +7,8 @@ Usage: python -m tests.simulation.hub_loss_campaign --first-seed 0 --seed-count 
 
 import contextlib
 
+from riverbend.hub.sync_window import SYNC_WINDOW_SECONDS
+from riverbend.system.errors import UnavailableError
 from tests.simulation.campaign import run_campaign
 from tests.simulation.consensus_campaign import report_seed
 from tests.simulation.deployment import Backup, Deployment
@@ -22,9 +24,7 @@ from tests.simulation.network_faults import NetworkFaultInjector
 from tests.simulation.network_workload import NetworkWorkload
 from tests.simulation.scheduler import Simulation
 
-RARE_PATHS = (
-    "blob lost on every disk",
-)
+RARE_PATHS = ("blob lost on every disk",)
 # A hospital asks again for a missing closure after a tenth of the time since its first call.
 _CLOSURE_FETCH_SHARE, _CLOSURE_FETCH_SECONDS = 0.1, 1
 
@@ -47,7 +47,9 @@ class HubLossInjector(NetworkFaultInjector):
         self._back_up_hub()
         for _ in range(self._random.choice([1, 1, 2, 3])):
             loss_time = self._random.uniform(1, FAULT_DURATION_SECONDS)
-            back_up = self._random.choice([*[self._back_up_hub] * 3, self._back_up_uncommitted_entries])
+            back_up = self._random.choice(
+                [*[self._back_up_hub] * 3, self._back_up_uncommitted_entries]
+            )
             self._simulation.schedule(loss_time * self._random.random() ** 0.5, back_up)
             self._simulation.schedule(loss_time, self._lose_hub)
             if self._simulation.draw_chance(0.15):
@@ -55,6 +57,13 @@ class HubLossInjector(NetworkFaultInjector):
                 owner = self._random.choice(self._deployment.owners)
                 start_change = self._workload.admin.start_change
                 self._simulation.schedule(loss_time - 1, start_change, owner, True)
+
+    def stop(self):
+        super().stop()
+        if len(self._checker.losses.erased_groups) > 1:
+            # A new ledger opens its first year only if the clocks agree on it.
+            self._checker.ledgers.observe_clocks()
+            self._deployment.clock_offsets.clear()
 
     def _react_to_delayed_change(self, owner):
         if self._restores_owners:
@@ -80,7 +89,9 @@ class HubLossInjector(NetworkFaultInjector):
     def _restore_owner(self, owner):
         """Replace a restore by a rollback, an erasure or a resumption in half of the cases."""
         deployment = self._deployment
-        kind = self._random.choice([*["restore"] * 4, "rollback", "rollback", "erasure", "majority"])
+        kind = self._random.choice(
+            [*["restore"] * 4, "rollback", "rollback", "erasure", "majority"]
+        )
         if kind == "restore":
             super()._restore_owner(owner)
             return
@@ -183,6 +194,21 @@ class HubLossInjector(NetworkFaultInjector):
                 self._simulation.schedule(self._random.random(), self._remove_owner, owner)
 
 
+def _check_progress_without(deployment, workload, absent_owner):
+    deployment.simulation.path_counts["run while a hospital is absent after a loss"] += 1
+    replicas = deployment.groups[absent_owner].replicas.values()
+    for replica in replicas:
+        replica.pause()
+    deployment.simulation.run_for(SYNC_WINDOW_SECONDS)
+    owners = [owner for owner in deployment.owners if owner != absent_owner]
+    try:
+        run_task(deployment, workload, workload.check_new_run(owners))
+    except UnavailableError as error:
+        raise AssertionError(f"an absent hospital blocks the others: {error}") from None
+    for replica in replicas:
+        replica.resume()
+
+
 def _check_recovery_from_hospitals(deployment, workload, faults):
     """With no help from researchers, the hospitals return each result that they contributed to."""
     simulation, checker = deployment.simulation, deployment.checker
@@ -195,6 +221,8 @@ def _check_recovery_from_hospitals(deployment, workload, faults):
         if checker.results.has_partial_holders(run_id)
     }
     faults.lose_all_hub_history()
+    if len(deployment.owners) > 1 and simulation.draw_chance(0.3):
+        _check_progress_without(deployment, workload, simulation.random.choice(deployment.owners))
     wait_for_recovery(deployment)
     for researcher, run in workload.runs:
         if closures := expected_closures.get(run_id := run.compute_id()):

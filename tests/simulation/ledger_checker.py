@@ -121,7 +121,9 @@ class LedgerChecker:
             if is_new:
                 self._record_times[record_hash] = self._simulation.now
                 if isinstance(record.entry, ledger.DebitEntry):
-                    self._first_debit_times.setdefault(record.entry.commitment, self._simulation.now)
+                    self._first_debit_times.setdefault(
+                        record.entry.commitment, self._simulation.now
+                    )
             if is_replayed or is_known:
                 continue
             if is_new and not record.is_recovered:
@@ -197,7 +199,9 @@ class LedgerChecker:
             assert has_reply, "a debit was voided without the hub's refusal"
             self._path_counts["debit reserved"] += 1
         for run_id in entry.refunded:
-            assert run_id not in checker.envelopes.sent_entries[owner], "a sent envelope is refunded"
+            assert run_id not in checker.envelopes.sent_entries[owner], (
+                "a sent envelope is refunded"
+            )
             self._path_counts["debit refunded"] += 1
         for run_id in (*entry.settled, *entry.reserved):
             is_late = model.debits[run_id].entry.year < model.year
@@ -234,7 +238,8 @@ class LedgerChecker:
         self._path_counts["unconfirmed budget read"] += not budget.is_confirmed
         entries = (self._records[key].get_content() for key in self._receipted_hashes)
         assert not budget.is_confirmed or any(
-            (entry.dataset, entry.policy.clear_move()) == (budget.dataset, budget.policy.clear_move())
+            (entry.dataset, entry.policy.clear_move())
+            == (budget.dataset, budget.policy.clear_move())
             for entry in entries
             if isinstance(entry, ledger.PolicyEntry)
         ), "a read shows a policy as confirmed that a restore can undo"
@@ -275,7 +280,9 @@ class LedgerChecker:
         for (run_id, owner), commitments in results.released_commitments.items():
             debit = self.models[owner].debits.get(run_id)
             # A hospital that holds a closure without its partial does not ask for a second one.
-            is_excluded = len({item[owner] for item in results.closure_answers[run_id].values()}) > 1
+            is_excluded = (
+                len({item[owner] for item in results.closure_answers[run_id].values()}) > 1
+            )
             states = ("settled", "reserved") if is_excluded else ("settled",)
             is_charged = debit and debit.state in states and {debit.entry.commitment} == commitments
             if not (is_charged or results.may_have_lost_debit(run_id, owner)):

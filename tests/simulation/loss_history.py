@@ -1,4 +1,4 @@
-"""The losses of history that a simulation has injected. Every excuse of a checker derives from them.
+"""The losses of history that a simulation has injected. A checker's excuses derive from them.
 
 A "restore" is marked by `node restore`, a "rollback" to machine images is not, and an "erasure"
 leaves only empty disks.
@@ -18,19 +18,24 @@ class LossHistory:
         # Called with an owner, and with whether some disk shows its double loss.
         self.on_double_loss = lambda owner, is_detectable: None
         self._simulation, self._owners = simulation, owners
-        self._double_loss_times = {}
+        # By owner.
+        self._ledger_loss_counts, self._double_loss_times = collections.Counter(), {}
         # By owner: the kind of each side's latest loss since their last sync, by group name.
         self._unsynced_losses = {owner: {} for owner in owners}
         # By (run id, owner): the names of the groups that must have the accepted partial.
         self._partial_holders = collections.defaultdict(set)
 
-    def observe_loss(self, group, kind):
+    def observe_loss(self, group, kind, owners=None):
+        """owners limits a loss of the hub to some ledgers."""
         self.counts[group] += 1
         if kind == "erasure":
             self.erased_groups.add(group)
         for holders in self._partial_holders.values():
             holders.discard(group)
-        for owner in self._owners if group == HUB_GROUP else [group]:
+        if owners is None:
+            owners = self._owners if group == HUB_GROUP else [group]
+        self._ledger_loss_counts.update(owners)
+        for owner in owners:
             kinds = self._unsynced_losses[owner]
             kinds[group] = kind
             if len(kinds) == 2:
@@ -49,7 +54,7 @@ class LossHistory:
 
     def count_losses(self, owner):
         """Return a number that changes whenever either copy of owner's ledger loses history."""
-        return self.counts[owner] + self.counts[HUB_GROUP]
+        return self._ledger_loss_counts[owner]
 
     def is_hub_copy_stale(self, owner):
         return HUB_GROUP in self._unsynced_losses[owner]

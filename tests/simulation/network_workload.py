@@ -118,10 +118,7 @@ class NetworkWorkload:
     async def set_up(self):
         """Publish the datasets, set their policies, and integrate a first request."""
         await asyncio.gather(*map(self._set_up_owner, self._deployment.owners))
-        call = hub_calls.ListDatasets()
-        while len(await self._author.call_hub(call)) < len(self._datasets):
-            await asyncio.sleep(0.1)
-        await self._integrate_request()
+        await self._integrate_request(self._datasets)
 
     async def _install_dataset(self, owner):
         certificate, dataset = create_data_owner(owner).certificate, f"{owner}/visits"
@@ -142,9 +139,12 @@ class NetworkWorkload:
         }
         await self.set_policy(owner, changes)
 
-    async def _integrate_request(self):
-        request_id = await self.submit_request(self._datasets, 1000)
-        await asyncio.gather(*(self.decide_request(request_id, d, "approve") for d in self._datasets))
+    async def _integrate_request(self, datasets):
+        call = hub_calls.ListDatasets(list(datasets))
+        while len(await self._author.call_hub(call)) < len(datasets):
+            await asyncio.sleep(0.1)
+        request_id = await self.submit_request(datasets, 1000)
+        await asyncio.gather(*(self.decide_request(request_id, d, "approve") for d in datasets))
         return request_id
 
     async def generate_load(self):
@@ -170,7 +170,7 @@ class NetworkWorkload:
             await asyncio.sleep(self._random.expovariate(3))
 
     def _start_recovery_operations(self):
-        """Let researchers return or resume a few runs that the hub no longer has as open or final."""
+        """Let researchers return or resume a few runs that the hub has lost or interrupted."""
         hub = self._checker.hub
         for researcher, document in self.runs:
             run_id = document.compute_id()
@@ -215,7 +215,9 @@ class NetworkWorkload:
             return
         operations = [self.decide_request(request_id, dataset, "approve") for dataset in datasets]
         if self._simulation.draw_chance(0.5):
-            operations.append(self.decide_request(request_id, self._random.choice(datasets), "reject"))
+            operations.append(
+                self.decide_request(request_id, self._random.choice(datasets), "reject")
+            )
         if self._simulation.draw_chance(0.15):
             operations.append(self._withdraw_request(request_id))
         if self._simulation.draw_chance(self.hedged_run_probability):
@@ -268,7 +270,7 @@ class NetworkWorkload:
 
     # Runs
 
-    def _create_run(self, request_id, datasets, epsilon, deadline_milliseconds):
+    def create_run(self, request_id, datasets, epsilon, deadline_milliseconds):
         researcher = self._random.choice(self.researchers)
         document = RunDocument(
             researcher=researcher.credentials.identity.name,
@@ -287,7 +289,7 @@ class NetworkWorkload:
     def start_run(self, datasets, deadline_milliseconds):
         """Submit a run of the first request in the background, and return its id."""
         fields = (self.request_ids[0], datasets, self.epsilon, deadline_milliseconds)
-        researcher, document = self._create_run(*fields)
+        researcher, document = self.create_run(*fields)
         self.start_operation(researcher.submit_run(document, is_key_new=True))
         return document.compute_id()
 
@@ -298,7 +300,7 @@ class NetworkWorkload:
         for _ in range(choose([1, 1, 1, 2, 6])):
             epsilon, milliseconds = self.epsilon // choose([1, 1, 3]), choose([300, 1500, 6000])
             fields = (request_id, self._draw_datasets(datasets), epsilon, milliseconds)
-            researcher, document = self._create_run(*fields)
+            researcher, document = self.create_run(*fields)
             self.start_operation(researcher.submit_run(document, choose([False, True])))
         if request_id != self.request_ids[0] and self._simulation.draw_chance(0.4):
             await asyncio.sleep(self._random.random() * self._deployment.compute_seconds)
@@ -306,7 +308,7 @@ class NetworkWorkload:
 
     async def _submit_hedged_run(self, request_id, datasets):
         """Submit as a client that has not seen the request integrated, with a delayed hedge."""
-        researcher, document = self._create_run(request_id, datasets, self.epsilon, 1500)
+        researcher, document = self.create_run(request_id, datasets, self.epsilon, 1500)
         signed = researcher.credentials.sign("run", encode(document))
         call = hub_calls.SubmitRun(signed, attempt_id=self._random.randbytes(16))
         loss_count = self._checker.losses.counts["hub"]
@@ -421,7 +423,10 @@ class NetworkWorkload:
 
     async def get_budget(self, owner, year=None):
         checker, call = self._checker, owner_calls.GetBudget(f"{owner}/visits", year)
-        accepted_ids, read_time = checker.ledgers.list_accepted_ids(owner), checker.changes.read_clock()
+        accepted_ids, read_time = (
+            checker.ledgers.list_accepted_ids(owner),
+            checker.changes.read_clock(),
+        )
         budget = await self.call_group(create_data_owner(owner), owner, call)
         checker.ledgers.check_budget(owner, budget, accepted_ids)
         if year is None:
@@ -433,7 +438,9 @@ class NetworkWorkload:
         for _ in range(read_count):
             budget = await self.get_budget(owner)
         if budget.needs_confirmation:
-            self.start_operation(self.decide_request(self.request_ids[0], budget.dataset, "approve"))
+            self.start_operation(
+                self.decide_request(self.request_ids[0], budget.dataset, "approve")
+            )
             with contextlib.suppress(ConflictError):
                 await self.confirm_budget(budget, self._random.choice([1, 1, 2]))
 
@@ -447,7 +454,10 @@ class NetworkWorkload:
         )
 
     async def list_debits(self, owner=None):
-        owner, ledgers = owner or self._random.choice(self._deployment.owners), self._checker.ledgers
+        owner, ledgers = (
+            owner or self._random.choice(self._deployment.owners),
+            self._checker.ledgers,
+        )
         model = ledgers.models[owner]
         earlier_ids = set(model.debits)
         call = owner_calls.ListDebits(f"{owner}/visits", None, None, None, 1000)
@@ -470,12 +480,16 @@ class NetworkWorkload:
         await self.set_policy(owner, changes)
 
     async def check_progress(self):
-        """Require that a new request is integrated, and that every owner contributes to its run."""
         for owner in self._deployment.owners:
             await self.admin.set_membership(owner, is_removed=False)
         await asyncio.gather(*map(self._repair_owner, self._deployment.owners))
-        request_id = await self._integrate_request()
-        researcher, run = self._create_run(request_id, self._datasets, self.epsilon, 30_000)
+        await self.check_new_run(self._deployment.owners)
+
+    async def check_new_run(self, owners):
+        """Require that a new request is integrated, and that owners all contribute to its run."""
+        datasets = tuple(f"{owner}/visits" for owner in owners)
+        request_id = await self._integrate_request(datasets)
+        researcher, run = self.create_run(request_id, datasets, self.epsilon, 30_000)
         # Submissions from before the repair can fill the limit on open runs until they time out.
         for _ in range(_MAX_OVERLOAD_SECONDS):
             if status := await researcher.submit_run(run, allows_conflict=False):
@@ -484,7 +498,14 @@ class NetworkWorkload:
         assert status, "a run without faults stays refused for overload"
         assert status.state == "complete", f"a run without faults ended with {status.answers}"
 
+    async def _check_block(self, owner, request_id):
+        call = owner_calls.GetDecisions(request_id, f"{owner}/visits")
+        decisions = await self.call_group(create_data_owner(owner), owner, call)
+        assert decisions.block, "a restore undid an acknowledged revocation"
+
     async def read_requests(self):
+        for owner, request_ids in self._checker.requests.blocked_ids.items():
+            await asyncio.gather(*(self._check_block(owner, key) for key in sorted(request_ids)))
         for request_id in self.request_ids:
             try:
                 await self.read_request(request_id)

@@ -1,202 +1,206 @@
-"""Deliberate bugs in the release protocol. mutations.py has those of consensus."""
+"""Deliberate bugs in a hospital's normal path."""
 
-from riverbend.hub.deadlines import Deadlines
-from riverbend.hub.request_api import RequestApi
-from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.owners import OwnerTable
-from riverbend.hub.state.requests import RequestTable
-from riverbend.hub.state.verdicts import VerdictRule
-from riverbend.owner import api
-from riverbend.owner.leader import reports, session
+import asyncio
+import functools
+import os
+from unittest import mock
+
+from msgspec.structs import replace
+
+from riverbend.owner.api import OwnerApi
+from riverbend.owner.leader import session
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
-from riverbend.owner.leader.recovery import Recovery
 from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.leader.runs import RunServer
-from riverbend.owner.state import release
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.changes import Changes
-from riverbend.owner.state.debits import Debits
 from riverbend.owner.state.release import ReleaseRule
-from riverbend.owner.state.restoration import Restoration
+from riverbend.owner.state.run_records import RunRecords
+from riverbend.privacy import charges
+from riverbend.protocol import ledger
+from riverbend.protocol.hub_calls import Answer, Outcome, Report
+from riverbend.system.errors import UnavailableError
 from tests.simulation.fake_workers import FakeWorker
-
-_OBSTACLE_CHECK = "if obstacle := self.find_obstacle(run):"
-# A recovery also refuses the changes of earlier epochs, which hides two of these bugs.
-_SKIP_EPOCH_CHECK = (Restoration, "_list_abandoned_changes", "return {", "return set() and {")
+from tests.simulation.injection import Injection, limit_to_caller, replace_result
 
 
-def _skip_obstacle(reason):
-    """Leave an obstacle to the scheduler's check, which precedes the proposal."""
-    check = f"if (obstacle := self.find_obstacle(run)) and obstacle != {reason!r}:"
-    return (ReleaseRule, "hold_debit", _OBSTACLE_CHECK, check)
+async def _send_candidate(compute_candidate, server, offer):
+    candidate = await compute_candidate(server, offer)
+    report = Report(0, answers=[Answer(offer.terms.run_id, partial=candidate.partial)])
+    server._link.tasks.create_task(server._link.call_hub(report))
+    return candidate
 
 
-# For each bug: a pattern of the violation that it must cause, then mutate_function's arguments
-# for each function that it changes.
+async def _refuse_on_timeout(send_report, stream, report, claims):
+    try:
+        async with asyncio.timeout(1):
+            return await send_report(stream, report, claims)
+    except TimeoutError:
+        return [Outcome.REFUSED] * len(claims)
+
+
+def _draw_fresh_noise(create_candidate, worker, task, *arguments):
+    return create_candidate(worker, replace(task, noise_secret=os.urandom(32)), *arguments)
+
+
+async def _read_without_barrier(begin_ledger_read, api, *arguments):
+    if api._state.ledger.is_confirmed:
+        return api._list_own_datasets(*arguments)
+    return await begin_ledger_read(api, *arguments)
+
+
+def _accept_every_verdict(settle_debits, rule, settle):
+    settle_debits(rule, replace(settle, verdicts=[(key, True) for key, _ in settle.verdicts]))
+
+
+def _charge_open_year(add_charge, budgets, debit, *arguments):
+    add_charge(budgets, replace(debit, year=budgets.year), *arguments)
+
+
+async def _skip_receipt(entry_type, wait_for_receipt, api, position, *arguments):
+    if not (
+        position and isinstance(api._state.ledger.read_record(position).get_content(), entry_type)
+    ):
+        await wait_for_receipt(api, position, *arguments)
+
+
+async def _call_unknown_outcome_stale(commit_change, api, command):
+    try:
+        return await commit_change(api, command)
+    except UnavailableError:
+        return None
+
+
+def _forget_own_envelopes(is_unsent, sender, position, sender_id):
+    return sender_id == sender.id or is_unsent(sender, position, sender_id)
+
+
+def _answer_for_strangers(is_unsent, sender, position, sender_id):
+    is_stranger = sender_id not in (sender.id, *sender._predecessors)
+    return is_stranger or is_unsent(sender, position, sender_id)
+
+
+def _ignore_committed_refusals(take_verdicts, queue):
+    with mock.patch.object(queue._state.debits, "refused_senders", {}):
+        return take_verdicts(queue)
+
+
+def _skip_check_at_commit(name):
+    """Leave a check to the leader, which makes it before the proposal."""
+    return limit_to_caller(ReleaseRule, "hold_debit", replace_result(ReleaseRule, name))
+
+
+ACCEPT_ANY_VALUE = replace_result(ReleaseRule, "is_debited_value", True)
+
+# For each bug: a pattern of the violation that it must cause, and then its injections.
 RELEASE_BUGS = {
     "sending before commit": (
         "without a committed debit",
-        (
-            RunServer,
-            "_try_run",
-            "hold = Hold(",
-            "from riverbend.protocol.hub_calls import Answer, Report; "
-            "report = Report(0, answers=[Answer(terms.run_id, partial=candidate.partial)]); "
-            "self._link.tasks.create_task(self._link.call_hub(report)); "
-            "hold = Hold(",
-        ),
+        Injection(RunServer, "_compute_candidate", _send_candidate),
     ),
-    "checking the budget at proposal": ("exceed the budget", _skip_obstacle("budget_exhausted")),
-    "checking revocation at proposal": ("committed revocation", _skip_obstacle("revoked")),
+    "checking the budget at proposal": (
+        "exceed the budget",
+        _skip_check_at_commit("find_exceeded_limit"),
+    ),
+    "checking revocation at proposal": (
+        "committed revocation",
+        _skip_check_at_commit("find_prohibition"),
+    ),
     "voiding on a timeout": (
         "voided without the hub's refusal",
-        (
-            ReportStream,
-            "_send_report",
-            "outcomes = await self._link.client.call(call, timeout_seconds)",
-            "task = self._link.tasks.create_task(self._link.call_hub(call)); "
-            "done, _ = await __import__('asyncio').wait([task], timeout=1); "
-            "outcomes = task.result() if done else [2] * len(call.answers)",
-        ),
+        Injection(ReportStream, "_send_report", _refuse_on_timeout),
     ),
     "noising again on retry": (
-        "a second value was sent|two values of one run",
-        (FakeWorker, "_create_candidate", "task.noise_secret", "self._simulation.now"),
-        (RunServer, "_try_run", "if result is None:", "if result in (None, release.HELD):"),
-        (
-            ReleaseRule,
-            "hold_debit",
-            "return obstacle",
-            "[setattr(debit, 'partial', hold.candidate.partial) for debit in "
-            "self._debits.outbox.values() if debit.entry.run_id == run.run_id]; "
-            "return obstacle",
-        ),
-    ),
-    "local read at the hub": (
-        "a status omits",
-        (RequestApi, "_get_request_status", "await self._read_barrier()", "pass"),
+        "a second value of one run",
+        Injection(FakeWorker, "_create_candidate", _draw_fresh_noise),
+        replace_result(ReleaseRule, "needs_recomputation", True),
+        ACCEPT_ANY_VALUE,
     ),
     "local read at an owner": (
         "a read omits|not a listed data owner",
-        (api.OwnerApi, "_begin_read", "await self._replica.read_barrier()", "pass"),
+        Injection(OwnerApi, "_begin_ledger_read", _read_without_barrier),
     ),
-    "skipping recovery": (
-        "precedes the recovery",
-        (Recovery, "confirm_ledger", "await self._recover_records(session, epoch)", "0"),
-    ),
-    "recovering no revocation": (
-        "acknowledged revocation",
-        (Restoration, "_recover_entry", "self._governance.record_decision", ""),
-    ),
-    "ignoring the session fence": (
-        "precedes the recovery|has no debit|noised again",
-        (OwnerTable, "get_session", "record.session != session or", ""),
-        (HubState, "_count_report", "report.number > record.report_number + 1", "False"),
-    ),
-    "sending a strict partial with its claim": (
-        "before its settlement",
-        (reports, "build_claim", "debit.entry.is_escrow or debit.is_settled", "True"),
-        (ReportStream, "_is_receipted", "not debit.entry.is_escrow", "False"),
-    ),
-    "forgetting voided escrow": (
-        "exceed the allowance",
-        (release, "choose_mode", " - budget.escrow_voided", ""),
+    "ignoring the escrow window": (
+        "exceed the escrow window",
+        replace_result(ReportStream, "_fits_in_window", True),
     ),
     "charging a late owner": (
         "settled without the hub's acceptance",
-        (ReleaseRule, "settle_debits", "outcome == Outcome.REFUSED", "False"),
+        Injection(ReleaseRule, "settle_debits", _accept_every_verdict),
     ),
-    "keeping a voided value": (
-        "still stored",
-        (Debits, "void_debit", "DELETE FROM plaintexts", "SELECT 1 FROM plaintexts"),
-    ),
+    "keeping a refunded value": ("still stored", replace_result(RunRecords, "erase_values")),
     "refunding in the new year": (
         "totals contradict|exceed the budget|malformed",
-        (Debits, "adjust_budget", "entry.dataset, entry.year", "entry.dataset"),
+        Injection(Budgets, "add_charge", _charge_open_year),
     ),
     "lowering a budget below what is spent": (
-        "set below what is spent",
-        (Budgets, "change_policy", "if not charges.is_within_budget(", "if not bool("),
+        "below what is spent",
+        limit_to_caller(
+            Budgets, "build_policy_entry", replace_result(charges, "is_within_budget", True)
+        ),
     ),
     "opening a year on one clock": (
         "without a majority of clocks",
-        (session, "choose_next_year", "vote_count > replica_count // 2", "True"),
+        Injection(
+            session,
+            "choose_next_year",
+            lambda choose, year, hub_clock, *_: choose(year, hub_clock, [hub_clock], 1),
+        ),
+    ),
+    "opening a year on wall clocks alone": (
+        "wall clocks alone opened",
+        Injection(Budgets, "may_open_year", lambda _, budgets, year: year > budgets.year),
     ),
     "acknowledging a decision before the hub": (
-        "omits an acknowledged|after an acknowledged",
-        (api.OwnerApi, "_decide_request", "self._state.reported_position >= position", "True"),
+        "omits an acknowledged",
+        Injection(
+            OwnerApi, "_wait_for_receipt", functools.partial(_skip_receipt, ledger.DecisionEntry)
+        ),
     ),
     "acknowledging a change before the hub": (
         "acknowledged change of .* was undone",
-        (api.OwnerApi, "wait_for_receipt", "self._state.reported_position >=", "2**62 >="),
+        Injection(
+            OwnerApi,
+            "_wait_for_receipt",
+            functools.partial(_skip_receipt, ledger.PolicyEntry | ledger.DataOwnerEntry),
+        ),
+        replace_result(OwnerApi, "_confirm_read", False),
     ),
-    "applying a delayed change over a recovered one": (
+    "showing an unreceipted record as confirmed": (
+        "as confirmed that a restore can undo|confirmed debit has no receipt",
+        replace_result(OwnerApi, "_confirm_read", True),
+    ),
+    "applying a delayed change over a later one": (
         "acknowledged change of .* was undone",
-        (Restoration, "_mark_recovered", "self._changes.mark_changed(subject)", "pass"),
+        replace_result(Changes, "is_overtaken", False),
     ),
-    "repeating a delayed change after a recovery": (
-        "acknowledged change of .* was undone",
-        (Restoration, "_is_stale", "return not started_after_receipts and", "return False and"),
-        _SKIP_EPOCH_CHECK,
-    ),
-    "applying a change that started in a lost history": (
-        "acknowledged change of .* was undone",
-        (Changes, "_is_stale", "not has_start or", ""),
-        _SKIP_EPOCH_CHECK,
-    ),
-    "sending an envelope before its receipt": (
-        "before the receipt of its debit",
-        (ReportStream, "_is_receipted", "return ", "return True or "),
+    "starting a change again after an unknown outcome": (
+        "applied twice",
+        Injection(OwnerApi, "commit_change", _call_unknown_outcome_stale),
     ),
     "spending the charge of a refused envelope again": (
-        "sent envelopes exceed the budget",
-        (ReleaseRule, "_find_exceeded_limit", "charges.add_reserve(total)", "total"),
+        "reserve exceed the budget",
+        limit_to_caller(
+            ReleaseRule,
+            "find_exceeded_limit",
+            Injection(charges, "add_reserve", lambda _, budget: budget),
+        ),
     ),
     "refunding a sent envelope": (
-        "refunded envelope was sent",
-        (Sender, "_is_unsent", "position not in self._sent_positions", "True"),
+        "sent envelope is refunded",
+        Injection(Sender, "_is_unsent", _forget_own_envelopes),
     ),
     "refunding the envelope of another process": (
-        "refunded envelope was sent",
-        (Sender, "_is_unsent", "math.inf", "0"),
+        "sent envelope is refunded",
+        Injection(Sender, "_is_unsent", _answer_for_strangers),
     ),
     "keeping no witness of sent envelopes": (
-        "refunded envelope was sent",
-        (Sender, "record_sent", "self._write_witness()", "pass"),
+        "sent envelope is refunded",
+        limit_to_caller(Sender, "record_sent", replace_result(Sender, "_write_witness")),
     ),
     "answering for no envelope as a follower": (
         "refund of every unsent envelope",
-        (DebitQueue, "_take_verdicts", "debits.refused_senders | ", ""),
-    ),
-    "reading a budget before the recovery": (
-        "budget omits a released partial",
-        (Restoration, "are_budgets_current", "self.confirmed_epoch < epoch or", ""),
-    ),
-    "rejecting an integrated request": (
-        "outcome .* became rejected",
-        (
-            RequestTable,
-            "record_decision",
-            "self._on_change(decision.request_id)",
-            "state == 'revoked' and self.set_outcome(decision.request_id, 'rejected')",
-        ),
-    ),
-    "integrating without the last approval": (
-        "integrated without an approval|omits an acknowledged decision",
-        (
-            RequestTable,
-            "derive_outcome",
-            "approval_count = dataset",
-            "approval_count + 1 >= dataset",
-        ),
-    ),
-    "accepting a late claim": (
-        "settled without the hub's acceptance",
-        (VerdictRule, "record_answer", "previous in CHARGED_ANSWERS", "True"),
-    ),
-    "closing runs late": (
-        "outlasted its deadline",
-        (Deadlines, "track_run", "+ _get_duration_seconds", "+ 2 * _get_duration_seconds"),
+        Injection(DebitQueue, "_take_verdicts", _ignore_committed_refusals),
     ),
 }

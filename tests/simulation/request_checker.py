@@ -1,4 +1,4 @@
-"""Checks the outcomes of requests against the hospitals' votes, and against what users were told."""
+"""Checks the outcomes of requests against the hospitals' votes and the users' reads."""
 
 import hashlib
 from typing import NamedTuple
@@ -137,7 +137,7 @@ class RequestChecker:
     def check_status(self, read, status):
         request_id, path_counts = read.request_id, self._simulation.path_counts
         if read.hub_loss_count == self._losses.counts[HUB_GROUP]:
-            allowed_states = (read.state or "pending", self.states[request_id])
+            allowed_states = (read.state or "pending", self.states.get(request_id))
             assert status.state in allowed_states, "a status omits a committed outcome"
         if self.has_lost_votes(request_id):
             return

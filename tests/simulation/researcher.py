@@ -80,7 +80,9 @@ class Researcher:
             if status.state == "interrupted":
                 status = await self.call_for_run(run_id, hub_calls.ResumeRun(run_id, True))
                 is_refused = status.state == "interrupted"
-                self._path_counts[f"automatic resumption {'refused' if is_refused else 'made'}"] += 1
+                self._path_counts[
+                    f"automatic resumption {'refused' if is_refused else 'made'}"
+                ] += 1
             if status.state != "running":
                 return status
 

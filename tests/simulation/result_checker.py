@@ -150,4 +150,6 @@ class ResultChecker:
         self._path_counts["result lost"] += 1
         assert self._losses.counts[HUB_GROUP], "a result was lost without a loss at the hub"
         is_held = self._is_same_history(read) and self.has_partial_holders(read.run_id)
+        # No hospital needs to have the closure of a failed run, whose archive can be lost.
+        is_held = is_held and all(self._hub.closures[read.run_id].values())
         assert not is_held, "a result that its hospitals hold was lost"

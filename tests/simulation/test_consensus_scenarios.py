@@ -18,7 +18,8 @@ from riverbend.consensus.timing import (
     SUBSCRIPTION_SECONDS,
 )
 from riverbend.system.errors import ConflictError
-from tests.simulation.mutations import CONSENSUS_BUGS, mutate_function
+from tests.simulation.consensus_bugs import CONSENSUS_BUGS
+from tests.simulation.injection import inject_bug
 from tests.simulation.scenario import Scenario
 
 
@@ -506,6 +507,6 @@ SCENARIOS_BY_BUG = {
 
 @pytest.mark.parametrize("bug", SCENARIOS_BY_BUG)
 def test_scenario_catches_deliberate_bug(bug):
-    with mutate_function(*CONSENSUS_BUGS[bug]), pytest.raises(AssertionError) as caught:
+    with inject_bug(CONSENSUS_BUGS[bug]), pytest.raises(AssertionError) as caught:
         SCENARIOS_BY_BUG[bug]()
     assert "no progress" not in str(caught.value)

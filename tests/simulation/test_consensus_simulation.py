@@ -3,8 +3,9 @@
 import pytest
 
 from tests.simulation.bug_search import count_paths
+from tests.simulation.consensus_bugs import CONSENSUS_BUGS
 from tests.simulation.consensus_campaign import RARE_PATHS, run_seed
-from tests.simulation.mutations import CONSENSUS_BUGS, mutate_function
+from tests.simulation.injection import inject_bug
 from tests.simulation.test_consensus_scenarios import SCENARIOS_BY_BUG
 
 SEEDS = range(400)
@@ -27,6 +28,6 @@ def test_seed_determines_the_history():
 
 @pytest.mark.parametrize("bug", UNSCRIPTED_BUGS)
 def test_seeds_catch_deliberate_bug(bug):
-    with mutate_function(*CONSENSUS_BUGS[bug]), pytest.raises(AssertionError, match="seed: "):
+    with inject_bug(CONSENSUS_BUGS[bug]), pytest.raises(AssertionError, match="seed: "):
         for seed in SEEDS:
             run_seed(seed)

@@ -2,7 +2,7 @@
 
 from tests.simulation.bug_search import assert_bug_is_caught, count_paths
 from tests.simulation.delayed_call_campaign import RARE_PATHS, run_seed
-from tests.simulation.release_mutations import RELEASE_BUGS
+from tests.simulation.hub_bugs import HUB_BUGS
 
 SEEDS = range(60)
 
@@ -13,4 +13,4 @@ def test_late_calls_of_every_kind_violate_no_promise():
 
 
 def test_seeds_catch_a_missing_session_fence():
-    assert_bug_is_caught(run_seed, *RELEASE_BUGS["ignoring the session fence"])
+    assert_bug_is_caught(run_seed, *HUB_BUGS["ignoring the session fence"])

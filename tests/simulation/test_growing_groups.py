@@ -8,7 +8,7 @@ from tests.simulation.bug_search import count_paths
 from tests.simulation.consensus_campaign import Workload, report_seed
 from tests.simulation.faults import FaultInjector, randomize_network
 from tests.simulation.group import SimulatedGroup
-from tests.simulation.mutations import mutate_function
+from tests.simulation.injection import inject_bug, replace_result
 from tests.simulation.scheduler import Simulation
 
 SEEDS = range(100)
@@ -85,7 +85,7 @@ def test_growing_groups_lose_no_write():
 
 
 def test_seeds_catch_empty_disks_that_complete_an_earlier_membership():
-    bug = (RaftState, "_check_new_disk", "self._is_disk_new and", "0 and")
-    with mutate_function(*bug), pytest.raises(AssertionError, match="lacks committed entry"):
+    bug = replace_result(RaftState, "_check_new_disk")
+    with inject_bug(bug), pytest.raises(AssertionError, match="lacks committed entry"):
         for seed in SEEDS:
             run_seed(seed)

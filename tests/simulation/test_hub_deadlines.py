@@ -2,14 +2,19 @@
 
 import pytest
 
-from tests.simulation.hub_loss_campaign import HubLossChecker, HubLossWorkload
 from tests.simulation.network_campaign import wait_until
-from tests.simulation.test_envelope_scenarios import DATASET, OWNER, open_scenario
+from tests.simulation.network_scenario import (
+    OWNER,
+    open_scenario,
+)
 
 DEADLINE_SECONDS = 60
-_EARLY_CLOSURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="after a restore, the fastest clock decides"
-)
+
+
+def assert_none_closed(scenario, run_ids):
+    assert run_ids
+    for status in map(scenario.get_status, sorted(run_ids)):
+        assert status.state in ("running", "interrupted"), "a run closed"
 
 
 @pytest.mark.parametrize("skew_seconds", [0, 600, -600])
@@ -27,29 +32,29 @@ def test_a_run_closes_at_its_deadline(fault, skew_seconds):
         if fault.startswith("pause"):
             replicas[0].pause()
         expiry_time = simulation.now + DEADLINE_SECONDS
-        run_id = scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+        run_id = scenario.submit_run(DEADLINE_SECONDS)
         simulation.run_for(10)
         replicas[0].resume()
         simulation.run_for(2)
+        scenario.checker.is_hub_healthy = not fault.endswith("power loss")
         for replica in replicas if fault.endswith("power loss") else ():
             replica.lose_power()
         for replica in replicas[fault == "pause and restarts" :]:
             replica.crash()
             replica.start()
             simulation.run_for(4)
-        # With all timers lost, only the slowest clock is sure not to close the run early.
-        max_delay_seconds = DEADLINE_SECONDS if (fault, skew_seconds) == ("power loss", -600) else 1
+        if fault.endswith("power loss"):
+            # The run is interrupted, and then has a whole new deadline.
+            scenario.workload.start_task(scenario.get_researcher(run_id).wait_for_result(run_id))
+            wait_until(simulation, lambda: scenario.checker.hub.open_attempts, "the resumption")
+            simulation.run_for(1)
+            expiry_time = scenario.checker.hub.open_attempts[run_id].max_expiry_time - 0.1
         for node in deployment.list_nodes("hub"):
-            remaining_seconds = node._deadlines.expiry_times[run_id] - node._loop.time()
-            assert 0 <= simulation.now + remaining_seconds - expiry_time < max_delay_seconds
-
-        def has_expired():
-            return deployment.get_leader_state("hub").runs.find_entry(run_id).run.stage
-
+            assert 0 <= node._deadlines.expiry_times[run_id] - expiry_time < 1
         simulation.run_for(expiry_time - simulation.now - 0.1)
-        assert not has_expired()
-        wait_until(simulation, has_expired, "the expiry")
-        assert simulation.now < expiry_time + max_delay_seconds
+        assert scenario.get_answer(run_id) == "pending"
+        wait_until(simulation, scenario.checker.has_only_final_runs, "the expiry")
+        assert simulation.now < expiry_time + 1
 
 
 def test_the_slow_clock_of_an_absent_replica_closes_no_run_early():
@@ -60,7 +65,7 @@ def test_the_slow_clock_of_an_absent_replica_closes_no_run_early():
             replica.pause()
         # Any replica may admit the run, so all clocks are slow until then.
         deployment.clock_offsets.update({replica.name: -600 for replica in replicas})
-        run_id = scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+        run_id = scenario.submit_run(DEADLINE_SECONDS)
         simulation.run_for(2)
         deployment.checker.is_hub_healthy = False
         for replica in replicas:
@@ -74,12 +79,9 @@ def test_the_slow_clock_of_an_absent_replica_closes_no_run_early():
         assert run_id not in deployment.get_leader_state("hub").runs.running
 
 
-@pytest.mark.parametrize(
-    "is_restored",
-    [False, pytest.param(True, marks=_EARLY_CLOSURE)],
-)
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_the_correction_of_one_slow_clock_during_an_outage_closes_no_run_early(is_restored):
-    with open_scenario(0, *(HubLossChecker, HubLossWorkload) * is_restored) as scenario:
+    with open_scenario(0) as scenario:
         deployment, simulation = scenario.deployment, scenario.simulation
         replicas = list(deployment.groups["hub"].replicas.values())
         for replica in deployment.groups[OWNER].replicas.values():
@@ -88,11 +90,11 @@ def test_the_correction_of_one_slow_clock_during_an_outage_closes_no_run_early(i
         for replica in replicas:
             deployment.clock_offsets[replica.name] = -600
             for _ in range(4):
-                scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+                scenario.submit_run(DEADLINE_SECONDS)
             simulation.run_for(2)
             deployment.clock_offsets[replica.name] = 0
         open_ids = set(deployment.get_leader_state("hub").runs.running)
-        deployment.checker.is_hub_healthy = deployment.checker.are_clocks_accurate = False
+        deployment.checker.is_hub_healthy = False
         if is_restored:
             deployment.restore_backup("hub", deployment.create_backup("hub"))
         else:
@@ -101,21 +103,19 @@ def test_the_correction_of_one_slow_clock_during_an_outage_closes_no_run_early(i
             for replica in replicas:
                 replica.start()
         simulation.run_for(10)
-        runs = deployment.get_leader_state("hub").runs.running.values()
-        assert open_ids == {run.id for run in runs if not run.stage}, "a run closed"
+        assert_none_closed(scenario, open_ids)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="followers take the skew for a lag")
 def test_the_restart_of_a_leader_with_a_corrected_clock_closes_no_run_early():
     with open_scenario(0) as scenario:
         deployment, simulation = scenario.deployment, scenario.simulation
         for replica in deployment.groups[OWNER].replicas.values():
             replica.pause()
         leader = deployment.groups["hub"].find_leader()
-        deployment.checker.is_hub_healthy = deployment.checker.are_clocks_accurate = False
+        deployment.checker.is_hub_healthy = False
         deployment.clock_offsets[leader.name] = -600
         for _ in range(16):
-            scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+            scenario.submit_run(DEADLINE_SECONDS)
             simulation.run_for(0.05)
         open_ids = set(deployment.get_leader_state("hub").runs.running)
         leader.crash()
@@ -123,12 +123,11 @@ def test_the_restart_of_a_leader_with_a_corrected_clock_closes_no_run_early():
         deployment.clock_offsets[leader.name] = 0
         leader.start()
         simulation.run_for(8)
-        runs = deployment.get_leader_state("hub").runs.running.values()
-        assert open_ids <= {run.id for run in runs if not run.stage}, "a run closed"
+        assert_none_closed(scenario, open_ids)
 
 
 def test_a_slow_clock_reopens_no_expired_run_after_a_restore():
-    with open_scenario(0, HubLossChecker, HubLossWorkload) as scenario:
+    with open_scenario(0) as scenario:
         deployment, simulation = scenario.deployment, scenario.simulation
         replicas = [
             replica
@@ -137,21 +136,19 @@ def test_a_slow_clock_reopens_no_expired_run_after_a_restore():
         ]
         for replica in replicas:
             replica.crash()
-        run_id = scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+        run_id = scenario.submit_run(DEADLINE_SECONDS)
         simulation.run_for(2)
         backup = deployment.create_backup("hub")
         simulation.run_for(DEADLINE_SECONDS)
-
-        def get_answers():
-            return deployment.get_leader_state("hub").runs.find_entry(run_id).run.answers
-
-        assert get_answers() == ["deadline"]
+        assert scenario.get_status(run_id).answers == ["deadline"]
         deployment.clock_offsets[min(backup.disks)] = -600
         deployment.restore_backup("hub", backup)
         for replica in replicas:
             replica.start()
         simulation.run_for(10)
-        assert get_answers() == ["deadline"]
+        assert scenario.get_status(run_id).state == "interrupted"
+        assert scenario.resume_run(run_id).answers == ["deadline"]
+        assert scenario.get_budget().debit_count == 0
 
 
 def test_a_run_closes_at_its_deadline_if_only_a_lagging_replica_keeps_running():
@@ -162,7 +159,7 @@ def test_a_run_closes_at_its_deadline_if_only_a_lagging_replica_keeps_running():
         for replica in (follower, *deployment.groups[OWNER].replicas.values()):
             replica.pause()
         expiry_time = simulation.now + DEADLINE_SECONDS
-        run_id = scenario.workload.start_run((DATASET,), DEADLINE_SECONDS * 1000)
+        run_id = scenario.submit_run(DEADLINE_SECONDS)
         simulation.run_for(20)
         deployment.checker.is_hub_healthy = False
         for replica in others:
@@ -172,3 +169,27 @@ def test_a_run_closes_at_its_deadline_if_only_a_lagging_replica_keeps_running():
             replica.start()
         simulation.run_for(expiry_time + 3 - simulation.now)
         assert run_id not in deployment.get_leader_state("hub").runs.running, "the run is open"
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_clocks_that_jump_ahead_during_an_outage_close_no_run_early(is_restored):
+    with open_scenario(0) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        replicas = deployment.groups["hub"].replicas
+        for replica in scenario.list_replicas():
+            replica.pause()
+        run_id = scenario.submit_run(DEADLINE_SECONDS)
+        simulation.run_for(2)
+        deployment.checker.is_hub_healthy = False
+        if is_restored:
+            backup = deployment.create_backup("hub")
+            deployment.clock_offsets[min(backup.disks)] = 600
+            deployment.restore_backup("hub", backup)
+        else:
+            for replica in replicas.values():
+                replica.crash()
+            deployment.clock_offsets.update(dict.fromkeys(replicas, 600))
+            for replica in replicas.values():
+                replica.start()
+        simulation.run_for(10)
+        assert_none_closed(scenario, [run_id])

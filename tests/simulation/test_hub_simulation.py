@@ -4,7 +4,8 @@ import pytest
 
 from tests.simulation import hub_loss_campaign, network_campaign
 from tests.simulation.bug_search import assert_bug_is_caught, count_paths
-from tests.simulation.hub_mutations import HUB_BUGS, HUB_LOSS_BUGS
+from tests.simulation.hub_bugs import HUB_BUGS
+from tests.simulation.recovery_bugs import RECOVERY_BUGS
 
 
 def test_a_hub_that_loses_its_disks_breaks_no_promise():
@@ -12,9 +13,9 @@ def test_a_hub_that_loses_its_disks_breaks_no_promise():
     assert [path for path in hub_loss_campaign.RARE_PATHS if not path_counts[path]] == []
 
 
-@pytest.mark.parametrize("bug", HUB_LOSS_BUGS)
+@pytest.mark.parametrize("bug", RECOVERY_BUGS)
 def test_seeds_catch_deliberate_bug_in_a_restored_hub(bug):
-    assert_bug_is_caught(hub_loss_campaign.run_seed, *HUB_LOSS_BUGS[bug])
+    assert_bug_is_caught(hub_loss_campaign.run_seed, *RECOVERY_BUGS[bug])
 
 
 @pytest.mark.parametrize("bug", HUB_BUGS)

@@ -3,7 +3,11 @@
 from unittest import mock
 
 from tests.simulation.connection import SimulatedConnection
-from tests.simulation.test_envelope_scenarios import DATASET, OWNER, open_scenario
+from tests.simulation.network_scenario import (
+    DATASET,
+    OWNER,
+    open_scenario,
+)
 
 
 def test_a_run_whose_every_pull_takes_long_is_answered():
@@ -19,4 +23,4 @@ def test_a_run_whose_every_pull_takes_long_is_answered():
         with mock.patch.object(SimulatedConnection, "_send_reply", send_reply):
             run_id = scenario.workload.start_run((DATASET,), 60_000)
             scenario.simulation.run_for(20)
-        assert scenario.deployment.checker.answers[run_id] == {OWNER: "delivered"}
+        assert scenario.checker.hub.answers[run_id] == {OWNER: "delivered"}

@@ -4,7 +4,7 @@ import pytest
 
 from tests.simulation.bug_search import assert_bug_is_caught, count_paths
 from tests.simulation.network_campaign import RARE_PATHS, run_seed
-from tests.simulation.release_mutations import RELEASE_BUGS
+from tests.simulation.release_bugs import RELEASE_BUGS
 from tests.simulation.test_envelope_scenarios import BUGS as SCRIPTED_BUGS
 
 SEEDS = range(200)

@@ -10,7 +10,7 @@ from tests.simulation.bug_search import count_paths
 from tests.simulation.consensus_campaign import Workload, report_seed
 from tests.simulation.faults import FaultInjector, randomize_network
 from tests.simulation.group import SimulatedGroup
-from tests.simulation.mutations import mutate_function
+from tests.simulation.injection import inject_bug, limit_to_caller, replace_result
 from tests.simulation.scenario import Scenario
 from tests.simulation.scheduler import Simulation
 from tests.simulation.test_lost_histories import (
@@ -172,13 +172,14 @@ def test_grown_groups_survive_two_images_of_any_age():
 
 
 @pytest.mark.parametrize(
-    "bug",
+    ("caller", "name", "result"),
     [
-        ("_get_membership_outcome", "self.describe_incomplete_growth() or", ""),
-        ("_complete_growth", " and not self.list_uninformed_voters()", ""),
+        ("_get_membership_outcome", "describe_incomplete_growth", ""),
+        ("_complete_growth", "list_uninformed_voters", []),
     ],
 )
-def test_seeds_catch_a_growth_that_a_voter_has_missed(bug):
-    with mutate_function(Leadership, *bug), pytest.raises(AssertionError, match="lacks committed"):
+def test_seeds_catch_a_growth_that_a_voter_has_missed(caller, name, result):
+    bug = limit_to_caller(Leadership, caller, replace_result(Leadership, name, result))
+    with inject_bug(bug), pytest.raises(AssertionError, match="lacks committed"):
         for seed in SEEDS:
             run_seed(seed)

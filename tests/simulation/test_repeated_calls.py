@@ -14,10 +14,15 @@ from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.group import GroupClient
 from tests.simulation.fakes import FakeCredentials
 from tests.simulation.network_campaign import wait_until
-from tests.simulation.test_envelope_scenarios import DATASET, OWNER, open_scenario, opens_session
-from tests.simulation.test_hospital_scenarios import DATA_OWNER, call_hospital, set_policy
+from tests.simulation.network_scenario import (
+    DATA_OWNER,
+    DATASET,
+    OPERATOR,
+    OWNER,
+    open_scenario,
+    opens_session,
+)
 
-OPERATOR = FakeCredentials(f"{OWNER}-operator", "operator", OWNER)
 NEW_OWNER = FakeCredentials("new-owner", "data_owner", OWNER)
 
 
@@ -77,8 +82,8 @@ def drop_replies(patch, call_type):
 def test_an_approval_in_force_is_not_refused_after_a_restore(scenario, monkeypatch):
     backup = scenario.deployment.create_backup(OWNER)
     add_new_owner(scenario)
-    request_id = scenario.run_task(scenario.workload._submit_request((DATASET,), 10))
-    scenario.deployment.checker.signed_approvals.add((request_id, DATASET))
+    request_id = scenario.run_task(scenario.workload.submit_request((DATASET,), 10))
+    scenario.checker.requests.signed_approvals.add((request_id, DATASET))
     call = build_decision(NEW_OWNER, request_id, "approve")
     with monkeypatch.context() as patch:
         drop_replies(patch, owner_calls.Decide)
@@ -87,12 +92,12 @@ def test_an_approval_in_force_is_not_refused_after_a_restore(scenario, monkeypat
     scenario.is_lost = opens_session
     scenario.deployment.restore_backup(OWNER, backup)
     scenario.simulation.run_for(5)
-    scenario.is_lost = lambda _: False
+    scenario.stop_losing_calls()
     scenario.simulation.run_for(30)
     assert get_state(scenario).governance.requests[request_id, DATASET].approval_position
-    assert task.result() is UnavailableError
+    assert task.result() is None
     repetition = build_decision(NEW_OWNER, request_id, "approve")
-    assert call_hospital(scenario, NEW_OWNER, repetition) is None
+    assert scenario.call_group(NEW_OWNER, repetition) is None
 
 
 def test_a_recovered_change_is_not_refused_after_its_authors_removal(scenario, monkeypatch):
@@ -110,41 +115,45 @@ def test_a_recovered_change_is_not_refused_after_its_authors_removal(scenario, m
         scenario.simulation.run_for(10)
     wait_until(scenario.simulation, task.done, "the change")
     assert get_state(scenario).budgets.get_budget(DATASET).policy.budget == budget
-    assert task.result() is UnavailableError
+    assert task.result() is None
 
 
 def test_a_refusal_is_definite_only_once_the_ledger_is_confirmed(scenario):
     def revoke_request():
-        call = build_decision(NEW_OWNER, scenario.workload._request_ids[0], "revoke")
-        return call_hospital(scenario, NEW_OWNER, call)
+        call = build_decision(NEW_OWNER, scenario.workload.request_ids[0], "revoke")
+        return scenario.call_group(NEW_OWNER, call)
 
     scenario.is_lost = opens_session
     scenario.deployment.restore_backup(OWNER, scenario.deployment.create_backup(OWNER))
     scenario.simulation.run_for(5)
     assert revoke_request() is UnavailableError
-    scenario.is_lost = lambda _: False
+    scenario.stop_losing_calls()
     scenario.simulation.run_for(15)
     assert revoke_request() is PermissionDeniedError
     fields = (owner_calls.SetPolicy, DATASET, {"budget": 1}, "outdated")
     assert scenario.run_task(send_change(scenario, DATA_OWNER, *fields)) is ConflictError
 
 
-def test_an_unconfirmed_ledger_applies_a_revocation_and_a_lower_budget(scenario):
-    set_policy(scenario, escrow_allowance=None)
-    request_id = scenario.workload._request_ids[0]
+def test_an_unconfirmed_ledger_keeps_a_revocation_and_releases_nothing(scenario):
+    scenario.set_policy(escrow_allowance=None)
+    request_id = scenario.workload.request_ids[0]
     scenario.is_lost = opens_session
     scenario.deployment.restore_backup(OWNER, scenario.deployment.create_backup(OWNER))
     scenario.simulation.run_for(5)
     call = build_decision(DATA_OWNER, request_id, "revoke")
-    assert call_hospital(scenario, DATA_OWNER, call) is UnavailableError
+    assert scenario.call_group(DATA_OWNER, call) is UnavailableError
     change = send_change(scenario, DATA_OWNER, owner_calls.SetPolicy, DATASET, {"budget": 1})
     assert scenario.run_task(change) is UnavailableError
-    assert get_state(scenario).governance.requests[request_id, DATASET].block_position
-    assert get_state(scenario).budgets.get_budget(DATASET).policy.budget == 1
+    assert scenario.call_group(DATA_OWNER, owner_calls.GetDecisions(request_id, DATASET)).block
+    run_id = scenario.submit_run()
+    scenario.simulation.run_for(1)
+    scenario.stop_losing_calls()
+    assert scenario.wait_for_answer(run_id) == "revoked"
+    assert scenario.get_budget().spent == 0
 
 
 def test_a_lost_reply_hides_no_refusal_of_a_hospital_without_a_recovery(scenario, monkeypatch):
-    call = build_decision(NEW_OWNER, scenario.workload._request_ids[0], "revoke")
+    call = build_decision(NEW_OWNER, scenario.workload.request_ids[0], "revoke")
     with monkeypatch.context() as patch:
         drop_replies(patch, owner_calls.Decide)
         task = scenario.workload.start_task(get_error_type(send_call(scenario, NEW_OWNER, call)))

@@ -1,0 +1,36 @@
+"""The hub's machines return to images, which `node restore` has not marked."""
+
+import pytest
+
+from riverbend import NotFoundError
+from tests.simulation.network_scenario import mark_known_issue, open_scenario, require_outcome
+
+_STALE_READ = mark_known_issue("without a hospital, a rollback looks like a power loss")
+
+
+@pytest.mark.parametrize(
+    ("pause_seconds", "has_own_copy"),
+    [(1.5, False), (20, True), pytest.param(20, False, marks=_STALE_READ)],
+)
+def test_a_read_after_a_rollback_finds_a_later_result(pause_seconds, has_own_copy):
+    with open_scenario(0) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        backup, run_id = deployment.create_backup("hub"), scenario.submit_run(30)
+        researcher = scenario.get_researcher(run_id)
+        researcher.keeps_closures = has_own_copy
+        simulation.run_for(5)
+
+        async def read_run_state():
+            await researcher.return_result(run_id)
+            try:
+                return (await researcher.get_status(run_id)).state
+            except NotFoundError:
+                return None
+
+        assert scenario.run_task(read_run_state()) == "complete"
+        for owner in deployment.owners:
+            for replica in scenario.list_replicas(owner):
+                replica.pause()
+                simulation.schedule(pause_seconds, replica.resume)
+        deployment.restore_backup("hub", backup, is_marked=False)
+        require_outcome(scenario.run_task(read_run_state()), "complete")
