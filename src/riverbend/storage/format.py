@@ -18,7 +18,8 @@ byte i // 8. A segment's arrays are:
     NAME#B        bitmap, per row: bit B of the codes of any other column
     NAME#valid    bitmap, per row: set where the code is not NULL, if the column has_validity
 
-An identifier's array is left out of a segment in which each code equals the row's `_ordinal`.
+If an identifier has no array, each code equals the row's `_ordinal`. The writer always stores it,
+since one patient would otherwise decide how long every scan of her segment takes.
 An array NAME of codes in which one default code is frequent can be stored sparsely instead:
 
     NAME#present  bitmap, per row: set where the code is not the default. If that is NULL, it shares

@@ -140,10 +140,7 @@ class _TableBuilder:
         ]
         tasks += [partial(reorder_column, name) for name in self.codes]
         entries = {name: a for arrays in self._pool.run_tasks(tasks) for name, a in arrays.items()}
-        tasks = [
-            partial(self._build_column, name, offsets if is_only_table else None)
-            for name in self.codes
-        ]
+        tasks = [partial(self._build_column, name) for name in self.codes]
         for projection in projections:
             rows = entries[f"{projection.column}/rows"].astype(np.intp)
             tasks += [
@@ -153,17 +150,9 @@ class _TableBuilder:
         yield from self._pool.run_tasks(tasks)
         self.codes.clear()
 
-    def _build_column(self, name: str, offsets: Array | None) -> dict[str, Array]:
-        """If offsets is given, an identifier that equals the rows' ordinals is left out."""
+    def _build_column(self, name: str) -> dict[str, Array]:
         stored, codes = self._layout.columns[name], self.codes[name]
         column_type = self._layout.schema.get_column(name.removesuffix(MONTH_SUFFIX)).type
-        if (
-            offsets is not None
-            and name in self.increasing_identifiers
-            and not stored.has_nulls
-            and np.array_equal(codes.take(offsets[1:] - 1), np.diff(offsets) - 1)
-        ):
-            return {}
         arrays = build_column_arrays(stored, codes, len(codes))
         # Text is rarely tested for a range, and a sparse array already takes few bits per row.
         if len(codes) and not (
