@@ -61,3 +61,19 @@ The factors are measured on 16 statistics, not proved, so the test has to pass o
 caches of regular expressions. The bound is for one worker, and a machine with less memory than its workers' bounds
 can still run out. Time remains outside the guarantee, and a missed deadline is not charged either. DuckDB's
 statements are now smaller for self-joins, which may make it slower as a baseline; that was not measured.
+
+## Reserving the bound before a scan
+
+Other programs could take memory after a job was admitted, and the scan then failed only if it met a large patient. A worker now allocates and writes
+the vectors of the largest admitted patient before each scan, and glibc keeps the pages. This had been rejected as too slow, because the bound for pairs was
+1.2 GiB. With the plan's limit on pairs and the schema's on rows it is 208 MiB. Writing resident pages again takes 1 ms for that, and 0.02 ms for an ordinary plan.
+
+| Option | Why not |
+|---|---|
+| Hold each worker's whole share | 384 MiB to 8 GiB for every idle worker |
+| One allocation, not chunks | A small object that outlives a scan splits the free space, and the heap then grows by the whole bound again |
+| Reserve outside the padded time | Its page faults depend on what the last scan left resident |
+| Return memory when the CPU time is low, as other processes do | The next scan's page faults would show that CPU time. A worker waits for an interval without a task. |
+
+DuckDB and Python's text objects have allocators of their own, which cannot use those pages. That part is open, with an expected failure in
+`tests/privacy/test_large_patients.py`. The tests limit the address space; the kernel's out-of-memory killer was not tested.

@@ -149,22 +149,25 @@ def test_stuck_first_scan_of_an_ended_run_does_not_block_its_statistic():
     assert hospital.get_wait(work) < 0.02
 
 
-def test_slow_replica_raises_no_estimate_and_adds_little():
+@pytest.mark.parametrize(("shares_cores", "max_overrun_count"), [(True, 0), (False, 20)])
+def test_slow_replica_raises_no_estimate_and_adds_little(shares_cores, max_overrun_count):
     hospital, statistic, works = HospitalModel(worker_count=2), create_statistic(0.004, 0.064), []
     hospital.slowdowns = dict.fromkeys(hospital.workers[:2], 10)
+    hospital.shares_cores = shares_cores
     for index in range(200):
         works.append(hospital.submit_run(statistic, 0.04, f"researcher-{index}"))
         hospital.run_for(0.1)
     hospital.run_for(30)
-    # Each slow scan is an overrun, so the scheduler has to avoid that replica.
-    assert statistic.scan_seconds == pytest.approx(0.06) and statistic.overrun_count < 20
+    assert statistic.scan_seconds == pytest.approx(0.06)
+    # A measurement that confirms the estimate is an overrun too.
+    assert statistic.overrun_count - statistic.confirmation_count <= max_overrun_count
     assert max(map(hospital.get_wait, works)) < 0.064 + 0.3
 
 
 def test_contended_cores_get_fewer_jobs_and_fewer_commits_while_a_long_job_runs():
     def count_jobs_and_releases(slowdown):
         hospital, works = HospitalModel(worker_count=4), []
-        hospital.slowdowns = dict.fromkeys(hospital.workers, slowdown)
+        hospital.slowdowns, hospital.shares_cores = dict.fromkeys(hospital.workers, slowdown), True
         hospital.submit_run(create_statistic(12.0), 0.1, "heavy")
         statistics = [create_statistic(0.004, 0.032) for _ in range(4)]
         for index in range(400):
@@ -180,7 +183,7 @@ def test_contended_cores_get_fewer_jobs_and_fewer_commits_while_a_long_job_runs(
 
 def test_brief_waits_for_a_core_do_not_count_as_contention():
     hospital, statistic, works = HospitalModel(), create_statistic(0.001, 0.004), []
-    hospital.slowdowns = dict.fromkeys(hospital.workers, 2.2)
+    hospital.slowdowns, hospital.shares_cores = dict.fromkeys(hospital.workers, 2.2), True
     for index in range(400):
         works.append(hospital.submit_run(statistic, 0.001, f"researcher-{index}"))
         hospital.run_for(0.003)

@@ -124,7 +124,7 @@ def test_few_workers_finish_a_burst_of_an_example_on_an_average_dataset(worker_c
 
 def test_long_job_on_contended_cores_starts_in_time_for_its_deadline():
     hospital, statistic = HospitalModel(), create_statistic(0.004, 0.032)
-    hospital.slowdowns = dict.fromkeys(hospital.workers, 8)
+    hospital.slowdowns, hospital.shares_cores = dict.fromkeys(hospital.workers, 8), True
     for index in range(300):
         hospital.submit_run(statistic, 0.015, f"researcher-{index}")
         hospital.run_for(0.1)

@@ -69,6 +69,8 @@ class HospitalModel:
         self.schedule.workers = dict.fromkeys(self.workers, frozenset([SNAPSHOT_ID]))
         self.compute_scan_seconds = compute_scan_seconds
         self.slowdowns = {}
+        # As NodeConfig.shares_cores.
+        self.shares_cores = False
         # The CPU time that a worker adds to each scan, as when it rebuilds its lookup tables.
         self.extra_seconds = {}
         self.crashing_workers = set()
@@ -165,7 +167,9 @@ class HospitalModel:
         candidates = task.runs if is_finished and task.part_count == 1 else []
         has_exact_values = is_finished and (task.part_count > 1 or task.returns_exact_values)
         exact_values = b"%3d" % task.part_index if has_exact_values else b""
-        times = cpu_seconds * slowdown, cpu_seconds * slowdown, cpu_seconds * (slowdown - 1)
+        wall_seconds = cpu_seconds * slowdown
+        counted_seconds = cpu_seconds if self.shares_cores else wall_seconds
+        times = counted_seconds, wall_seconds, wall_seconds - counted_seconds
         outcome = tasks.Computed(candidates, exact_values, *times)
         if attempt.worker in self.crashing_workers:
             outcome = UnavailableError("the worker crashed")

@@ -6,10 +6,10 @@ import statistics
 
 import pytest
 
-from riverbend.owner.compute.padding.padder import Padder
+from riverbend.owner.compute.jobs import Attempt
 from riverbend.owner.compute.scheduler import Scheduler
 from tests.simulation.hospital_model import HospitalModel, create_statistic
-from tests.simulation.mutations import mutate_function
+from tests.simulation.injection import Injection, inject_bug, replace_result
 from tests.simulation.timing_campaign import (
     COVERED_CASES,
     STRATEGIES,
@@ -18,35 +18,36 @@ from tests.simulation.timing_campaign import (
 )
 
 ADD_REPLY = "self._padder.add_reply(attempt, outcome, now)"
+
+
+def add_scan_time(finish_attempt, scheduler, attempt, outcome, now):
+    finish_attempt(scheduler, attempt, outcome, now + outcome.wall_seconds)
+
+
+def free_worker(finish_attempt, scheduler, attempt, outcome, now):
+    finish_attempt(scheduler, attempt, outcome, now)
+    scheduler.schedule.idle_times[attempt.worker] = now
+
+
+def cancel_hedge(finish_attempt, scheduler, attempt, outcome, now):
+    finish_attempt(scheduler, attempt, outcome, now)
+    attempt.job.hedge_time = math.inf
+
+
 # Each makes one decision read a scan's measured time.
 LEAKS = {
     "the scan's time is not subtracted": (
         "tuned",
-        Padder,
-        "add_reply",
-        "now - outcome.wall_seconds",
-        "now",
+        Injection(Scheduler, "finish_attempt", add_scan_time),
     ),
     "a worker is free at its reply": (
         "queued",
-        Scheduler,
-        "finish_attempt",
-        ADD_REPLY,
-        f"{ADD_REPLY}; self.schedule.idle_times[attempt.worker] = now",
+        Injection(Scheduler, "finish_attempt", free_worker),
     ),
-    "a reply prevents the hedge": (
-        "hedge",
-        Scheduler,
-        "finish_attempt",
-        ADD_REPLY,
-        f"{ADD_REPLY}; attempt.job.hedge_time = math.inf",
-    ),
+    "a reply prevents the hedge": ("hedge", Injection(Scheduler, "finish_attempt", cancel_hedge)),
     "only an interrupted scan is repeated": (
         "overrun",
-        Scheduler,
-        "_complete_job",
-        "job.has_result and ",
-        "",
+        replace_result(Attempt, "may_be_interrupted", False),
     ),
 }
 
@@ -57,10 +58,16 @@ def test_best_distinguisher_stays_within_the_documented_bound(case, strategy):
     assert compute_accuracy(list_log_ratios(COVERED_CASES[case], strategy, trial_count=40)) < 0.61
 
 
+@pytest.mark.parametrize("strategy", ["queued", "deadline", "queued hedge"])
+def test_waits_for_a_core_reach_the_scheduler_only_noised(strategy):
+    case = COVERED_CASES["linear, the largest patient"]._replace(patient_seconds=1e-4, slowdown=5)
+    assert compute_accuracy(list_log_ratios(case, strategy, trial_count=20)) < 0.61
+
+
 @pytest.mark.parametrize("leak", LEAKS)
 def test_replay_exposes_a_deliberate_leak(leak):
-    strategy, *mutation = LEAKS[leak]
-    with mutate_function(*mutation), pytest.raises((AssertionError, ValueError, KeyError)):
+    strategy, injection = LEAKS[leak]
+    with inject_bug(injection), pytest.raises((AssertionError, ValueError, KeyError)):
         for case in COVERED_CASES:
             list_log_ratios(COVERED_CASES[case], strategy, trial_count=10)
 

@@ -62,7 +62,7 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     worker_count: int = 0
     # Whether padding ignores a scan's waits for a core, which can then reveal a patient. Turn it on
     # only where many nodes share one machine, as in a local cluster: there, counting the waits
-    # makes a burst 2.5 times slower for the rest of the year (journal/noised-overruns.md).
+    # makes a burst 2.5 times slower for the rest of the year (journal/timing-evidence.md).
     shares_cores: bool = False
     # host:port of the HTTP endpoints /metrics and /health. Empty disables them.
     metrics_address: str = ""

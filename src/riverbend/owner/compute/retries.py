@@ -18,8 +18,8 @@ _HEDGE_SECONDS, _HEDGE_FACTOR, _DELAY_SMOOTHING = 0.06, 4, 0.2
 _LATE_HEDGE_SECONDS, _MAX_ATTEMPT_COUNT = 1.0, 3
 # A worker gets no job for this long after it has lost one.
 _LOSS_BACKOFF_SECONDS = 0.2
-# The same after a hedge has overtaken it. Each of its slow scans is an overrun, so the time
-# doubles until it completes a job.
+# The same after a hedge has overtaken it. Each overrun that it causes spends evidence, and so
+# doubles the time, until it completes a job.
 _MIN_SLOWNESS_BACKOFF_SECONDS, _MAX_SLOWNESS_BACKOFF_SECONDS = 1.0, 32.0
 
 
@@ -95,7 +95,9 @@ class Retries:
         if not attempt.is_hedge and attempt.job.has_result and not self._schedule.is_contended():
             seconds = self._backoff_seconds.get(attempt.worker, _MIN_SLOWNESS_BACKOFF_SECONDS)
             self._schedule.idle_times[attempt.worker] = self._schedule.now + seconds
-            self._backoff_seconds[attempt.worker] = min(2 * seconds, _MAX_SLOWNESS_BACKOFF_SECONDS)
+            if (padding := attempt.job.batch.padding) and padding.has_overrun:
+                seconds = min(2 * seconds, _MAX_SLOWNESS_BACKOFF_SECONDS)
+                self._backoff_seconds[attempt.worker] = seconds
 
     def _list_untried_replicas(self, job: Job) -> set[str]:
         workers = self._schedule.list_workers(job.works[0])

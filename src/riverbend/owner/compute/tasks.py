@@ -85,7 +85,8 @@ class Computed(msgspec.Struct, frozen=True, array_like=True):
     # Noise is added to the first: the elapsed time, or the CPU time with NodeConfig.shares_cores.
     counted_seconds: _Seconds
     wall_seconds: _Seconds
-    # How long the worker has waited for a core since its previous task.
+    # How long the worker has waited for a core since its previous task. Waits within the scan count
+    # only with NodeConfig.shares_cores.
     core_wait_seconds: _Seconds = 0.0
     # The software that computed exact_values.
     engine_version: bytes = b""

@@ -222,17 +222,21 @@ class _Worker:
         statistic.prepared.limit_memory(memory_bytes)
         release = statistic.code.release
         runs = [self._check_run(signed, statistic.code) for signed in task.runs]
-        cpu_seconds = wall_seconds = 0.0
+        cpu_seconds = wall_seconds = scan_wait_seconds = 0.0
         if task.exact_parts:
             exact_values = _add_parts(task, release.value_count + 1)
         else:
+            earlier_wait_seconds = read_core_wait_seconds()
             wall_time, cpu_time = time.monotonic(), time.thread_time()
             batch = [run.parameters for run in runs]
             exact_values = _scan_verified_rows(statistic, task, batch, verifier)
             cpu_seconds, wall_seconds = time.thread_time() - cpu_time, time.monotonic() - wall_time
+            scan_wait_seconds = read_core_wait_seconds() - earlier_wait_seconds
         wait_seconds = max(read_core_wait_seconds() - self._core_wait_seconds, 0)
-        counted_seconds = cpu_seconds if self._config.shares_cores else wall_seconds
-        times = counted_seconds, wall_seconds, wait_seconds
+        # The waits within a scan grow with its CPU time, so the scheduler may see them only noised.
+        times = wall_seconds, wall_seconds, max(wait_seconds - scan_wait_seconds, 0)
+        if self._config.shares_cores:
+            times = cpu_seconds, wall_seconds, wait_seconds
         if not exact_values:
             # The interrupt may have left one of the statistic's lookup tables incomplete.
             plans.discard_statistic(code)

@@ -4,7 +4,7 @@ A scan takes its padded duration, or its elapsed time plus Gumbel noise if that 
 overrun. This is the sparse vector technique, so only overruns give evidence about a patient. One
 whose noise scale is scale_ratio times her cost gives scale_ratio**-2. Each overrun widens later
 noise, so that the evidence has a finite sum for each statistic, and for each dataset.
-journal/noised-overruns.md has the measurements behind the constants.
+journal/timing-evidence.md has the measurements behind the constants.
 """
 
 import math

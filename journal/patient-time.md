@@ -1,0 +1,39 @@
+# What one patient's time includes
+
+## Problem
+
+Padding assumed that any patient has 100,000 rows, and [omitted](bug-answer-time-large-patient.md) the costs that do not grow with her rows. Shrinking the
+estimate p to the schema's `patient_row_limit` would have made those omissions several times p.
+
+## Decisions
+
+The time that a patient of 60 rows adds was measured for 134 statistics on four datasets of a million rows. Three were built so that she alone has several rows, a NULL or two values of a key.
+The largest difference for a statistic had a median of 0.035 ms, and a 90th percentile of 0.17 ms.
+
+| She changes | Measured | Decision | Cost |
+|---|---|---|---|
+| The method for her block | Up to 0.3 ms, and 0.18 ms in a single pass on 4 million rows. An earlier review found 0.6 ms. | p includes 0.6 ms, or 0.3 ms for a single pass. A first value of 0.15 ms failed its test. | It is most of p, and cancels the gain from the row limit |
+| Whether her segment stores an identifier, by having ids out of date order | 2 to 2.5 ms on 4 million rows. Nobody had listed it. | It is always stored, which is also the faster form | 33.9 to 35.9 bytes per row |
+| Lookup tables, by codes of her own | For 1,000 codes, 0.3 to 1.6 ms for a filter, and 16 to 21 ms for a text function of 100 listed codes | Import refuses over 256 in a column, and p includes that many | 0.13 ms for each text function, and that much for each entry of such a list |
+| Which patients share a segment | | Segments are equal hash ranges | None. Their number is still a threshold. |
+
+A limit on all her distinct codes would depend on her rows alone, but would refuse ordinary large patients. Only the operator sees a refusal, so it may depend on others' rows.
+
+With the shipped schema, p fell from 0.43 to 0.37 ms for a single pass, and from 2.1 to 3.8 ms to 0.9 to 1.4 ms for a sort. For other plans it went from
+0.43 to 1.1 ms to 0.7 to 1 ms. The row limits of costly SQL are part of a release, so they still follow the old estimate.
+
+## What remains
+
+- Removing a block's choices, in place of counting them, would take p to about 0.1 ms. They are spread over most operators, and it was not tried.
+- A union whose filters matched no other patient's rows took 1.5 ms more, which is 2 p. The cause was not found.
+- One outlier can double the width at which her segment stores a column. That added 0.06 ms to a scan of 4 million rows, without its verification. It has an expected failure in
+  `tests/privacy/test_uncovered_channels.py`. Widths from the schema alone would remove it, and take more space.
+- Recovery from an engine error runs DuckDB, whose p is 20 ms. Hiding it would pad every run for a second, for an error that no known SQL causes. Skipping the
+  recovery would leave her out, and still show the bisection.
+
+## Two errors that no design can report
+
+Take two datasets that differ in one patient, whom the bound on rows cuts off, or whom both executors fail on. Any notice, refusal or wider interval is an output, so
+it is at most exp(epsilon) times as likely with her as without her, and exp(k × epsilon) times for k such patients. A notice that is rare on clean data is
+therefore rare for a few affected patients, however many rows they lose. Noised counts are the most that a result can carry. Only a public
+`patient_row_limit` at or below the request's bound rules the first error out.

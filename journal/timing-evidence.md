@@ -1,0 +1,62 @@
+# One bound on timing evidence for each dataset
+
+## Problem
+
+[Noised overruns](noised-overruns.md) bounded the evidence about a patient for each statistic, and evidence adds up. In the timing campaign, 1, 10 and
+40 statistics told whether she was present 58%, 75% and 92% of the time. The noise was also added to CPU time, so a scan that waited for a core
+ended at its exact time. Both rules lived in a scheduler of 763 lines, where any decision could read a measured time.
+
+## The bound
+
+Each overrun now spends (p / w)² from an account of its dataset, and w grows as the account's remaining share to the power -3/2. The total is 1,
+because a year of answer times then shows about as much as one count at epsilon 1. The series for each statistic stays, so no figure of
+the old bound got looser. The log needed no new command: the accounts are further keys of `RaiseSlot`.
+
+A cost is inherent in any padding that follows the data. Learning N durations, each to within w, gives the evidence N × (p / w)², so w must grow at least as √N.
+
+| Option | Result |
+|---|---|
+| One count of overruns for the dataset, with the old series | By calculation, w grows linearly: a margin of 1.3 s after 100 overruns at p = 0.7 ms, against 0.24 s as built. Two overruns of any count would push sorted pairs past the default deadline. |
+| One account for all plans | The same second objection, so plans with p over 12 ms have their own quarter |
+| A total of 0.5, which is 64% | By calculation, margins 1.7 times as wide. It is one constant, `MAX_EVIDENCE`. |
+| Public durations from the plan and the row count | Not built. An observer can still tune a scan's cost to the threshold, so overruns would still have to be counted. It would make honest ones rarer. |
+| Noise that widens with the excess over the padded duration | Not built. It makes only overruns of over 10 w cheaper, and lengthens them by a quarter. |
+
+
+## Elapsed time
+
+The noise is now added to elapsed time. That needed three more changes, since each let a wait reach the scheduler without noise:
+
+- The first reply used to complete a hedged job, and the other attempt got wider noise. That race compared two exact times. An attempt's
+  scale is now fixed at its start, and the earliest padded end wins. So a job that a stuck worker loses to its hedge takes about two more margins.
+- A slow replica's scans are overruns, so a worker that hedges keep overtaking is avoided for up to 32 s.
+- The detector of contention read the waits within scans. The campaign's replay found that once it had slow cores. The worker now leaves them out.
+
+Bursts of 200 runs on 6 hospitals and 60 million rows, with all 21 nodes on 8 cores of a machine that other work kept at a load of 20 to 60.
+Each row lists every burst's p99 from one start, so only large differences mean much.
+
+| Version | p99, s | Overrunning jobs per hospital | Evidence spent |
+|---|---|--:|--:|
+| Before | 1.9, 2.1, 1.9, 2.0, 2.0, 1.8 | | |
+| Accounts and the [new p](patient-time.md), on CPU time | 2.4, 2.2, 3.1, 2.1, 2.3, 2.3 | 3 to 42 | 0.04 to 0.22 |
+| The same on elapsed time | 6.7, 4.8, 5.8, 5.9, 6.5, 6.4 | 36 to 104 | 0.31 to 0.44 |
+
+The wrong guess was that wider margins would soon cover the waits at little cost. They do cover them, but each margin holds a worker, and stays for the year.
+So `shares_cores` keeps CPU time, and only a local cluster sets it. There the bound could not hold anyway, as the next section shows.
+
+In a model of three workers and one statistic whose runs take 30 to 100 ms, 0 to 122 of 500 runs now miss the default deadline, over six seeds.
+Six workers finish them. Elapsed time was not measured on separate machines.
+
+## What cores that are shared still reveal
+
+On a core that is s times slower, she adds s × p, and the evidence is s² times what is charged. No public bound on s exists. Reading s from the scan's own
+ratio of elapsed to CPU time [made the leak worse](bug-answer-time-contended-cores.md), and assuming s = 10 would make every margin ten times as long.
+Her CPU time also delays every other process on the core, which no noise on her own scan hides. Only a core for each worker removes both, or a worker that
+spins through its padded time, which by the runs above would take five to nine times the CPU time. `tests/privacy/test_large_patients.py` has an expected failure for s = 10.
+
+## Lowering an estimate
+
+Trials used to halve a long estimate until one overran, with three kinds of backoff, and a failed trial blocked recovery for six hours. One measurement,
+padded to its margin alone, now costs at most one overrun and finds the right value at once. A first backoff of 30 s, growing fourfold, made daily bursts late,
+since each confirmation widens the margin; it is now 10 minutes, growing sixteenfold. A margin cannot recover before the new year, since narrower noise
+would pass the bound. So a run that no longer fits its deadline is declined at once, with the deadline that it needs.
