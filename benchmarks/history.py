@@ -18,7 +18,7 @@ from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.protocol.documents import get_owner
 
 # Bursts overlap, so that no core waits for the last runs of one. Together they stay below the
-# hub's limit of 2,000 open runs per owner, and their epsilon below the escrow allowance of 1.
+# hub's limit of 2,000 open runs per owner, and their epsilon below the 1 that may be held.
 _CONCURRENT_BURST_COUNT = 3
 _BURST_RUN_COUNT = 500
 _EPSILON = Decimal("0.0005")

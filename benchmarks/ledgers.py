@@ -13,11 +13,13 @@ from benchmarks.load import Outcome
 from benchmarks.workload import ALL_RESEARCHERS, PlannedRun, Shard
 from riverbend.client.models import Debit
 from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.model.epsilon import to_decimal
 from riverbend.protocol.documents import get_owner
+from riverbend.protocol.ledger import Policy
 
 # The defaults of a new dataset.
 _BUDGET = Decimal(10)
-_ESCROW_ALLOWANCE = Decimal(1)
+_ESCROW_ALLOWANCE = to_decimal(Policy().get_escrow_window())
 _SETTLEMENT_TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 0.1
 
@@ -32,7 +34,7 @@ class LedgerMark(msgspec.Struct, frozen=True):
 
 
 async def renew_budgets(cluster: LocalCluster, runs: Sequence[PlannedRun]) -> dict[str, LedgerMark]:
-    """Leave each dataset what a new one has: a budget of 10 and an escrow allowance of 1.
+    """Leave each dataset what a new one has: a budget of 10, and its default escrow window.
 
     The budget is larger only if the runs cost more than 10, as they do at ten times the rate.
     """
@@ -43,8 +45,8 @@ async def renew_budgets(cluster: LocalCluster, runs: Sequence[PlannedRun]) -> di
             budget = await owner.get_budget(dataset)
             await owner.set_policy(
                 dataset,
-                budget=budget.spent + max(_BUDGET, sum(epsilons)),
-                escrow_allowance=budget.escrow_used + _ESCROW_ALLOWANCE,
+                budget=budget.spent + budget.reserved + max(_BUDGET, sum(epsilons)),
+                escrow_allowance=_ESCROW_ALLOWANCE,
             )
             debits = await owner.list_debits(dataset, limit=1)
         return dataset, LedgerMark(budget.spent, debits[0].position if debits else 0, len(epsilons))
@@ -52,12 +54,11 @@ async def renew_budgets(cluster: LocalCluster, runs: Sequence[PlannedRun]) -> di
     return dict(await asyncio.gather(*map(renew_budget, cluster.datasets)))
 
 
-async def describe_escrow_loss(cluster: LocalCluster, hospital: str) -> str:
-    """Return how much of its escrow allowance hospital has lost since renew_budgets."""
+async def describe_reserve(cluster: LocalCluster, hospital: str) -> str:
+    """Return how much of its budget hospital has reserved in all bursts so far."""
     async with connect_data_owner(cluster, hospital) as owner:
         budget = await owner.get_budget(cluster.datasets[cluster.hospitals.index(hospital)])
-    loss = _ESCROW_ALLOWANCE - (budget.escrow_allowance - budget.escrow_used)
-    return f"{hospital} lost {loss:f} of an escrow allowance of {_ESCROW_ALLOWANCE}"
+    return f"{hospital} has reserved epsilon {budget.reserved:f}"
 
 
 async def reconcile_ledgers(

@@ -132,8 +132,7 @@ def print_burst(label: str, cluster: LocalCluster, record: BurstRecord) -> None:
         f"  {', '.join(f'{count} {state}' for state, count in states.items())}; "
         f"{len({run.statistic for run in runs})} statistics, "
         f"{len({run.researcher for run in runs})} researchers, {len(partial_rows)} partials of "
-        f"{sum(partial_rows) / max(1, len(partial_rows)):,.0f} rows on average, "
-        f"{sum(not debit.is_escrow for group in record.debits.values() for debit in group)} strict"
+        f"{sum(partial_rows) / max(1, len(partial_rows)):,.0f} rows on average"
     )
     durations = {
         category: [record.get_latency(item) for item in outcomes if item.run.category == category]

@@ -10,7 +10,7 @@ import msgspec
 from benchmarks.barrier import ShardBarrier
 from benchmarks.deployment import approve_requests, find_snapshots, get_row_counts, load_examples
 from benchmarks.faults import FaultPlan
-from benchmarks.ledgers import describe_escrow_loss
+from benchmarks.ledgers import describe_reserve
 from benchmarks.load import LoadGenerator
 from benchmarks.machine import (
     describe_hardware,
@@ -95,7 +95,7 @@ def run_bursts(
             print_burst(f"burst {index + 1}", cluster, record)
             print(f"  traffic seed {traffic.seed}: {describe_mix(runs)}")
             if record.unhealthy_hospital:
-                print(f"  {asyncio.run(describe_escrow_loss(cluster, record.unhealthy_hospital))}")
+                print(f"  {asyncio.run(describe_reserve(cluster, record.unhealthy_hospital))}")
             outcomes = [msgspec.structs.replace(item, partials={}) for item in record.outcomes]
             (output_directory / f"{index + 1}.json").write_bytes(msgspec.json.encode(outcomes))
             records.append(record)

@@ -47,7 +47,6 @@ _EXCLUSION_DESCRIPTIONS = {
     "needs_approval": "It has lost records, and its data owner must approve the request again.",
     "lost": "It was restored or removed before it delivered, and it stays charged.",
     "failed": "It could not execute the query.",
-    "delivering": "It was accepted, but has not yet delivered its values.",
 }
 
 
