@@ -1,0 +1,51 @@
+# Which exceptions remain, and why
+
+Release 0.3 listed 22 exceptions to its guarantees, and called most of them unavoidable. Many were not: they followed from
+a restored hub deciding a run again, or from strict release. So an exception now needs two histories that end in equal disks and
+messages, and that need different actions. If refusing is right in both and stops nobody else, the system must refuse.
+These seven remain. The numbers are those of `docs/guarantees.md`.
+
+1. **The reserve.** In one history a link delays an envelope past the deadline. In the other the hub gets it, gives it to the
+   researcher, and answers that it was late. The hospital sees the same reply. A refund gives the second hub unlimited partials.
+   Sending only after an acceptance, as strict release did, moves the doubt to the hub: it cannot tell a slow hospital from a
+   stopped one, so it either passes the deadline or excludes a charged hospital. Only a third party that holds the key would help.
+   A hospital with revoked certificates is a hospital that gets no reply.
+2. **No copy is left.** No rule can derive a record from disks that never had it. A further copy before each reply would only
+   change which disks must be lost, and a hospital's copy of a submission would let absent hospitals stop submissions. When the loss
+   is known and concerns a ledger, the hospital refuses.
+3. **Every holder is absent.** In one history the absent hospital holds a closure or a removal, and in the other it does not.
+   Refusing is safe in both, but then one absent hospital stops the others' work, as in 0.3. We refuse what concerns that
+   hospital, and let the researcher decide whether to resume. This is a choice between two promises, and only that choice is
+   unavoidable. Neither branch affects approval, budget or the single partial. A rollback to images is the same case without the
+   knowledge that anything was lost.
+4. **Both copies are rolled back.** Images of both groups from one moment equal their disks after a power loss at that moment.
+   Refusing would ask every data owner to confirm every budget after each power loss of the network. A hardware counter would tell
+   them apart. Two empty groups that nobody knows equal a new network.
+5. **A grown group re-forms.** The three machines' disks equal those after a power loss before the addition, when all three must be
+   able to resume. A hospital then adopts the hub's copy, and a hub gets its records back as in case 3.
+6. **An unknown revocation.** A client that has never got the list, and reaches only the stolen keys, exchanges the bytes that it
+   did before the theft. Lists that expire would bound the time, but need an online authority. An authority's disk image equals
+   its disk before the later signatures; [the revocation counter](revocation-counter.md) has that case.
+7. **Debits of 0.1 and 0.2.** This is case 2 for records that those releases never copied.
+
+## A majority after a power loss
+
+A rebooted replica cannot show that its disk is current, so in 0.3 a group waited for all of its replicas, and one machine that
+never returned stopped a hospital. A hospital acknowledges and releases only what the hub's copy has, and compares the copies after
+every epoch. So a majority that was silently rolled back can drop only records without a receipt, and a hospital now resumes with one.
+
+It first waits 10 s. Resuming at once would be as safe for receipted records, but the slowest machine to boot can still hold a
+revocation that has no receipt yet. A disk that is known to be old, empty or restored counts toward no such majority, and an empty
+log founds no group. The hub still waits for every replica: nothing holds a whole copy of its state, so one silently old disk,
+which the fault model allows, could lose an acknowledged request.
+
+## The client's copy
+
+A client stores each closure that it shows beside its key, and not in a fixed directory under the home directory. The partials are
+sealed to that key, so the copies move with it, and two local networks do not meet. The files are not synced. They matter only after
+the hub has lost a majority of its disks, the hospitals have copies too, and a sync for each result would be on the path of every run.
+A checksum makes a torn file count as absent.
+
+The first version read the hub first and its own copy second. But a restored hub with an absent hospital answers an unknown id with
+"unavailable", which the client retries. It also let a repeated idempotency key reach a hub that had lost the closure, which could
+have charged a hospital that the first result excluded. The client now looks at its copy first in both cases.
