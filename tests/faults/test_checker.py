@@ -215,6 +215,7 @@ def hold_after_loss(*kept_indexes):
 
 def send_second_envelope(history):
     history.ledger.entries.insert(4, replace(history.ledger.entries[3], run_id="later"))
+    add_copy("run", run_id="later")(history)
     add_copy("envelope", run_id="later", sent_at=9.05)(history)
 
 

@@ -62,10 +62,10 @@ async def test_a_fault_during_the_commit_of_holds_costs_no_allowance(tmp_path, f
         assert [answer.commitment for answer in answers if answer.commitment] == []
 
 
-async def test_an_envelope_that_left_uses_the_allowance_and_causes_a_warning(tmp_path):
+async def test_an_envelope_that_left_is_reserved_and_causes_a_warning(tmp_path):
     async with run_scenario(tmp_path, hospital_count=1) as scenario:
         epsilon, faults = scenario.workload.epsilon, scenario.faults
-        await scenario.set_escrow_allowance(DATASET, 2 * epsilon)
+        await scenario.recorder.set_budget(DATASET, 20 * epsilon)
         request_id = await scenario.workload.integrate_request()
         assert (await faults.get_status(await faults.find_leader(HOSPITAL))).warnings == []
 
@@ -84,7 +84,7 @@ async def test_an_envelope_that_left_uses_the_allowance_and_causes_a_warning(tmp
 
         assert await wait_until(lose_envelope, "refused envelope") == epsilon
         (warning,) = (await faults.get_status(await faults.find_leader(HOSPITAL))).warnings
-        assert f"{DATASET} has used 0.5 of its escrow allowance of 1" in warning
+        assert f"{DATASET} has reserved 0.5 of its budget of 10" in warning
 
 
 @pytest.mark.parametrize("fault", ["pause", "kill"])

@@ -5,6 +5,7 @@ import itertools
 import os
 import shutil
 import signal
+import time
 
 import pytest
 
@@ -12,6 +13,7 @@ from riverbend import ConflictError, PermissionDeniedError, UnavailableError, co
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.deploy.backup import create_backup, restore_backup
 from tests.deploy.waiting import wait_until
+from tests.faults.restore_soak import CLOSURE_FETCH_SECONDS
 
 HUB_NODES = ("hub-1", "hub-2", "hub-3")
 A, B = "hospital-01", "hospital-02"
@@ -37,7 +39,9 @@ class Network:
     def reboot_hub(self):
         self.restore_hub({})
 
-    def restore_hub(self, paths):
+    def restore_hub(self, paths, keeps_results=False):
+        if not keeps_results:
+            self.delete_stored_results()
         self.cluster.stop(*HUB_NODES, force=True)
         for name in HUB_NODES:
             config = self.cluster.load_node_config(name)
@@ -59,6 +63,20 @@ class Network:
             for pid in pids:
                 os.killpg(pid, signal.SIGCONT)
 
+    @contextlib.contextmanager
+    def expect_absence(self, hospital):
+        """Yield a researcher's client, whose timeout outlasts the hub's sync window."""
+        with (
+            connect(self.cluster.get_profile_path("rika"), timeout_seconds=8) as client,
+            pytest.raises(UnavailableError, match=f"{hospital} has not connected since"),
+        ):
+            yield client
+
+    def delete_stored_results(self):
+        """Leave the hospitals as the only holders of results."""
+        for path in self.cluster.directory.rglob("rika.results"):
+            shutil.rmtree(path)
+
     def wait_until_synced(self, hospital):
         """A change of policy returns once the hub has its receipt, and so all earlier ones."""
         self.owners[hospital].set_policy(f"{hospital}/visits", request_cap="default")
@@ -66,6 +84,7 @@ class Network:
     def wait_until_settled(self):
         owners = self.owners.items()
         wait_until(lambda: not any(item.get_budget(f"{name}/visits").held for name, item in owners))
+        time.sleep(CLOSURE_FETCH_SECONDS)
 
     def get_spent(self):
         return [owner.get_budget(f"{name}/visits").spent for name, owner in self.owners.items()]
@@ -117,7 +136,12 @@ def test_a_restored_hub_keeps_an_outcome_although_b_reconnects_first(network, st
     with network.pause_hospital(A):
         network.restore_hub(backup_paths)
         network.wait_until_synced(B)
-        assert rika.get_request(request.id).state == outcome
+        if outcome == "rejected":
+            # A may hold the veto of an earlier withdrawal.
+            with network.expect_absence(A) as client:
+                client.get_request(request.id)
+        else:
+            assert rika.get_request(request.id).state == outcome
     network.wait_until_synced(A)
     assert rika.get_request(request.id).state == outcome
     if outcome == "integrated":
@@ -127,23 +151,16 @@ def test_a_restored_hub_keeps_an_outcome_although_b_reconnects_first(network, st
 def test_a_lost_request_waits_for_the_only_hospital_that_knows_its_withdrawal(network):
     source, backup_paths = build_source(), network.back_up_hub()
     request = network.rika.submit_request(source)
-    network.owners[A].approve_request(request.id)
-    names = [f"{B}-{number}" for number in (1, 2, 3)]
-    network.cluster.stop(*names)
+    network.owners[B].approve_request(request.id)
     assert network.rika.withdraw_request(request.id).state == "withdrawn"
     with network.pause_hospital(A):
         network.restore_hub(backup_paths)
-        for name in names:
-            network.cluster.start(name)
         network.wait_until_synced(B)
-        with (
-            connect(network.cluster.get_profile_path("rika"), timeout_seconds=5) as rika,
-            pytest.raises(UnavailableError, match=f"{A} has not connected since"),
-        ):
+        with network.expect_absence(A) as rika:
             rika.submit_request(source)
     assert network.rika.get_request(request.id).state == "withdrawn"
     with pytest.raises(ConflictError, match="withdrawn"):
-        network.owners[B].approve_request(request.id)
+        network.owners[A].approve_request(request.id)
 
 
 @pytest.mark.parametrize("is_run_in_backup", [False, True])
@@ -208,10 +225,7 @@ def test_a_repeated_key_waits_for_the_only_hospital_that_contributed(network):
     with network.pause_hospital(B):
         network.restore_hub(backup_paths)
         network.wait_until_synced(A)
-        with (
-            connect(network.cluster.get_profile_path("rika"), timeout_seconds=3) as rika,
-            pytest.raises(UnavailableError, match=f"{B} has not connected since"),
-        ):
+        with network.expect_absence(B) as rika:
             rika.submit_run(request_id, **options)
     assert network.rika.submit_run(request_id, **options).owners == {A: "deadline", B: "delivered"}
     assert network.get_spent() == spent
@@ -231,14 +245,15 @@ def test_a_run_that_every_hospital_declined_is_never_charged(network, is_run_in_
     for name, owner in network.owners.items():
         owner.set_policy(f"{name}/visits", request_cap="default")
     spent = network.get_spent()
-    network.restore_hub(backup_paths)
+    # No hospital has a debit, so only the researcher has the closure.
+    network.restore_hub(backup_paths, keeps_results=True)
     for name in (A, B):
         network.wait_until_synced(name)
-    if is_run_in_backup:
-        assert rika.wait_for_result(run.id).excluded == expected
-    else:
-        with pytest.raises(ConflictError, match="lost the result"):
-            rika.submit_run(request_id, idempotency_key="key", deadline_seconds=3600)
+    assert (
+        rika.submit_run(request_id, idempotency_key="key", deadline_seconds=3600).state == "failed"
+    )
+    network.delete_stored_results()
+    assert rika.wait_for_result(run.id).excluded == expected
     assert network.get_spent() == spent
 
 
@@ -254,10 +269,7 @@ def test_a_lost_revocation_never_reads_as_an_approval(network):
         network.restore_hub(backup_paths)
         network.wait_until_synced(B)
         assert list_decision_states() == ["unknown", "approved"]
-        with (
-            connect(network.cluster.get_profile_path("rika"), timeout_seconds=3) as client,
-            pytest.raises(UnavailableError, match=f"{A} has not connected since"),
-        ):
+        with network.expect_absence(A) as client:
             client.list_requests()
     network.wait_until_synced(A)
     assert list_decision_states() == ["revoked", "approved"]
@@ -273,23 +285,14 @@ def test_a_list_counts_no_approval_of_a_hospital_that_is_absent_since_a_reboot(n
     network.wait_until_synced(A)
 
 
-def test_after_a_restore_runs_wait_until_an_absent_hospital_is_abandoned(network):
-    cluster, request_id = network.cluster, network.integrate_request()
-    options = {"datasets": [f"{A}/visits"], "epsilon": 0.01}
-    with network.pause_hospital(B), cluster.connect("admin") as admin:
+def test_after_a_restore_an_absent_hospital_blocks_no_run(network):
+    rika, request_id = network.rika, network.integrate_request()
+    with network.pause_hospital(B):
         network.restore_hub(network.back_up_hub())
-        network.wait_until_synced(A)
-        with (
-            connect(cluster.get_profile_path("rika"), timeout_seconds=8) as rika,
-            pytest.raises(UnavailableError),
-        ):
-            rika.submit_run(request_id, **options)
-        admin.set_hospital_removed(B, abandon_records=True)
-        try:
-            run = network.rika.submit_run(request_id, **options)
-            assert network.rika.wait_for_result(run.id).state == "complete"
-        finally:
-            admin.set_hospital_removed(B, is_removed=False)
+        run = rika.submit_run(request_id, datasets=[f"{A}/visits"], epsilon=0.01)
+        assert rika.wait_for_result(run.id).state == "complete"
+        run = rika.submit_run(request_id, epsilon=0.01, deadline_seconds=5)
+        assert rika.wait_for_result(run.id).excluded == {B: "deadline"}
 
 
 def test_a_generated_key_waits_for_no_absent_hospital(network):
@@ -302,25 +305,18 @@ def test_a_generated_key_waits_for_no_absent_hospital(network):
 
 
 def test_the_removal_of_the_only_hospital_that_knows_a_rejection_integrates_nothing(network):
-    cluster, names = network.cluster, network.cluster.get_node_names(B)
     request = network.rika.submit_request(build_source())
-    network.owners[A].approve_request(request.id)
     backup_paths = network.back_up_hub()
-    cluster.stop(*names)
     assert network.owners[A].reject_request(request.id).state == "rejected"
-    with network.pause_hospital(A), cluster.connect("admin") as admin:
+    with network.pause_hospital(A), network.cluster.connect("admin") as admin:
         network.restore_hub(backup_paths)
-        for name in names:
-            cluster.start(name)
         network.wait_until_synced(B)
         for _ in range(2):
             admin.set_hospital_removed(A)
         try:
-            with (
-                connect(cluster.get_profile_path(f"{B}-owner-1"), timeout_seconds=5) as owner,
-                pytest.raises(UnavailableError),
-            ):
-                owner.approve_request(request.id)
+            assert network.owners[B].approve_request(request.id).state != "integrated"
+            with pytest.raises(ConflictError, match="only an integrated request can run"):
+                network.rika.submit_run(request.id)
         finally:
             admin.set_hospital_removed(A, is_removed=False)
     assert network.rika.get_request(request.id).state == "rejected"

@@ -59,16 +59,21 @@ def test_a_restored_hospital_repeats_its_partial_or_declines(create_cluster, tmp
             restore_backups(cluster, group, tmp_path)
         start_group(cluster, HOSPITAL)
 
-    def read_outcome():
+    def read_outcome(is_confirmed):
         start_group(cluster, "hub")
+        for path in cluster.directory.rglob("rika.results"):
+            shutil.rmtree(path)
         with cluster.connect("rika") as rika, cluster.connect(DATA_OWNER) as data_owner:
-            result = rika.wait_for_result(run_id, timeout_seconds=120)
+            if is_confirmed:
+                data_owner.confirm_budget(DATASET, data_owner.get_budget(DATASET).remaining)
+                data_owner.approve_request(request_id)
+            result = rika.wait_for_result(rika.resume_run(run_id).id, timeout_seconds=120)
             return result.partials, result.excluded, data_owner.get_budget(DATASET).spent
 
     outcomes = []
     for _ in range(3):
         restore_network()
-        outcomes.append(read_outcome())
+        outcomes.append(read_outcome(is_confirmed=True))
     assert outcomes == 3 * [(outcomes[0][0], {}, Decimal("0.01"))]
 
     restore_network()
@@ -77,9 +82,9 @@ def test_a_restored_hospital_repeats_its_partial_or_declines(create_cluster, tmp
         for name in cluster.get_node_names(HOSPITAL):
             cluster.wait_until_reachable(name)
         operator.upload_snapshot(tmp_path / snapshot_id)
-        with pytest.raises(riverbend.UnavailableError, match="in force"):
+        with pytest.raises(riverbend.UnavailableError, match="out of date"):
             operator.publish_dataset(DATASET, snapshot_id, allow_shrink=True)
-    assert read_outcome() == ({}, {HOSPITAL: "restored"}, 0)
+    assert read_outcome(is_confirmed=False) == ({}, {HOSPITAL: "budget_unconfirmed"}, 0)
 
 
 def test_a_restored_hospital_shows_no_budget_until_it_has_recovered(create_cluster, tmp_path):

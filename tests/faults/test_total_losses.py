@@ -4,6 +4,7 @@ import asyncio
 
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults.restore_soak import (
+    CLOSURE_FETCH_SECONDS,
     Backup,
     restore_group,
     run_network_restore_soak,
@@ -12,8 +13,6 @@ from tests.faults.restore_soak import (
 from tests.faults.scenario import RUNS_PER_SECOND
 
 ABSENT = "hospital-03"
-# A hospital fetches a closure well within this time.
-CLOSURE_FETCH_SECONDS = 3
 
 
 async def test_the_hospitals_rebuild_an_erased_hub_and_an_absent_one_blocks_only_its_work(tmp_path):

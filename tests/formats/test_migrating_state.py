@@ -1,9 +1,11 @@
 """Which state machine applies an entry, and when the tables are converted."""
 
 import re
+from pathlib import Path
 
 import pytest
 
+import riverbend
 from riverbend.migrations.format3.owner import commands as old_commands
 from riverbend.migrations.machine import STATE_FORMAT_VERSION, ApplyOldCommand, Migrate
 from riverbend.node.store import Store
@@ -23,6 +25,13 @@ def open_old_replica(kind):
 def list_definitions(replica):
     rows = replica.database.execute("SELECT sql FROM sqlite_schema WHERE sql NOT NULL")
     return sorted(re.sub(r"\s", "", statement) for (statement,) in rows)
+
+
+def test_only_migrations_create_or_alter_the_tables_of_a_state():
+    root = Path(riverbend.__file__).parent
+    paths = [path for name in ("hub", "owner", "node") for path in (root / name).rglob("*.py")]
+    pattern = re.compile(r"(CREATE|ALTER|DROP) (UNIQUE )?(TABLE|INDEX)")
+    assert paths and [path for path in paths if pattern.search(path.read_text())] == []
 
 
 @each_kind

@@ -135,12 +135,18 @@ def _list_known_positions(index, log):
     for run_id, hold in log.holds.items():
         run = index.runs.get(run_id)
         for operation in run.observations if run else ():
-            if operation.view.owners.get(log.owner) == "delivered":
+            is_repeatable = log.losses and index.has_double_loss(log.owner, *run.get_span())
+            if operation.view.owners.get(log.owner) == "delivered" and not is_repeatable:
                 known.append((operation.completed_at, hold.position))
         for answer in index.answers.get((log.owner, run_id), []):
             if not answer.decline_reason:
                 known.append((answer.sent_at, hold.position))
-    return sorted(known)
+    # A debit that follows a double loss may repeat a lost one, to which the earlier times belong.
+    return sorted(
+        (time, position)
+        for time, position in known
+        if all(position < loss.position or loss.recorded_at < time for loss in log.losses)
+    )
 
 
 def _list_earliest_times(index, log):

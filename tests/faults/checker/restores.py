@@ -17,6 +17,7 @@ _DEBIT_RULES = {"claims_have_a_saved_debit", "released_partials_are_charged"}
 # These need the decisions on the request that is their subject, or on that of their run.
 _DECISION_RULES = {
     "acknowledged_writes_are_found",
+    "admitted_runs_end",
     "listings_are_current",
     "only_integrated_requests_are_logged",
     "reads_reflect_decisions",
