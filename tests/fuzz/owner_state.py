@@ -114,6 +114,7 @@ def generate_command(rng, state):
         (commands.RaiseSlot(NOW, DATASET, b"digest", rng.randrange(10**6)), 1),
         (commands.KeepRequest(ReturnedRequest(Unsigned("request", request), NOW)), 1),
         (commands.DiscardRecords(chain), 1),
+        (commands.FinishFetch(session_id), 1),
         (commands.RepeatRecords(session_id), 1),
         (commands.ConfirmLedger(session_id, rng.randint(0, position)), 2),
         (commands.StoreNetworkRecords(NetworkRecords(rng.randrange(3))), 1),

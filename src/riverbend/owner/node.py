@@ -182,6 +182,8 @@ class OwnerNode(Node):
             problems += self._session.list_problems()
         if not self.state.ledger.is_confirmed:
             problems.append("the ledger has not been compared with the hub's receipts")
+        elif self.state.recovery.needs_fetch():
+            problems.append("the partials and requests that a restore lost are being fetched")
         if (stall_seconds := self.compute.get_stall_seconds()) > _MAX_STALL_SECONDS:
             problems.append(f"runs have made no progress for {stall_seconds:.0f} s")
         if (age_seconds := self.compute.get_queue_age_seconds()) > _MAX_QUEUE_AGE_SECONDS:

@@ -263,7 +263,7 @@ class ListDatasets(Call[list[DatasetStatus]], frozen=True):
 
 
 class PublishRevocations(Call[None], frozen=True):
-    """Distribute a PEM certificate revocation list. The reply waits until most hospitals have it."""
+    """Distribute a PEM revocation list. The reply waits until most hospitals have it."""
 
     revocation_list: bytes
 
@@ -470,3 +470,7 @@ class FetchRunRecords(Call[list[RunRecord | None]], frozen=True):
 
     run_ids: Annotated[list[Name], msgspec.Meta(max_length=1000)]
     with_partials: bool = False
+    # The reply ends once it has this many bytes, and has at most as many of a partial.
+    max_byte_count: Count = 2**31
+    # The start of that slice of each partial.
+    offset: Count = 0

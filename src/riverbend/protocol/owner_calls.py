@@ -33,7 +33,7 @@ def _is_stored_outcome(error: BaseException) -> bool:
 
     A certificate is checked before the outcome is looked up.
     """
-    return not isinstance(error, PermissionDeniedError)
+    return not (isinstance(error, PermissionDeniedError) and error.is_certificate_invalid)
 
 
 class Decide(Call[None], frozen=True):

@@ -16,6 +16,11 @@ class NotFoundError(RiverbendError):
 class PermissionDeniedError(RiverbendError):
     """The caller's certificate or signature does not authorize the operation."""
 
+    def __init__(self, message: str, is_certificate_invalid: bool = False) -> None:
+        super().__init__(message)
+        # True if it is revoked or has expired, so that an earlier copy of the call may have passed.
+        self.is_certificate_invalid = is_certificate_invalid
+
 
 class ConflictError(RiverbendError):
     """The operation contradicts committed state, such as a decision that lost a race."""

@@ -188,9 +188,13 @@ class RevocationList(msgspec.Struct, frozen=True):
     def check_identity(self, identity: Identity) -> None:
         """Raise PermissionDeniedError if the identity's certificate is revoked or has expired."""
         if self.is_revoked(identity):
-            raise PermissionDeniedError(f"the certificate of {identity.name} is revoked")
+            raise PermissionDeniedError(
+                f"the certificate of {identity.name} is revoked", is_certificate_invalid=True
+            )
         if identity.expires_at < time.time():
-            raise PermissionDeniedError(f"the certificate of {identity.name} has expired")
+            raise PermissionDeniedError(
+                f"the certificate of {identity.name} has expired", is_certificate_invalid=True
+            )
 
     def list_serial_numbers(self) -> list[str]:
         """Return the serial numbers in the order of their revocation."""

@@ -63,6 +63,7 @@ class _WireError(msgspec.Struct, array_like=True):
     class_name: str
     message: str
     retry_after_seconds: float = 0.0
+    is_certificate_invalid: bool = False
 
 
 class IncompatiblePeerError(RiverbendError):
@@ -72,7 +73,8 @@ class IncompatiblePeerError(RiverbendError):
 def encode_error(error: RiverbendError) -> bytes:
     """Return the body of an ERROR frame."""
     retry_after_seconds = getattr(error, "retry_after_seconds", 0.0)
-    return encode(_WireError(type(error).__name__, str(error), retry_after_seconds))
+    is_invalid = getattr(error, "is_certificate_invalid", False)
+    return encode(_WireError(type(error).__name__, str(error), retry_after_seconds, is_invalid))
 
 
 def decode_error(body: bytes) -> RiverbendError:
@@ -80,6 +82,8 @@ def decode_error(body: bytes) -> RiverbendError:
     error = decode(body, _WireError)
     if error.class_name == errors.OverloadedError.__name__:
         return errors.OverloadedError(error.message, error.retry_after_seconds)
+    if error.is_certificate_invalid:
+        return errors.PermissionDeniedError(error.message, is_certificate_invalid=True)
     classes = {cls.__name__: cls for cls in RiverbendError.__subclasses__()}
     return classes.get(error.class_name, RiverbendError)(error.message)
 

@@ -118,11 +118,14 @@ class ResultReader:
         entries = await self._link.call(messages.FindRunEntries(call.run_ids))
         await self._link.check_caller(caller)
         records: list[RunRecord | None] = []
-        byte_count = 0
+        byte_count, max_byte_count = 0, min(call.max_byte_count, messages.MAX_PULL_BYTES)
         for entry in entries:
             record = await self._build_record(entry, caller.group, call.with_partials)
+            if record and record.partials:
+                end = call.offset + call.max_byte_count
+                record.partials[0] = record.partials[0][call.offset : end]
             records.append(record)
-            if (byte_count := byte_count + len(encode(record))) >= messages.MAX_PULL_BYTES:
+            if (byte_count := byte_count + len(encode(record))) >= max_byte_count:
                 break
         return records
 

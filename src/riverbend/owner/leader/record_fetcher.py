@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import heapq
+import math
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -11,21 +12,28 @@ from riverbend.consensus.replica import Replica
 from riverbend.node.base import commit_command, get_unix_milliseconds
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
-from riverbend.owner.state.commands import KeepRequest, Settle
+from riverbend.owner.state.commands import FinishFetch, KeepRequest, Settle
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.documents import PartialDocument, compute_request_id
-from riverbend.protocol.encoding import Signed, decode
-from riverbend.system.errors import RiverbendError
+from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.system.errors import (
+    NotFoundError,
+    PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
+)
 from riverbend.transport.identity import Credentials
 
 _POLL_SECONDS, _MAX_RETRY_SECONDS = 0.2, 300.0
 # A run without a closure is asked about again after this share of the time since the first call.
 _RETRY_SHARE = 0.1
-# Pulls and reports share the connection, so a call fetches few partials.
-_MAX_CLOSURE_COUNT, _MAX_PARTIAL_COUNT = 128, 8
+_MAX_CLOSURE_COUNT = 128
+_MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 2**14, 2**21
+# Pulls and reports share the connection. The window shrinks if it delays them by more than this.
+_MAX_DELAY_SECONDS = 0.1
 _REQUEST_TIMEOUT_SECONDS = 10.0
 
 
@@ -43,34 +51,47 @@ class RecordFetcher:
     # The schedule has the runs whose verdict is at most here.
     _position = 0
     _is_returning = False
-    _has_fetched_runs = False
-
-    @property
-    def has_caught_up(self) -> bool:
-        """Tell whether the hub has been asked for all that was missing when the session started."""
-        return self._has_fetched_runs and self._request_fetch.done()
+    # The bytes that one call asks for.
+    _window_bytes = _MIN_WINDOW_BYTES
+    _min_reply_seconds = math.inf
+    # Whether the hub has been asked for each run that was incomplete when the session started.
+    has_caught_up = False
 
     async def fetch_records(self) -> None:
         """Store whatever is missing, until cancelled."""
-        request_ids = self._state.kept_requests.list_missing_ids()
-        self._request_fetch = self._link.tasks.create_task(self.fetch_requests(request_ids))
+        session_id = self._state.session_id
+        request_fetch = self._link.tasks.create_task(self._fetch_missing_requests())
         while True:
             # An adopted debit can be held. Its record is fetched only after its verdict.
             awaits_verdict = not all(debit.partial for debit in self._state.debits.outbox.values())
             await self._fetch_due_runs()
-            self._has_fetched_runs |= not awaits_verdict
+            self.has_caught_up |= not awaits_verdict
+            if self.has_caught_up and request_fetch.done() and self._state.recovery.needs_fetch():
+                await commit_command(self._replica, FinishFetch(session_id))
             await asyncio.sleep(_POLL_SECONDS)
 
-    async def fetch_requests(self, request_ids: list[str]) -> None:
-        """Store those of the requests that the hub has."""
+    async def _fetch_missing_requests(self) -> None:
+        request_ids = self._state.kept_requests.list_missing_ids()
+        while request_ids := await self.fetch_requests(request_ids):
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def fetch_requests(self, request_ids: list[str]) -> list[str]:
+        """Store those of the requests that the hub has, and return those without an answer."""
+        unanswered_ids = []
         for request_id in request_ids:
-            # A hub that awaits another hospital cannot say that it lacks a request.
-            with contextlib.suppress(RiverbendError):
+            try:
                 call = hub_calls.GetRequestDocument(request_id)
                 request = await self._link.client.call(call, _REQUEST_TIMEOUT_SECONDS)
+            except UnavailableError:
+                # A hub that awaits another hospital cannot say that it lacks a request.
+                unanswered_ids.append(request_id)
+            except (NotFoundError, PermissionDeniedError):
+                continue
+            else:
                 if compute_request_id(request.payload) == request_id:
                     item = hub_calls.ReturnedRequest(request, get_unix_milliseconds())
                     await commit_command(self._replica, KeepRequest(item))
+        return unanswered_ids
 
     async def _fetch_due_runs(self) -> None:
         state, schedule, now = self._state, self._schedule, self._link.get_time()
@@ -97,14 +118,13 @@ class RecordFetcher:
         while debits:
             with_partials = any(map(self._lacks_partial, debits))
             run_ids = [debit.entry.run_id for debit in debits]
-            run_ids = run_ids[:_MAX_PARTIAL_COUNT] if with_partials else run_ids
-            reply = await self._link.call_hub(hub_calls.FetchRunRecords(run_ids, with_partials))
+            reply = await self._download_records(run_ids[:_MAX_CLOSURE_COUNT], with_partials)
             records = {
                 debit.entry.run_id: self._drop_false_partials(debit, record)
                 for debit, record in zip(debits, reply, strict=False)
                 if record and (record.closure or record.partials)
             }
-            if records and (is_awaited or with_partials or not self._has_fetched_runs):
+            if records and (is_awaited or with_partials or not self.has_caught_up):
                 fields = (get_unix_milliseconds(), self._state.session_id)
                 await commit_command(self._replica, Settle(*fields, run_records=records))
             elif records:
@@ -112,6 +132,35 @@ class RecordFetcher:
             closed_ids.update(run_id for run_id, record in records.items() if record.closure)
             del debits[: max(len(reply), 1)]
         return closed_ids
+
+    async def _download_records(
+        self, run_ids: list[str], with_partials: bool
+    ) -> list[RunRecord | None]:
+        """Return the records of a prefix of run_ids. A short slice is the last of its partial."""
+        call = hub_calls.FetchRunRecords(run_ids, with_partials, self._window_bytes)
+        records = (await self._measure_call(call))[: len(run_ids)]
+        # A whole slice fills a reply, so only the last record can be incomplete.
+        if not (records and (last := records[-1]) and last.partials):
+            return records
+        slices, run_ids = last.partials[:1], [run_ids[len(records) - 1]]
+        while len(slices[-1]) == call.max_byte_count:
+            offset = call.offset + call.max_byte_count
+            call = hub_calls.FetchRunRecords(run_ids, True, self._window_bytes, offset)
+            reply = filter(None, await self._measure_call(call))
+            slices.append(b"".join(item for record in reply for item in record.partials))
+        return [*records[:-1], replace(last, partials=[b"".join(slices)])]
+
+    async def _measure_call(self, call: hub_calls.FetchRunRecords) -> list[RunRecord | None]:
+        """Return the reply to call, and adapt the window to its duration."""
+        started_at = self._link.get_time()
+        reply = await self._link.call_hub(call)
+        seconds = self._link.get_time() - started_at
+        self._min_reply_seconds = min(self._min_reply_seconds, seconds)
+        if seconds > self._min_reply_seconds + _MAX_DELAY_SECONDS:
+            self._window_bytes = max(self._window_bytes // 2, _MIN_WINDOW_BYTES)
+        elif len(encode(reply)) >= self._window_bytes:
+            self._window_bytes = min(2 * self._window_bytes, _MAX_WINDOW_BYTES)
+        return reply
 
     def _lacks_partial(self, debit: Debit) -> bool:
         stored = self._state.debits.run_records

@@ -64,7 +64,7 @@ class HubSession:
         if self._session is None:
             return ["the leader has no session with the hub"]
         if self._is_synced:
-            problem = "closures, partials and requests are being fetched from the hub"
+            problem = "closures and partials are being fetched from the hub"
             return [] if self._fetcher.has_caught_up else [problem]
         if self._session.copy_state != "confirmed":
             return ["the hub may have lost receipts, which are being sent again"]

@@ -229,9 +229,15 @@ class ConfirmLedger(Command, frozen=True):
     position: Count
 
 
+class FinishFetch(Command, frozen=True):
+    """Note that session_id has stored all that the hub has of the ledger's runs and requests."""
+
+    session_id: bytes
+
+
 # The commands that a later one can undo. Their nonce keeps them from applying twice.
 Change = SetDataOwner | PublishDataset | SetPolicy | ConfirmBudget | OpenYearManually
-RecoveryCommand = AdoptRecords | DiscardRecords | RepeatRecords | ConfirmLedger
+RecoveryCommand = AdoptRecords | DiscardRecords | RepeatRecords | ConfirmLedger | FinishFetch
 _GovernanceCommand = Change | Decide | Veto | Integrate | OpenYear | AdvanceClock
 _RunCommand = Hold | Resume | Settle | DebitBatch | RaiseSlot
 _SessionCommand = StartSession | StoreRevocations | StoreNetworkRecords | KeepRequest

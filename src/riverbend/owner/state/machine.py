@@ -70,7 +70,9 @@ class OwnerState:
     def check_certificate(self, caller: Identity) -> None:
         """Raise PermissionDeniedError if the stored list revokes the certificate of caller."""
         if self.store.revocations.is_revoked(caller):
-            raise PermissionDeniedError(f"certificate {caller.serial_number} was revoked")
+            raise PermissionDeniedError(
+                f"certificate {caller.serial_number} was revoked", is_certificate_invalid=True
+            )
 
     def check_session(self, session_id: bytes) -> None:
         """Raise ConflictError for an ended session, whose positions may be of another history."""
@@ -133,7 +135,7 @@ class OwnerState:
                 self.kept_requests.add_request(command.request)
             case commands.AdoptRecords() | commands.DiscardRecords():
                 self.recovery.apply_command(command)
-            case commands.RepeatRecords() | commands.ConfirmLedger():
+            case commands.RepeatRecords() | commands.ConfirmLedger() | commands.FinishFetch():
                 self.check_session(command.session_id)
                 self.recovery.apply_command(command)
             case commands.Decide():

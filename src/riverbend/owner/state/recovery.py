@@ -105,6 +105,7 @@ class Recovery:
         """Distrust the ledger until ConfirmLedger."""
         if is_history_lost:
             self._ledger.set_copy_state("lost")
+            self._store.set_setting("needs_fetch", True)
         elif self._ledger.is_confirmed:
             self._ledger.set_copy_state("rebooted")
         self._store.set_setting("session_id", b"")
@@ -120,6 +121,10 @@ class Recovery:
         """Tell whether the tables lack some of the ledger's records."""
         return bool(self._store.get_setting("replay_position"))
 
+    def needs_fetch(self) -> bool:
+        """Tell whether the hub may have the only copy of a partial, closure or request."""
+        return bool(self._store.get_setting("needs_fetch"))
+
     def has_discarded_records(self) -> bool:
         """Tell whether RepeatRecords has work to do."""
         return bool(self._store.fetch_value("SELECT 1 FROM discarded_records"))
@@ -134,6 +139,8 @@ class Recovery:
                 self._store.execute_many("INSERT OR IGNORE INTO discarded_records VALUES (?)", rows)
             case commands.RepeatRecords():
                 self._repeat_records()
+            case commands.FinishFetch():
+                self._store.set_setting("needs_fetch", False)
             case commands.ConfirmLedger():
                 # Only the blocks that were made since RepeatRecords are left.
                 while self.has_discarded_records():
