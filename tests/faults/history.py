@@ -167,6 +167,7 @@ class BudgetOperation(Operation, kw_only=True):
     dataset: str
     view: BudgetView | None = None
     is_confirmed: bool = True
+    reserved: int = 0
 
 
 class BudgetRead(BudgetOperation, kw_only=True):

@@ -301,6 +301,13 @@ BAD_HISTORIES = [
         "request_state_follows_from_decisions",
         set_field("pending_read.view.decisions", {FIRST: "pending", SECOND: "rejected"}),
     ),
+    ("request_state_follows_from_decisions", set_field("second_approval.view.state", "withdrawn")),
+    (
+        "budget_reads_cover_releases",
+        combine_mutations(
+            add_restore("hub"), add_copy("early_budget", reserved=EPSILON, **build_interval(21))
+        ),
+    ),
     ("holds_follow_integration", set_field("ledger.entries.2.request_id", "another hash")),
     (
         "no_hold_follows_a_refusal",

@@ -52,11 +52,11 @@ async def test_a_run_is_admitted_before_the_request_arrives(cluster, request_id)
     async with riverbend.connect_async(cluster.get_profile_path("rika")) as rika:
         call_hub, call_types, is_admitted = rika.call_hub, [], asyncio.Event()
 
-        async def delay_document(call, *arguments):
+        async def delay_document(call, *arguments, **options):
             if isinstance(call, hub_calls.GetRequestDocument):
                 await is_admitted.wait()
             call_types.append(type(call))
-            return await call_hub(call, *arguments)
+            return await call_hub(call, *arguments, **options)
 
         rika.call_hub = delay_document
         run = await asyncio.wait_for(rika.submit_run(request_id, PARAMETERS), 60)

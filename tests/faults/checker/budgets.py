@@ -114,13 +114,24 @@ def check_budget_bounds(index):
     """Unlike check_budget_reads, this also covers the reads before and during a recovery."""
     for dataset in index.budget_operations.keys() & index.ledgers.keys():
         log, operations = index.ledgers[dataset], index.budget_operations[dataset]
+        late_holds = [
+            (log.holds[run_id], index.runs[run_id])
+            for run_id in log.holds.keys() & index.runs.keys()
+            if log.states[run_id][-2:] == ["reserved", "settled"]
+        ]
         for year in {item.view.year for item in operations if item.view}:
             releases = _list_releases(index, log, year)
             amounts = {(item.limit, item.spent) for _, item, _ in log.replay_budget(year)}
             totals = list(itertools.accumulate((charge for _, charge in releases), initial=0))
             for read in (item for item in operations if item.view and item.view.year == year):
                 released = totals[bisect.bisect_left(releases, (read.invoked_at,))]
-                if read.view.spent < released:
+                # A debit whose verdict a restored hub lacks is reserved until its closure returns.
+                unsettled = sum(
+                    hold.charge
+                    for hold, run in late_holds
+                    if max(run.ended_at, index.find_run_loss(run)) < read.completed_at
+                )
+                if read.view.spent + min(read.reserved, unsettled) < released:
                     yield Violation("budget_reads_cover_releases", dataset, (read, released))
                 if read.view.spent > read.view.limit:
                     yield Violation("budget_reads_stay_within_budget", dataset, read)

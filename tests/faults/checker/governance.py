@@ -79,7 +79,10 @@ def _follows_from_decisions(request, operation):
         return False
     if view.state == "rejected":
         return "rejected" in states
-    return "pending" in states and (view.state == "withdrawn" or states <= {"pending", "approved"})
+    if view.state == "withdrawn":
+        # The hospital that has vetoed it can also record a later rejection.
+        return not states.isdisjoint({"pending", "rejected"}) and "revoked" not in states
+    return "pending" in states and states <= {"pending", "approved"}
 
 
 def _has_cause(request, operation):

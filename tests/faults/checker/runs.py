@@ -124,6 +124,16 @@ def check_results(index):
             yield Violation("results_combine_only_contributors", run.id, view)
 
 
+def _has_veto_after_loss(index, dataset, request_id):
+    """A hospital that has lost its approval can veto a request that another proves integrated."""
+    span = index.requests[request_id].get_span()
+    return index.has_double_loss(get_owner(dataset), *span) and any(
+        isinstance(entry, history.LoggedDecision)
+        and (entry.request_id, entry.kind) == (request_id, "veto")
+        for entry in index.ledgers[dataset].ledger.entries
+    )
+
+
 def check_exclusions(index):
     @functools.cache
     def get_minimum_remaining(dataset):
@@ -162,7 +172,8 @@ def check_exclusions(index):
             return seen_at >= run.submitted_at + duration
         if reason == "revoked":
             request = index.requests[run.submission.request_id]
-            return request.get_first_invocation(dataset, "reject", "revoke") < seen_at
+            is_blocked = request.get_first_invocation(dataset, "reject", "revoke") < seen_at
+            return is_blocked or _has_veto_after_loss(index, dataset, run.submission.request_id)
         if reason == "removed":
             return any(
                 (fault.action, fault.targets) == ("remove_hospital", [get_owner(dataset)])
