@@ -22,6 +22,14 @@ A cost is inherent in any padding that follows the data. Learning N durations, e
 | Public durations from the plan and the row count | Not built. An observer can still tune a scan's cost to the threshold, so overruns would still have to be counted. It would make honest ones rarer. |
 | Noise that widens with the excess over the padded duration | Not built. It makes only overruns of over 10 w cheaper, and lengthens them by a quarter. |
 
+The campaign's worst strategy, for 1, 10 and 40 statistics. It had 100 trials before, and 40 trials and 4 series after.
+
+| The patient adds | Before | After |
+|---|---|---|
+| 0.5 ms to a linear plan | 57%, 72%, 88% | 55%, 64%, 64% |
+| p to a plan over pairs | 58%, 75%, 92% | 59%, 63%, 63% |
+| The same, for one statistic and the two hedging strategies, with 600 trials | 56.9% and 57.0% | 56.9% and 56.9% |
+| 2 ms to a linear plan | 78%, 99%, 100% | 71%, 90%, 91% |
 
 ## Elapsed time
 
@@ -43,6 +51,10 @@ Each row lists every burst's p99 from one start, so only large differences mean 
 
 The wrong guess was that wider margins would soon cover the waits at little cost. They do cover them, but each margin holds a worker, and stays for the year.
 So `shares_cores` keeps CPU time, and only a local cluster sets it. There the bound could not hold anyway, as the next section shows.
+
+With it, the commit before these changes (edb428af) and the finished version alternated three times, with four bursts each, at a load of 27 to 84.
+The median p99 was 2.3, 2.2 and 2.7 s before, and 2.5, 3.2 and 3.4 s after. The worst burst took 2.9 and 4.7 s. An earlier start at a load of 61 took 4.7 to 8.0 s, when
+an overtaken worker's backoff still doubled without an overrun; that this was the cause is a guess.
 
 In a model of three workers and one statistic whose runs take 30 to 100 ms, 0 to 122 of 500 runs now miss the default deadline, over six seeds.
 Six workers finish them. Elapsed time was not measured on separate machines.

@@ -35,6 +35,13 @@ def test_only_the_visits_schema_lowers_the_default_limit():
     assert {table.get_patient_row_limit() for table in load_schema("omop").tables} == {1, 100_000}
 
 
+def test_import_refuses_a_patient_with_too_many_texts_of_her_own(tmp_path):
+    schema, path = write_schema(tmp_path, 'code = { type = "text" }'), tmp_path / "events.csv"
+    path.write_text("person,code\n1,A0\n" + "".join(f"2,A{index}\n" for index in range(258)))
+    with pytest.raises(InvalidRequestError, match="one patient has 257 values of code"):
+        import_files([path], schema, tmp_path)
+
+
 def test_an_absent_limit_is_not_encoded():
     assert b"patient_row_limit" not in msgspec.json.encode(UNLIMITED_SCHEMA)
 
