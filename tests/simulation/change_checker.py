@@ -22,6 +22,8 @@ class Write:
     start_time: float
     end_time: float = math.inf
     is_acknowledged: bool = False
+    # False after a double loss, which may have taken it.
+    is_durable: bool = True
 
 
 class ChangeChecker:
@@ -39,8 +41,9 @@ class ChangeChecker:
     def read_clock(self):
         return next(self._clock)
 
-    def forget_writes(self, owner):
-        self._writes[owner].clear()
+    def observe_double_loss(self, owner):
+        for write in itertools.chain(*self._writes[owner].values()):
+            write.is_durable = False
 
     @contextlib.contextmanager
     def record_change(self, owner, values):
@@ -78,6 +81,6 @@ class ChangeChecker:
             earlier = [
                 item for item in writes if item.is_acknowledged and item.end_time < read_time
             ]
-            if start_times := [write.start_time for write in earlier]:
+            if start_times := [write.start_time for write in earlier if write.is_durable]:
                 allowed = [write.value for write in writes if write.end_time >= max(start_times)]
                 assert value in allowed, f"an acknowledged change of {name} was undone"

@@ -20,6 +20,7 @@ from tests.simulation.promise_checker import PromiseChecker
 
 _NEW_YEAR_TIME = datetime.datetime(2031, 1, 1, tzinfo=datetime.UTC).timestamp()
 _PULL_TAG = encode("PullWork")
+_MIGRATION_TAGS = encode("Migrate"), encode("ApplyOldCommand")
 
 
 class Process(SimulatedLoop):
@@ -89,8 +90,13 @@ class NodeProcess(Process):
 
     def apply(self, index, command):
         self.activate()
+        is_old = self.get_migration_problem()
         result = self._machine.apply(index, command)
-        self._checker.observe_apply(self._group_name, index, command, result, self.node.state)
+        # A step of the conversion can be proposed again, and is then refused.
+        if is_old or command.startswith(_MIGRATION_TAGS, 1):
+            self._checker.observe_state(self._group_name, index, self.node.state)
+        else:
+            self._checker.observe_apply(self._group_name, index, command, result, self.node.state)
         return result
 
     def flush(self):
@@ -164,10 +170,21 @@ class Backup(NamedTuple):
     committed: list
 
 
-class Deployment:
-    """Draws its shape from the simulation's seed."""
+class Shape(NamedTuple):
+    """What a deployment does not draw from the simulation's seed."""
 
-    def __init__(self, simulation, seconds_to_new_year=None):
+    seconds_to_new_year: float | None = None
+    # By group name, with the hub first.
+    voter_counts: dict | None = None
+    # That of the hub. It applies only with voter_counts.
+    learner_count: int = 0
+
+
+_DRAWN_SHAPE = Shape()
+
+
+class Deployment:
+    def __init__(self, simulation, shape=_DRAWN_SHAPE):
         choose = simulation.random.choice
         self.simulation = simulation
         self.owners = [f"hospital-{number + 1}" for number in range(choose([1, 2, 2, 2, 3]))]
@@ -184,7 +201,9 @@ class Deployment:
         self._learner_count = choose([0, 0, 0, 2])
         self.clock_offsets = collections.defaultdict(float)
         drawn_seconds = choose([simulation.random.uniform(3, 8), 10**7, 10**7])
-        self._start_time = _NEW_YEAR_TIME - (seconds_to_new_year or drawn_seconds)
+        self._start_time = _NEW_YEAR_TIME - (shape.seconds_to_new_year or drawn_seconds)
+        if voter_counts := shape.voter_counts or {}:
+            self.owners, self._learner_count = list(voter_counts)[1:], shape.learner_count
         self.checker = PromiseChecker(self)
         self.client_process = Process(self, "clients", simulation.schedule)
         self.groups = {}
@@ -192,7 +211,8 @@ class Deployment:
         # By group name: the (index, term) of each entry in the backup that it was restored from.
         self._restored_positions = collections.defaultdict(set)
         for name in (HUB_GROUP, *self.owners):
-            self._create_group(name, choose([3, 3, 3, 3, 3, 3, 4, 5]), choose([10, 40, 1000]))
+            voter_count = voter_counts.get(name, choose([3, 3, 3, 3, 3, 3, 4, 5]))
+            self._create_group(name, voter_count, choose([10, 40, 1000]))
 
     def _create_group(self, name, member_count, snapshot_interval):
         create_process = partial(self._create_process, name)
@@ -280,14 +300,18 @@ class Deployment:
         self.checker.observe_loss(group_name, kind)
         voter_count = sum(not member.is_learner for member in old_group.checker.members)
         group = self._create_group(group_name, voter_count, old_group.snapshot_interval)
+        self.install_disks(group_name, backup, is_marked=kind == "restore")
+        group.start()
+
+    def install_disks(self, group_name, backup, is_marked=False):
+        group = self.groups[group_name]
         group.checker.committed = list(backup.committed)
         positions = self._restored_positions[group_name] = set()
         for name, replica in group.replicas.items():
             disk = replica.disk = backup.disks[name].copy()
             disk.sync()
-            disk.is_restored |= kind == "restore"
+            disk.is_restored |= is_marked
             replica.has_lost_disk = name in backup.lost_disk_names
             replica.has_lost_blobs = group_name == HUB_GROUP
             entries = (entry for batch in disk.batches for entry in batch.entries)
             positions.update((entry.index, entry.term) for entry in entries)
-        group.start()

@@ -46,6 +46,11 @@ class EnvelopeChecker:
     def list_sent_commitments(self):
         return list(self._sent_commitments)
 
+    def observe_earlier_envelope(self, owner, entry):
+        """Note an envelope that an earlier release has sent."""
+        self.sent_entries[owner][entry.run_id] = entry
+        self._sent_commitments[entry.commitment] = (0, 0)
+
     def observe_frame(self, replica, is_pull):
         if replica.is_leader:
             self._follower_pull_times[replica.name].clear()

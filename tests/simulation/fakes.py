@@ -13,6 +13,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 from riverbend.consensus.file_quorum import UNAPPLIED_INDEX, FileQuorum
+from riverbend.consensus.status import get_role
 from riverbend.model.schema import Column, Schema
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.configuration import Member
@@ -84,8 +85,9 @@ class ReplicaAdapter:
 
     def get_status(self):
         # A due timer still runs while a crashed process unwinds.
-        leader = self._replica.node and self._replica.node.core.leader
-        return SimpleNamespace(leader=leader, members=self.members, detail="")
+        core = self._replica.node and self._replica.node.core
+        leader, role = (core.leader, get_role(core)) if core else (None, None)
+        return SimpleNamespace(leader=leader, role=role, members=self.members, detail="")
 
     def propose(self, command, timeout_seconds=5.0):
         return self._submit(partial(self._replica.propose, command), timeout_seconds)

@@ -24,7 +24,47 @@ from tests.simulation.network_faults import NetworkFaultInjector
 from tests.simulation.network_workload import NetworkWorkload
 from tests.simulation.scheduler import Simulation
 
-RARE_PATHS = ("blob lost on every disk",)
+RARE_PATHS = (
+    "BudgetConfirmationEntry",
+    "answer budget_unconfirmed",
+    "answer needs_approval",
+    "answer restored",
+    "attempt ended by a returned closure",
+    "automatic resumption made",
+    "automatic resumption refused",
+    "blob lost on every disk",
+    "clock jump",
+    "debit after a LossEntry",
+    "debit settled after an interruption",
+    "decision shown as unknown",
+    "envelope repeated for a resumed run",
+    "hospital erasure",
+    "hospital restore",
+    "hospital resumed with a majority",
+    "hospital rollback",
+    "hub erasure",
+    "hub restore",
+    "hub restored after a hospital had recovered",
+    "hub restored from one disk",
+    "hub restored with a hospital",
+    "hub rollback",
+    "integrated shown after its loss",
+    "known double loss",
+    "lost request submitted again",
+    "lost result returned",
+    "majority with a disk that was rolled back",
+    "membership kept over a loss",
+    "partial inherited",
+    "partial returned by its hospital",
+    "rejected shown after its loss",
+    "result lost",
+    "result returned by its hospitals",
+    "run while a hospital is absent after a loss",
+    "run with two closures",
+    "silent double loss",
+    "verdict INTERRUPTED",
+    "withdrawn shown after its loss",
+)
 # A hospital asks again for a missing closure after a tenth of the time since its first call.
 _CLOSURE_FETCH_SHARE, _CLOSURE_FETCH_SECONDS = 0.1, 1
 
@@ -39,7 +79,7 @@ class HubLossInjector(NetworkFaultInjector):
             if fault.__name__.startswith("_restore") and not self._restores_owners:
                 self._weights[index] = 0
         # By group: a backup of it, from which one machine can be rolled back.
-        self._hub_backups, self._images = [], {}
+        self._hub_backups, self._images = self._backups["hub"], {}
         self._cut_probability = self._random.choice([0.02, 0.2])
 
     def start(self):
@@ -233,6 +273,24 @@ def _check_recovery_from_hospitals(deployment, workload, faults):
     check_convergence(deployment, workload)
 
 
+def run_with_losses(deployment, workload, faults):
+    simulation = deployment.simulation
+    workload.researchers[1].keeps_closures = False
+    faults.start()
+    workload.start_task(workload.generate_load())
+    simulation.run_for(FAULT_DURATION_SECONDS)
+    faults.stop()
+    workload.is_running = False
+    check_convergence(deployment, workload)
+    losses = deployment.checker.losses
+    # The random faults rarely leave a restored hospital the time to fetch its partials.
+    if not losses.has_double_loss(deployment.owners) and simulation.draw_chance(0.25):
+        faults.restore_random_owner()
+    if any(map(losses.counts.get, deployment.owners)):
+        simulation.path_counts["hub restored after a hospital had recovered"] += 1
+        _check_recovery_from_hospitals(deployment, workload, faults)
+
+
 def run_seed(seed):
     """Run one simulation, and return its path counts."""
     simulation = Simulation(seed)
@@ -242,23 +300,10 @@ def run_seed(seed):
         contextlib.closing(Deployment(simulation)) as deployment,
     ):
         workload = NetworkWorkload(deployment)
-        workload.researchers[1].keeps_closures = False
         faults = HubLossInjector(deployment, workload)
         deployment.start()
         run_task(deployment, workload, workload.set_up())
-        faults.start()
-        workload.start_task(workload.generate_load())
-        simulation.run_for(FAULT_DURATION_SECONDS)
-        faults.stop()
-        workload.is_running = False
-        check_convergence(deployment, workload)
-        losses = deployment.checker.losses
-        # The random faults rarely leave a restored hospital the time to fetch its partials.
-        if not losses.has_double_loss(deployment.owners) and simulation.draw_chance(0.25):
-            faults.restore_random_owner()
-        if any(map(losses.counts.get, deployment.owners)):
-            simulation.path_counts["hub restored after a hospital had recovered"] += 1
-            _check_recovery_from_hospitals(deployment, workload, faults)
+        run_with_losses(deployment, workload, faults)
     return simulation.path_counts
 
 

@@ -2,6 +2,7 @@
 
 import collections
 import datetime
+import operator
 
 from riverbend.owner.state import commands
 from riverbend.owner.state.release import HELD
@@ -10,6 +11,7 @@ from riverbend.system.configuration import HUB_GROUP
 from riverbend.system.errors import RiverbendError
 from tests.simulation.ledger_model import SPENT_STATES, LedgerModel, are_covered, sum_charges
 
+_get_terms = operator.attrgetter("commitment", "year", "charge", "rho")
 _WEEK_SECONDS = 7 * 86_400
 
 
@@ -172,13 +174,15 @@ class LedgerChecker:
 
         def is_debited(entry):
             debit = model.debits.get(entry.run_id)
-            return debit and debit.entry == entry and debit.state != "refunded"
+            return (
+                debit and _get_terms(debit.entry) == _get_terms(entry) and debit.state != "refunded"
+            )
 
         for entry in checker.envelopes.sent_entries[owner].values():
             assert is_debited(entry), "a hospital continues without the debit of a sent envelope"
         loss_time = self._record_times.get(model.loss_hash, -1)
         for entry in self._doubtful_entries[owner]:
-            is_declared = loss_time > self._first_debit_times[entry.commitment]
+            is_declared = loss_time > self._first_debit_times.get(entry.commitment, 0)
             assert is_declared or is_debited(entry), "a hospital continues after a double loss"
         blocked_ids = checker.requests.blocked_ids[owner]
         assert blocked_ids <= model.blocked_ids, "a restore undid an acknowledged revocation"

@@ -29,7 +29,7 @@ class NetworkFaultInjector:
         self._random = simulation.random
         self._is_running = False
         self._injectors = {}
-        self._backups = {owner: [] for owner in deployment.owners}
+        self._backups = {name: [] for name in deployment.groups}
         # The links that stay blocked until each owner's next session opens.
         self._links_by_owner = {}
         self._reaction_probability = self._random.choice([0, 0.03, 0.15])
@@ -211,8 +211,11 @@ class NetworkFaultInjector:
             if self._simulation.draw_chance(0.3):
                 self._deployment.clock_offsets[replica.name] = offset_seconds
 
+    def add_backup(self, group_name, backup):
+        self._backups[group_name].append(backup)
+
     def _back_up_owner(self, owner):
-        self._backups[owner].append(self._deployment.create_backup(owner))
+        self.add_backup(owner, self._deployment.create_backup(owner))
 
     def _restore_owner(self, owner):
         """Restore any backup, and discard the later ones."""

@@ -11,7 +11,7 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import Report
 from riverbend.system.errors import ConflictError, PermissionDeniedError, UnavailableError
 from tests.simulation.connection import SimulatedConnection
-from tests.simulation.deployment import Deployment
+from tests.simulation.deployment import Deployment, Shape
 from tests.simulation.fakes import install_fakes
 from tests.simulation.network_campaign import check_convergence, run_task, wait_until
 from tests.simulation.network_workload import NetworkWorkload, create_data_owner, create_operator
@@ -165,7 +165,7 @@ def open_scenario(seed, seconds_to_new_year=None):
     with (
         install_fakes(simulation),
         mock.patch.object(SimulatedConnection, "_send_call", send_call),
-        contextlib.closing(Deployment(simulation, seconds_to_new_year)) as deployment,
+        contextlib.closing(Deployment(simulation, Shape(seconds_to_new_year))) as deployment,
     ):
         scenario = NetworkScenario(deployment)
         deployment.start()

@@ -73,6 +73,8 @@ class NetworkWorkload:
         # Every signed request by id, the ids of the acknowledged ones, and (researcher, run) pairs.
         self.requests, self.request_ids, self.runs = {}, [], []
         self._task_count = 0
+        # By owner: the open year at its last repair.
+        self._repair_years = {}
         # The budget lasts for about 10, 25 or 100 runs of the largest epsilon.
         self.epsilon = _BUDGET // self._random.choice([10, 25, 100])
 
@@ -474,7 +476,9 @@ class NetworkWorkload:
         """Do what the manual asks of a hospital's staff after a loss, and lift its limits."""
         if owner in self._checker.losses.erased_groups:
             await self._install_dataset(owner)
-        if (budget := await self.get_budget(owner)).needs_confirmation:
+        budget = await self.get_budget(owner)
+        self._repair_years[owner] = budget.year
+        if budget.needs_confirmation:
             await self.confirm_budget(budget)
         changes = {"budget": 10 * _BUDGET, "request_cap": None, "researcher_cap": None}
         await self.set_policy(owner, changes)
@@ -496,6 +500,12 @@ class NetworkWorkload:
                 break
             await asyncio.sleep(1)
         assert status, "a run without faults stays refused for overload"
+        models = self._checker.ledgers.models
+        late_owners = [name for name in owners if models[name].year > self._repair_years[name]]
+        if late_owners and "budget_unconfirmed" in status.answers:
+            # A double loss also concerns a year that only the clocks had reached.
+            await asyncio.gather(*map(self._repair_owner, late_owners))
+            return await self.check_new_run(owners)
         assert status.state == "complete", f"a run without faults ended with {status.answers}"
 
     async def _check_block(self, owner, request_id):

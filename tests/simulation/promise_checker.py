@@ -85,7 +85,7 @@ class PromiseChecker:
     def _observe_double_loss(self, owner, is_detectable):
         self.ledgers.observe_double_loss(owner, is_detectable)
         self.requests.blocked_ids[owner].clear()
-        self.changes.forget_writes(owner)
+        self.changes.observe_double_loss(owner)
 
     def _poll_health(self, owner, loss_count):
         """A restored hospital that reports no problem must have fetched its partials."""

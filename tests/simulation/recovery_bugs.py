@@ -71,6 +71,10 @@ def _ignore_blocks(update_request, governance, key, **fields):
     update_request(governance, key, **fields)
 
 
+def _read_unconfirmed_dataset(begin_ledger_read, api, caller, dataset=None):
+    return api._begin_read(caller, dataset) if dataset else begin_ledger_read(api, caller)
+
+
 def _prefer_blocks(derive_vote, records):
     return derive_vote(records if "veto" in records else dict(reversed(records.items())))
 
@@ -177,7 +181,7 @@ RULE_BUGS = {
         ),
         "reading a budget before the recovery": (
             "budget omits a released partial",
-            Injection(OwnerApi, "_begin_ledger_read", lambda _, *rest: OwnerApi._begin_read(*rest)),
+            Injection(OwnerApi, "_begin_ledger_read", _read_unconfirmed_dataset),
             replace_result(OwnerApi, "_wait_for_verdicts"),
         ),
     },

@@ -66,7 +66,7 @@ class RequestChecker:
             previous_state = previous_states.get(request_id, "pending")
             assert previous_state == "pending", f"outcome {previous_state} became {new_state}"
             if new_state != "pending":
-                self._observe_outcome(request_id, new_state)
+                self.observe_outcome(request_id, new_state)
         self._lost_outcome_ids.update(
             key for key in self._outcomes if self.states.get(key, "pending") == "pending"
         )
@@ -81,7 +81,7 @@ class RequestChecker:
         synced_count = len(voters & self._checker.hub.synced_owners)
         assert synced_count >= required_count, "the vote of an unsynced hospital was counted"
 
-    def _observe_outcome(self, request_id, outcome):
+    def observe_outcome(self, request_id, outcome):
         self._simulation.path_counts[f"request {outcome}"] += 1
         if outcome == "integrated":
             approvals = {(request_id, dataset) for dataset in self.drafts[request_id].datasets}

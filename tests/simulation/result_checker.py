@@ -37,6 +37,8 @@ class ResultChecker:
         self.released_commitments = collections.defaultdict(set)
         # By run id and generation: the answers by owner of each closure that anyone has got.
         self.closure_answers = collections.defaultdict(dict)
+        # By (run id, owner): the commitment of each envelope from before the upgrade.
+        self.earlier_commitments = {}
         self._hub, self._losses, self._envelopes = checker.hub, checker.losses, checker.envelopes
         self._path_counts = deployment.simulation.path_counts
         self._closures = {}
@@ -52,7 +54,9 @@ class ResultChecker:
         answers = dict(zip(list_owners(signed_run), closure.answers, strict=True))
         assert answers == self._hub.attempts[key].answers, "a closure has uncommitted answers"
         self.closure_answers[run_id][closure.generation] = answers
-        for (owner, answer), commitment in zip(answers.items(), closure.commitments, strict=True):
+        self._path_counts["closure of generation 0"] += not closure.generation
+        commitments = self._list_commitments(closure, answers)
+        for (owner, answer), commitment in zip(answers.items(), commitments, strict=True):
             assert bool(commitment) == (answer == DELIVERED), "a closure has a wrong commitment"
             if commitment:
                 assert self._envelopes.has_left(commitment), "a closure lists an unsent partial"
@@ -61,6 +65,16 @@ class ResultChecker:
                 is_excused = self.may_have_lost_debit(run_id, owner)
                 assert is_unique or is_excused, "two values were released for one run"
         return closure
+
+    def _list_commitments(self, closure, owners):
+        """A closure has no commitment of a partial that the hub accepted before the upgrade."""
+        return [
+            commitment
+            or self.earlier_commitments.get((closure.run_id, owner), b"") * (answer == DELIVERED)
+            for owner, answer, commitment in zip(
+                owners, closure.answers, closure.commitments, strict=True
+            )
+        ]
 
     def may_have_lost_debit(self, run_id, owner):
         return self._losses.has_double_loss([owner], self.submission_times[run_id])
@@ -126,7 +140,8 @@ class ResultChecker:
             else b""
             for owner, encoded in zip(list_owners(status.run), status.partials, strict=True)
         ]
-        assert commitments == closure.commitments, "the partials are not the listed ones"
+        expected = self._list_commitments(closure, list_owners(status.run))
+        assert commitments == expected, "the partials are not the listed ones"
 
     def observe_return(self, read, record):
         """The hub has acknowledged a researcher's record, in a call that started with read."""

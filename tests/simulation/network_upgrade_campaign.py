@@ -1,0 +1,56 @@
+"""The hub loss campaign on a network that release 0.3 left with open runs and unapplied logs.
+
+The faults begin with the upgrade, and a restore can bring back disks from before it.
+
+Usage: python -m tests.simulation.network_upgrade_campaign --first-seed 0 --seed-count 2000
+"""
+
+import contextlib
+
+from tests.simulation.campaign import run_campaign
+from tests.simulation.consensus_campaign import report_seed
+from tests.simulation.deployment import Deployment
+from tests.simulation.fakes import install_fakes
+from tests.simulation.hub_loss_campaign import HubLossInjector, run_with_losses
+from tests.simulation.network_workload import NetworkWorkload
+from tests.simulation.recorded_network import load_networks
+from tests.simulation.scheduler import Simulation
+
+RARE_PATHS = (
+    "closure of generation 0",
+    "hospital restore",
+    "hub erasure",
+    "hub restore",
+    "hub rollback",
+    "partial inherited",
+    "recovered CheckpointEntry",
+    "result returned by its hospitals",
+    "run resumed",
+)
+
+
+def run_seed(seed):
+    """Run one simulation, and return its path counts."""
+    simulation = Simulation(seed)
+    network = simulation.random.choice(load_networks())
+    with (
+        report_seed(seed),
+        install_fakes(simulation),
+        contextlib.closing(Deployment(simulation, network.get_shape())) as deployment,
+    ):
+        workload = NetworkWorkload(deployment)
+        faults = HubLossInjector(deployment, workload)
+        network.inform_users(workload)
+        network.inform_checker(deployment.checker)
+        for name in deployment.groups:
+            faults.add_backup(name, network.early_backups[name].build_backup())
+            deployment.install_disks(name, network.last_backups[name].build_backup())
+            deployment.checker.ledgers.observe_epoch(name)
+        deployment.checker.is_hub_healthy = False
+        deployment.start()
+        run_with_losses(deployment, workload, faults)
+    return simulation.path_counts
+
+
+if __name__ == "__main__":
+    run_campaign(__doc__, run_seed, RARE_PATHS)
