@@ -25,7 +25,7 @@ from riverbend.owner.state.recovery import Copies, is_double_loss
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.network_records import NetworkRecords
-from riverbend.system.errors import RiverbendError
+from riverbend.system.errors import ConflictError, RiverbendError
 from riverbend.transport.identity import Credentials
 
 _logger = logging.getLogger(__name__)
@@ -45,8 +45,8 @@ class LedgerPreparation:
         """Prepare and convert the ledger whenever this replica leads, until that has succeeded."""
         while self._machine.get_migration_problem():
             try:
-                if (old := self._machine.find_unready_state()) and self._is_leader():
-                    await self._prepare_ledger(old, max(self._replica.epoch, FIRST_EPOCH))
+                if self._machine.find_unready_state() and self._is_leader():
+                    await self._prepare_ledger(max(self._replica.epoch, FIRST_EPOCH))
             except RiverbendError as error:
                 _logger.warning("cannot convert the ledger yet", extra={"reason": str(error)})
             await asyncio.sleep(_POLL_SECONDS)
@@ -55,15 +55,21 @@ class LedgerPreparation:
         """Replica.is_leader is False until the conversion."""
         return self._replica.get_status().role == "leader"
 
+    def _get_old_state(self) -> OldOwnerState:
+        """During any await, a snapshot or another leader's Migrate can replace the old tables."""
+        if old := self._machine.find_unready_state():
+            return old
+        raise ConflictError("the ledger has been converted since its preparation started")
+
     async def _commit_old_command(self, command: old_store.Command) -> None:
         await commit_command(self._replica, ApplyOldCommand(encode(command)))
 
-    async def _prepare_ledger(self, old: OldOwnerState, epoch: int) -> None:
+    async def _prepare_ledger(self, epoch: int) -> None:
         await self._commit_old_command(old_commands.UpgradeRules(get_unix_milliseconds()))
         await self._commit_old_command(old_commands.PrepareSession(os.urandom(32)))
-        if not old.is_confirmed(epoch):
+        if not self._get_old_state().is_confirmed(epoch):
             session = await self._link.call_hub(hub_calls.OpenSession(os.urandom(16)))
-            await self._confirm_ledger(old, session, epoch)
+            await self._confirm_ledger(session, epoch)
         await commit_command(self._replica, Migrate())
 
     def _read_old_receipt(self, signed: Signed) -> OldReceipt | None:
@@ -71,17 +77,15 @@ class LedgerPreparation:
         is_old = read_receipt(self._credentials, signed).format_version < 3
         return decode(signed.payload, OldReceipt) if is_old else None
 
-    async def _confirm_ledger(
-        self, old: OldOwnerState, session: hub_calls.Session, epoch: int
-    ) -> None:
+    async def _confirm_ledger(self, session: hub_calls.Session, epoch: int) -> None:
         """A ledger that stays unconfirmed counts as restored when it next syncs."""
         head = self._read_old_receipt(session.receipt) if session.receipt else None
         if session.receipt and not head:
             # The hub has the chain of a later history, which restates all of the old receipts.
             return
-        records, position = await self._fetch_missing_records(old, session.receipt_sequence)
-        copies = self._describe_copies(old, session, head, position)
-        stored = NetworkRecords(revocation_list=old.store.revocations.encoded)
+        records, position = await self._fetch_missing_records(session.receipt_sequence)
+        copies = self._describe_copies(session, head, position)
+        stored = NetworkRecords(revocation_list=self._get_old_state().store.revocations.encoded)
         call = hub_calls.ExchangeNetworkRecords(session.number, stored, copies.lacks_receipts())
         if encoded := (await self._link.call_hub(call)).revocation_list:
             revocations = encode(self._credentials.verifier.load_revocation_list(encoded))
@@ -95,7 +99,7 @@ class LedgerPreparation:
             await self._commit_old_command(
                 old_commands.FinishRecovery(now, session.receipt, position, epoch)
             )
-        if old.restoration.list_revoked_positions(position):
+        if self._get_old_state().restoration.list_revoked_positions(position):
             await self._commit_old_command(old_commands.UndoRevokedChanges(now, position))
         if not is_double_loss(copies):
             await self._commit_old_command(
@@ -103,8 +107,9 @@ class LedgerPreparation:
             )
 
     def _describe_copies(
-        self, old: OldOwnerState, session: hub_calls.Session, head: OldReceipt | None, position: int
+        self, session: hub_calls.Session, head: OldReceipt | None, position: int
     ) -> Copies:
+        old = self._get_old_state()
         own_state: OwnCopyState = "rebooted" if old.reported_position else "new"
         # This also holds after an interrupted preparation has recovered every record.
         is_behind = head is not None and not old.ledger.has_record(head.position, head.record_hash)
@@ -117,14 +122,13 @@ class LedgerPreparation:
             common_position=position,
         )
 
-    async def _fetch_missing_records(
-        self, old: OldOwnerState, sequence: int
-    ) -> tuple[list[bytes], int]:
-        """Return the records of the receipts that old lacks, and the position that they follow."""
+    async def _fetch_missing_records(self, sequence: int) -> tuple[list[bytes], int]:
+        """Return the receipts' records that the ledger lacks, and the position before them."""
         records: list[bytes] = []
         while page := await self._link.call_hub(hub_calls.ListReceipts(sequence)):
+            restoration = self._get_old_state().restoration
             for receipt in filter(None, (self._read_old_receipt(signed) for _, signed in page)):
-                if (position := old.restoration.find_resume_position(receipt)) is not None:
+                if (position := restoration.find_resume_position(receipt)) is not None:
                     return records[::-1], position
                 records += reversed(receipt.records)
             sequence = max(page[-1][0] - 1, 0)
