@@ -8,8 +8,8 @@ from collections import Counter
 from tests.simulation.campaign import map_seeds
 from tests.simulation.injection import inject_bug
 
-# The search ends at the first seed that exposes the bug.
-BUG_SEEDS = range(1000)
+# A search ends at the first seed that exposes its bug or reaches its last path.
+SEARCH_SEEDS = range(1000)
 PROCESS_COUNT = min(8, len(os.sched_getaffinity(0)))
 
 
@@ -17,6 +17,20 @@ def count_paths(run_seed, seeds):
     """Return the path counts of all seeds, or raise the error of one."""
     with map_seeds(run_seed, seeds, PROCESS_COUNT) as path_counts:
         return sum(path_counts, Counter())
+
+
+def assert_paths_are_reached(run_seed, min_seed_count, rare_paths):
+    """Require no violation in min_seed_count seeds, or in the more that reach each rare path.
+
+    Any change of the product changes every seed's history, and so which seeds reach a path.
+    """
+    missing_paths = set(rare_paths)
+    with map_seeds(run_seed, SEARCH_SEEDS, PROCESS_COUNT) as results:
+        for seed_count, path_counts in enumerate(results, 1):
+            missing_paths -= (+path_counts).keys()
+            if seed_count >= min_seed_count and not missing_paths:
+                return
+    raise AssertionError(f"no seed reached {sorted(missing_paths)}")
 
 
 def _describe_violation(run_seed, seed):
@@ -31,7 +45,7 @@ def _describe_violation(run_seed, seed):
 def _find_violation(run_seed, pattern):
     """Return the notes of the first error that matches pattern. A bug may break other promises."""
     describe_violation = functools.partial(_describe_violation, run_seed)
-    with map_seeds(describe_violation, BUG_SEEDS, PROCESS_COUNT) as violations:
+    with map_seeds(describe_violation, SEARCH_SEEDS, PROCESS_COUNT) as violations:
         for message, notes in filter(None, violations):
             if re.search(pattern, message):
                 return notes

@@ -109,7 +109,7 @@ class NodeProcess(Process):
     def begin_epoch(self, is_history_lost):
         self.activate()
         self._machine.begin_epoch(is_history_lost)
-        self._checker.observe_epoch(self._group_name, self._get_entry_index())
+        self._checker.observe_epoch(self._group_name, self._get_entry_index(), self.node.state)
 
     def accept_connection(self, connection, identity):
         """Return the end of connection at one of the gateways, or None if there are none."""

@@ -115,6 +115,7 @@ class EnvelopeChecker:
             checker.ledgers.check_continuation(owner)
         self._sent_commitments[answer.commitment] = context
         self._losses.add_partial_holder(run_id, owner, owner)
+        checker.on_envelope(run_id)
 
     # Replies
 

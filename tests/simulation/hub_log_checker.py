@@ -57,13 +57,14 @@ class HubLogChecker:
         self._session_loss_counts, self._report_numbers = {}, {}
 
     def observe_loss(self):
-        self.generation = 0
+        self.generation = None
         for view in (self.open_attempts, self.closures, self.synced_owners):
             view.clear()
         # No copy of a call outlasts the processes of the hub, so the client has made a new one.
         self._submission_outcomes.clear()
 
     def observe_command(self, command, result, state):
+        """command is None at the start of an epoch."""
         run_ids = [*self.open_attempts, *state.runs.running, *state.runs.closed]
         self.removed_owners = set(state.owners.removed_names)
         if state.generations.current != self.generation:
@@ -207,7 +208,9 @@ class HubLogChecker:
                 assert final.generation == self.generation, "a later generation signed a closure"
                 self._check_duration(self.attempts[run_id, final.generation])
             self.signed_keys.add((run_id, final.generation))
-            self.closures[run_id][final.generation] = final.contributors
+            # An archive from before the upgrade shows only which owners did not contribute.
+            contributors = [name for name in self.answers[run_id] if name in final.contributors]
+            self.closures[run_id][final.generation] = contributors
         previous_attempt, run = self.open_attempts.pop(run_id, None), entry.unfinished
         if run and run.state == "running":
             if run.generation == self.generation:

@@ -19,6 +19,7 @@ from tests.simulation.network_campaign import (
     check_convergence,
     run_task,
     wait_for_recovery,
+    wait_until,
 )
 from tests.simulation.network_faults import NetworkFaultInjector
 from tests.simulation.network_workload import NetworkWorkload
@@ -126,18 +127,18 @@ class HubLossInjector(NetworkFaultInjector):
             self._simulation.schedule(2.2, self._lose_hub, owner)
             self._simulation.schedule(2.3, network.blocked_links.difference_update, links)
 
-    def _restore_owner(self, owner):
+    def _restore_owner(self, owner, backup=None):
         """Replace a restore by a rollback, an erasure or a resumption in half of the cases."""
         deployment = self._deployment
         kind = self._random.choice(
             [*["restore"] * 4, "rollback", "rollback", "erasure", "majority"]
         )
         if kind == "restore":
-            super()._restore_owner(owner)
+            super()._restore_owner(owner, backup)
             return
         with self._suspend_group_faults(owner):
             if kind == "rollback":
-                deployment.restore_backup(owner, self._random.choice(self._backups[owner]), False)
+                deployment.restore_backup(owner, backup or self._draw_backup(owner), False)
             elif kind == "erasure":
                 deployment.erase_group(owner)
             else:
@@ -241,10 +242,13 @@ def _check_progress_without(deployment, workload, absent_owner):
         replica.pause()
     deployment.simulation.run_for(SYNC_WINDOW_SECONDS)
     owners = [owner for owner in deployment.owners if owner != absent_owner]
+    for request_id in workload.request_ids:
+        workload.start_operation(workload.read_request(request_id))
     try:
         run_task(deployment, workload, workload.check_new_run(owners))
     except UnavailableError as error:
         raise AssertionError(f"an absent hospital blocks the others: {error}") from None
+    wait_until(deployment.simulation, workload.is_idle, "the reads")
     for replica in replicas:
         replica.resume()
 

@@ -279,7 +279,13 @@ class LedgerChecker:
         for owner, model in self.models.items():
             for run_id in model.list_run_ids("settled"):
                 commitments = results.released_commitments.get((run_id, owner), ())
-                if model.debits[run_id].entry.commitment not in commitments:
+                # The hub still knows the contributors of a closure whose archive it has lost.
+                closures = self._checker.hub.closures[run_id].items()
+                is_listed = any(
+                    owner in names and key not in results.closure_answers[run_id]
+                    for key, names in closures
+                )
+                if model.debits[run_id].entry.commitment not in commitments and not is_listed:
                     return f"an excluded owner was charged: {owner} in run {run_id}"
         for (run_id, owner), commitments in results.released_commitments.items():
             debit = self.models[owner].debits.get(run_id)

@@ -217,12 +217,17 @@ class NetworkFaultInjector:
     def _back_up_owner(self, owner):
         self.add_backup(owner, self._deployment.create_backup(owner))
 
-    def _restore_owner(self, owner):
-        """Restore any backup, and discard the later ones."""
-        backups = self._backups[owner]
-        del backups[self._random.randrange(len(backups)) + 1 :]
+    def _draw_backup(self, owner):
+        """Return any backup, also of a history that a restore has discarded."""
+        backup = self._random.choice(self._backups[owner])
+        if self._simulation.draw_chance(0.5):
+            self._back_up_owner(owner)
+        return backup
+
+    def _restore_owner(self, owner, backup=None):
+        backup = backup or self._draw_backup(owner)
         with self._suspend_group_faults(owner):
-            self._deployment.restore_backup(owner, backups[-1])
+            self._deployment.restore_backup(owner, backup)
 
     @contextlib.contextmanager
     def _suspend_group_faults(self, name):
@@ -259,19 +264,13 @@ class NetworkFaultInjector:
             self._simulation.schedule(1.5, blocked_links.difference_update, links)
 
     def _back_up_and_restore_later(self, owner):
-        backup, group = self._deployment.create_backup(owner), self._deployment.groups[owner]
+        self._back_up_owner(owner)
+        delay_seconds, backup = self._random.uniform(0.7, 2.5), self._backups[owner][-1]
+        self._simulation.schedule(delay_seconds, self._restore_if_running, owner, backup)
 
-        def restore_backup():
-            # Another restore replaces the group, and discards later backups such as this one.
-            if self._deployment.groups[owner] is group:
-                self._backups[owner] = [backup]
-                self._restore_if_running(owner)
-
-        self._simulation.schedule(self._random.uniform(0.7, 2.5), restore_backup)
-
-    def _restore_if_running(self, owner):
+    def _restore_if_running(self, owner, backup=None):
         if self._is_running:
-            self._restore_owner(owner)
+            self._restore_owner(owner, backup)
 
     def _unblock_session_links(self, owner):
         self._simulation.network.blocked_links -= self._links_by_owner.pop(owner, set())

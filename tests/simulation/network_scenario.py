@@ -99,14 +99,11 @@ class NetworkScenario:
         self.run_task(self.workload.admin.set_membership(OWNER, is_removed=True))
         self.simulation.run_for(10)
 
-    def get_researcher(self, run_id):
-        return next(user for user, run in self.workload.runs if run.compute_id() == run_id)
-
     def get_status(self, run_id, **options):
-        return self.run_task(self.get_researcher(run_id).get_status(run_id, **options))
+        return self.run_task(self.workload.get_researcher(run_id).get_status(run_id, **options))
 
     def resume_run(self, run_id):
-        return self.run_task(self.get_researcher(run_id).resume_run(run_id))
+        return self.run_task(self.workload.get_researcher(run_id).resume_run(run_id))
 
     # Runs
 

@@ -162,6 +162,9 @@ class NetworkWorkload:
             self.import_rows: 0.2,
         }
         self._checker.on_restore = self._react_to_restore
+        self._checker.on_envelope = self._react_to_envelope
+        if cap := self._random.choice([*[None] * 6, "request_cap", "researcher_cap"]):
+            self.start_operation(self._change_policy({cap: 4 * self.epsilon}))
         deputy_probability = self._random.choice([0, 0.05, 0.3])
         while self.is_running:
             if self._simulation.draw_chance(deputy_probability):
@@ -222,6 +225,9 @@ class NetworkWorkload:
             )
         if self._simulation.draw_chance(0.15):
             operations.append(self._withdraw_request(request_id))
+        if len(operations) > len(datasets) and self._simulation.draw_chance(0.3):
+            # Only an undecided hospital vetoes.
+            operations.pop(self._random.randrange(len(datasets))).close()
         if self._simulation.draw_chance(self.hedged_run_probability):
             operations.append(self._submit_hedged_run(request_id, datasets))
         self._random.shuffle(operations)
@@ -323,6 +329,23 @@ class NetworkWorkload:
                 with contextlib.suppress(ConflictError):
                     await researcher.call_hub(call)
 
+    def get_researcher(self, run_id):
+        return next(researcher for researcher, run in self.runs if run.compute_id() == run_id)
+
+    def _react_to_envelope(self, run_id):
+        """Aim a read at the window between the close of a run and the commit of its closure."""
+
+        async def read_status():
+            await asyncio.sleep(
+                6 * self._simulation.network.latency_seconds * self._random.random()
+            )
+            await self.get_researcher(run_id).get_status(run_id)
+
+        if self.is_running and self._simulation.draw_chance(0.2):
+            loop = asyncio.get_running_loop()
+            self.start_operation(read_status())
+            loop.activate()
+
     async def _repeat_run(self):
         if self.runs:
             researcher, document = self._random.choice(self.runs)
@@ -391,7 +414,7 @@ class NetworkWorkload:
             except UnavailableError:
                 await self.list_deputy(owner, not is_listed)
 
-    async def _change_policy(self):
+    async def _change_policy(self, chosen_changes=None):
         choose = self._random.choice
         changes = [
             {"budget": choose([_BUDGET // 4, _BUDGET // 2, _BUDGET, 2 * _BUDGET])},
@@ -401,7 +424,9 @@ class NetworkWorkload:
         ]
         try:
             await self.set_policy(
-                choose(self._deployment.owners), choose(changes), may_time_out=True
+                choose(self._deployment.owners),
+                chosen_changes or choose(changes),
+                may_time_out=True,
             )
         except ConflictError:
             self._simulation.path_counts["policy refused"] += 1
@@ -479,7 +504,11 @@ class NetworkWorkload:
         budget = await self.get_budget(owner)
         self._repair_years[owner] = budget.year
         if budget.needs_confirmation:
-            await self.confirm_budget(budget)
+            # A new approval alone must release nothing.
+            fields = (datasets := (budget.dataset,), self.epsilon, 30_000)
+            researcher, run = self.create_run(await self._integrate_request(datasets), *fields)
+            await researcher.submit_run(run)
+            await self.confirm_budget(await self.get_budget(owner))
         changes = {"budget": 10 * _BUDGET, "request_cap": None, "researcher_cap": None}
         await self.set_policy(owner, changes)
 

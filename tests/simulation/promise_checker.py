@@ -26,6 +26,8 @@ class PromiseChecker:
         self.on_transition = lambda owner: None
         self.on_change_delayed = self.on_report_overtaken = lambda owner: None
         self.on_session_opened = self.on_restore = lambda owner: None
+        # Called with the id of a run when one of its envelopes leaves.
+        self.on_envelope = lambda run_id: None
         # The upper bound on a run's duration holds only while the hub is healthy.
         self.is_hub_healthy = True
         self.losses = LossHistory(deployment.simulation, deployment.owners)
@@ -53,10 +55,12 @@ class PromiseChecker:
             self._advance_index(group, index)
             self.ledgers.observe_ledger(group, state.ledger, is_replayed=True)
 
-    def observe_epoch(self, group, index):
+    def observe_epoch(self, group, index, state):
         if index > self._epoch_indexes[group]:
             self._epoch_indexes[group] = index
             self.ledgers.observe_epoch(group)
+            if group == HUB_GROUP and not self._deployment.is_replayed(group, index):
+                self.hub.observe_command(None, None, state)
 
     def observe_apply(self, group, index, encoded_command, result, state):
         if not self._advance_index(group, index):
@@ -74,7 +78,7 @@ class PromiseChecker:
         if group == HUB_GROUP:
             self.is_hub_healthy = False
             self.hub.observe_loss()
-            self.requests.states = {}
+            self.requests.observe_hub_loss()
             return
         if group in self.hub.overtaken_owners:
             self._deployment.simulation.path_counts["restore after a report overtook another"] += 1

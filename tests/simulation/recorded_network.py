@@ -26,7 +26,12 @@ class RecordedBackup(NamedTuple):
     def build_backup(self):
         committed = [(Entry(index, term), term) for index, term in enumerate(self.terms, 1)]
         for disk in self.disks.values():
-            for entry in (entry for batch in disk.batches for entry in batch.entries):
+            for entry in (
+                entry
+                for batch in (*disk.batches, disk.unsynced_batch)
+                if batch
+                for entry in batch.entries
+            ):
                 if self.terms[entry.index - 1 : entry.index] == [entry.term]:
                     committed[entry.index - 1] = entry, entry.term
         return Backup(self.disks, self.lost_disk_names, committed)

@@ -35,6 +35,8 @@ class RequestChecker:
         self._simulation = deployment.simulation
         self._submission_times, self._outcomes, self._tentative_outcomes = {}, {}, {}
         self._lost_outcome_ids = set()
+        # The (request id, owner) of each block that was acknowledged before the hub's last loss.
+        self._earlier_blocks = set()
         # The requests of a hospital that was removed while the hub lacked its votes.
         self._abandoned_ids = set()
 
@@ -53,6 +55,12 @@ class RequestChecker:
         return self._losses.has_double_loss(self.list_owners(request_id), start_time)
 
     # The hub's log
+
+    def observe_hub_loss(self):
+        self.states = {}
+        self._earlier_blocks = {
+            (key, name) for name, ids in self.blocked_ids.items() for key in ids
+        }
 
     def observe_hub_state(self, state):
         for owner in filter(self._losses.is_hub_copy_stale, state.owners.removed_names):
@@ -129,7 +137,8 @@ class RequestChecker:
         """Only its author has a request that no synced hospital has decided."""
         if read.hub_loss_count == self._losses.counts[HUB_GROUP]:
             assert read.hub_loss_count and not read.state, "a status omits an acknowledged request"
-            is_returned = read.blocking_owners - read.stale_owners
+            holders = read.blocking_owners - read.stale_owners
+            is_returned = any((read.request_id, name) in self._earlier_blocks for name in holders)
             is_returned = is_returned or (read.outcome and not read.stale_owners)
             has_restore = any(map(self._losses.counts.get, self.list_owners(read.request_id)))
             assert has_restore or not is_returned, "a decided request was lost"

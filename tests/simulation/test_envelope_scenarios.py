@@ -20,6 +20,7 @@ from tests.simulation.network_scenario import (
     is_call,
     is_report,
     open_scenario,
+    opens_session,
 )
 from tests.simulation.recovery_bugs import RECOVERY_BUGS
 from tests.simulation.release_bugs import ACCEPT_ANY_VALUE, RELEASE_BUGS
@@ -128,7 +129,34 @@ def check_exhausted_budget(scenario):
     assert scenario.deployment.get_leader_state(OWNER).budgets.get_budget(DATASET).spent == 0
 
 
+def check_revocation_before_hold(scenario):
+    """A revocation commits while a computed run waits for the hub to answer a report."""
+    workload = scenario.workload
+    scenario.is_lost = is_report
+    workload.start_operation(workload.set_policy(OWNER, {"request_cap": None}))
+    scenario.simulation.run_for(0.5)
+    scenario.run_id = scenario.submit_run(DEADLINE_SECONDS)
+    scenario.simulation.run_for(2)
+    workload.start_operation(workload.decide_request(workload.request_ids[0], DATASET, "revoke"))
+    scenario.simulation.run_for(1)
+    assert scenario.finish() == ("revoked", False)
+    assert scenario.simulation.path_counts["candidate dropped: revoked"]
+
+
+def check_crash_after_envelope(scenario):
+    scenario.is_lost = has_envelope
+    scenario.start_run()
+    scenario.is_lost = lambda body: is_report(body) or opens_session(body)
+    leader = scenario.deployment.groups[OWNER].find_leader()
+    leader.crash()
+    leader.start()
+    scenario.outlast_deadline()
+    assert scenario.finish() == ("deadline", True)
+
+
 SCENARIOS = {
+    "revocation before the hold": check_revocation_before_hold,
+    "crash after the envelope": check_crash_after_envelope,
     "refused envelope and exhausted budget": check_exhausted_budget,
     "delayed report": check_delayed_report,
     "repeated envelope": check_repeated_envelope,
@@ -158,6 +186,14 @@ def _claim_as_first_sender(build_claim, rule, debit, receipted_position, _sender
 
 # For each bug: its scenario, the violation, and its injections.
 BUGS = {
+    "checking revocation at proposal": (
+        "revocation before the hold",
+        *RELEASE_BUGS["checking revocation at proposal"],
+    ),
+    "keeping no witness of sent envelopes": (
+        "crash after the envelope",
+        *RELEASE_BUGS["keeping no witness of sent envelopes"],
+    ),
     "ignoring the session fence": ("delayed report", *HUB_BUGS["ignoring the session fence"]),
     "delivering a recomputed partial with another value": (
         "undelivered claim and import",

@@ -71,7 +71,7 @@ def test_a_result_survives_a_restore_of_the_hub_during_the_fetch(scenario, has_o
     scenario.is_lost = fetches_records
     restore_in_turn(scenario, backups)
     if has_own_copy:
-        scenario.run_task(scenario.get_researcher(run_id).return_result(run_id))
+        scenario.run_task(scenario.workload.get_researcher(run_id).return_result(run_id))
     assert_same_result(scenario.get_status(run_id), expected)
 
 

@@ -45,7 +45,9 @@ def test_a_run_closes_at_its_deadline(fault, skew_seconds):
             simulation.run_for(4)
         if fault.endswith("power loss"):
             # The run is interrupted, and then has a whole new deadline.
-            scenario.workload.start_task(scenario.get_researcher(run_id).wait_for_result(run_id))
+            scenario.workload.start_task(
+                scenario.workload.get_researcher(run_id).wait_for_result(run_id)
+            )
             wait_until(simulation, lambda: scenario.checker.hub.open_attempts, "the resumption")
             simulation.run_for(1)
             expiry_time = scenario.checker.hub.open_attempts[run_id].max_expiry_time - 0.1

@@ -16,7 +16,7 @@ def test_a_read_after_a_rollback_finds_a_later_result(pause_seconds, has_own_cop
     with open_scenario(0) as scenario:
         deployment, simulation = scenario.deployment, scenario.simulation
         backup, run_id = deployment.create_backup("hub"), scenario.submit_run(30)
-        researcher = scenario.get_researcher(run_id)
+        researcher = scenario.workload.get_researcher(run_id)
         researcher.keeps_closures = has_own_copy
         simulation.run_for(5)
 

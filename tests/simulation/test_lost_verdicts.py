@@ -29,7 +29,7 @@ def test_a_refusal_of_the_lost_history_voids_no_released_partial(seed):
         leader = deployment.groups[OWNER].find_leader()
         scenario.is_lost = has_envelope
         scenario.start_run()
-        researcher = scenario.get_researcher(scenario.run_id)
+        researcher = scenario.workload.get_researcher(scenario.run_id)
         researcher.keeps_closures = False
         backup = deployment.create_backup("hub")
         call_at_verdict(simulation, False, leader.pause)

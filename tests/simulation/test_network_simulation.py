@@ -2,17 +2,14 @@
 
 import pytest
 
-from tests.simulation.bug_search import assert_bug_is_caught, count_paths
+from tests.simulation.bug_search import assert_bug_is_caught, assert_paths_are_reached
 from tests.simulation.network_campaign import RARE_PATHS, run_seed
 from tests.simulation.release_bugs import RELEASE_BUGS
 from tests.simulation.test_envelope_scenarios import BUGS as SCRIPTED_BUGS
 
-SEEDS = range(200)
-
 
 def test_seeds_violate_no_promise_and_reach_every_rare_path():
-    path_counts = count_paths(run_seed, SEEDS)
-    assert [path for path in RARE_PATHS if not path_counts[path]] == []
+    assert_paths_are_reached(run_seed, 200, RARE_PATHS)
 
 
 def test_seed_determines_the_network_history():

@@ -14,7 +14,10 @@ from pathlib import Path
 
 import msgspec
 
+from riverbend.protocol.documents import DecisionDocument, compute_request_id
+from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import SubmitRequest
+from riverbend.protocol.owner_calls import Decide
 from tests.simulation import ledger_model
 from tests.simulation.deployment import _NEW_YEAR_TIME, Deployment
 from tests.simulation.fakes import install_fakes
@@ -27,11 +30,15 @@ from tests.simulation.scheduler import Simulation
 class RecordedWorkload(NetworkWorkload):
     def __init__(self, deployment):
         super().__init__(deployment)
-        self.requests = []
+        self.requests = {}
 
     async def _call(self, credentials, group, call):
         if isinstance(call, SubmitRequest):
-            self.requests.append(call.request)
+            self.requests[compute_request_id(call.request.payload)] = call.request
+        elif isinstance(call, Decide):
+            # The release's client attaches the request.
+            request_id = decode(call.decision.payload, DecisionDocument).request_id
+            call = msgspec.structs.replace(call, request=self.requests[request_id])
         return await super()._call(credentials, group, call)
 
 
@@ -66,9 +73,15 @@ def describe_envelopes(checker):
 def has_applied_all(deployment):
     group = deployment.groups["hub"]
     disks = [replica.disk for replica in group.replicas.values()]
-    batches = filter(None, (item for disk in disks for item in (*disk.batches, disk.unsynced_batch)))
+    batches = filter(
+        None, (item for disk in disks for item in (*disk.batches, disk.unsynced_batch))
+    )
     indexes = (entry.index for batch in batches for entry in batch.entries)
     return max(indexes, default=0) <= group.checker.max_applied_index
+
+
+def has_accepted_claim(checker):
+    return any("accepted" in answers.values() for answers in checker.answers.values())
 
 
 def record_network(seed):
@@ -83,7 +96,7 @@ def record_network(seed):
         InjectorWithoutLosses(deployment).start()
         simulation.run_for(3)
         simulation.run_until(lambda: not checker.has_no_held_debit(), 2)
-        simulation.run_for(simulation.random.choice([0, 0.02, 0.05]))
+        simulation.run_until(lambda: has_accepted_claim(checker), 0.05)
         # The checker knows the effect only of the hub's applied entries.
         simulation.run_until(lambda: has_applied_all(deployment), 60)
         return {
@@ -91,7 +104,7 @@ def record_network(seed):
             "learner_count": deployment._learner_count,
             "early_backups": early_backups,
             "last_backups": describe_backups(deployment),
-            "requests": workload.requests,
+            "requests": list(workload.requests.values()),
             "request_states": checker.request_states,
             "signed_approvals": sorted(checker.signed_approvals),
             "acknowledged_blocks": sorted(checker.acknowledged_blocks),
