@@ -223,6 +223,8 @@ class HubState:
             if not command.is_returned and (name := self.requests.find_unknown_dataset(request)):
                 error = self.generations.find_omission_error([get_owner(name)])
                 raise error or InvalidRequestError(f"unknown dataset {name!r}")
+            if command.is_returned:
+                self.generations.expect_owners(map(get_owner, request.draft.datasets))
             self.requests.add_request(command.request, request, command.submitted_at)
             # The votes on a request that the hub has lost can arrive before it.
             self.votes.update_decisions(request_id, request.draft.datasets)

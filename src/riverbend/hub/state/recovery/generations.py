@@ -87,6 +87,11 @@ class Generations:
             self._owners.end_session(owner)
             self._on_owner_change(owner)
 
+    def expect_owners(self, names: Iterable[str]) -> None:
+        """Await the hospitals of a returned request. Just after an upgrade, none has a roster."""
+        for name in sorted(set(names) - self._owners.get_network_records().roster.keys()):
+            self.lose_copy(name)
+
     def merge_network_records(self, command: MergeNetworkRecords) -> None:
         """Add the roster and the memberships that a hospital has stored."""
         owners, holder = self._owners, command.owner
