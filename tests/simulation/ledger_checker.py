@@ -236,9 +236,9 @@ class LedgerChecker:
         # A debit is reserved while its run is interrupted.
         total = budget.spent + budget.reserved * (not self._checker.is_hub_healthy)
         assert total >= released, "a budget omits a released partial"
-        assert budget.spent <= budget.policy.budget or budget.needs_confirmation, (
-            "a read exceeds the budget"
-        )
+        # A double loss adds the debits of two histories.
+        is_merged = budget.needs_confirmation and self._losses.has_double_loss([owner])
+        assert budget.spent <= budget.policy.budget or is_merged, "a read exceeds the budget"
         self._path_counts["unconfirmed budget read"] += not budget.is_confirmed
         entries = (self._records[key].get_content() for key in self._receipted_hashes)
         assert not budget.is_confirmed or any(

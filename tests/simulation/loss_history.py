@@ -17,6 +17,8 @@ class LossHistory:
         self.counts, self.erased_groups = collections.Counter(), set()
         # Called with an owner, and with whether some disk shows its double loss.
         self.on_double_loss = lambda owner, is_detectable: None
+        # The owners of which the hub has only receipts of an earlier release.
+        self.unconverted_owners = set()
         self._simulation, self._owners = simulation, owners
         # By owner.
         self._ledger_loss_counts, self._double_loss_times = collections.Counter(), {}
@@ -38,6 +40,9 @@ class LossHistory:
         for owner in owners:
             kinds = self._unsynced_losses[owner]
             kinds[group] = kind
+            if kind == "erasure" and group in self.unconverted_owners:
+                # Only a ledger of that release can recover from them.
+                kinds.setdefault(HUB_GROUP, "restore")
             if len(kinds) == 2:
                 self._record_double_loss(owner, kinds)
 
@@ -51,6 +56,7 @@ class LossHistory:
 
     def observe_sync(self, owner):
         self._unsynced_losses[owner].clear()
+        self.unconverted_owners.discard(owner)
 
     def count_losses(self, owner):
         """Return a number that changes whenever either copy of owner's ledger loses history."""

@@ -122,14 +122,16 @@ class NetworkWorkload:
         await asyncio.gather(*map(self._set_up_owner, self._deployment.owners))
         await self._integrate_request(self._datasets)
 
-    async def _install_dataset(self, owner):
-        certificate, dataset = create_data_owner(owner).certificate, f"{owner}/visits"
-        call_hospital = functools.partial(self.call_group, create_operator(owner), owner)
-        for build_call in (
+    async def _add_data_owner(self, owner):
+        certificate = create_data_owner(owner).certificate
+        await make_change(
+            functools.partial(self.call_group, create_operator(owner), owner),
             lambda nonce: owner_calls.AddDataOwner(nonce, certificate, ()),
-            lambda nonce: owner_calls.PublishDataset(nonce, dataset, SNAPSHOT_IDS[0], _BUDGET),
-        ):
-            await make_change(call_hospital, build_call)
+        )
+
+    async def _install_dataset(self, owner):
+        await self._add_data_owner(owner)
+        assert await self.import_rows(owner, SNAPSHOT_IDS[0]), "an import without faults failed"
 
     async def _set_up_owner(self, owner):
         choose = self._random.choice
@@ -224,7 +226,7 @@ class NetworkWorkload:
                 self.decide_request(request_id, self._random.choice(datasets), "reject")
             )
         if self._simulation.draw_chance(0.15):
-            operations.append(self._withdraw_request(request_id))
+            operations.append(self.withdraw_request(request_id))
         if len(operations) > len(datasets) and self._simulation.draw_chance(0.3):
             # Only an undecided hospital vetoes.
             operations.pop(self._random.randrange(len(datasets))).close()
@@ -234,7 +236,7 @@ class NetworkWorkload:
         for operation in operations:
             self.start_operation(operation)
 
-    async def _withdraw_request(self, request_id):
+    async def withdraw_request(self, request_id):
         requests = self._checker.requests
         requests.cancellations.add((request_id, "withdrawn"))
         with contextlib.suppress(ConflictError):
@@ -465,10 +467,10 @@ class NetworkWorkload:
         for _ in range(read_count):
             budget = await self.get_budget(owner)
         if budget.needs_confirmation:
-            self.start_operation(
-                self.decide_request(self.request_ids[0], budget.dataset, "approve")
-            )
             with contextlib.suppress(ConflictError):
+                await self._add_data_owner(owner)
+                renewal = self.decide_request(self.request_ids[0], budget.dataset, "approve")
+                self.start_operation(renewal)
                 await self.confirm_budget(budget, self._random.choice([1, 1, 2]))
 
     async def confirm_budget(self, budget, divisor=1):
@@ -504,6 +506,7 @@ class NetworkWorkload:
         budget = await self.get_budget(owner)
         self._repair_years[owner] = budget.year
         if budget.needs_confirmation:
+            await self._add_data_owner(owner)
             # A new approval alone must release nothing.
             fields = (datasets := (budget.dataset,), self.epsilon, 30_000)
             researcher, run = self.create_run(await self._integrate_request(datasets), *fields)

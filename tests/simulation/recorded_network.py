@@ -82,6 +82,7 @@ class RecordedNetwork(msgspec.Struct):
 
     def inform_checker(self, checker):
         requests, hub = checker.requests, checker.hub
+        checker.losses.unconverted_owners = self.last_backups.keys() - {HUB_GROUP}
         for signed in self.requests:
             request_id = compute_request_id(signed.payload)
             requests.observe_draft(request_id, decode(signed.payload, RequestDocument).draft)

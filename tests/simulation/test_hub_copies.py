@@ -7,9 +7,12 @@ import pytest
 
 from riverbend import NotFoundError, UnavailableError
 from riverbend.owner.leader.hub_link import FRESHNESS_SECONDS
+from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import encode
+from riverbend.protocol.network_records import NetworkRecords
 from tests.simulation.fakes import SNAPSHOT_IDS, FakeCredentials
+from tests.simulation.injection import inject_bug, replace_result
 from tests.simulation.network_scenario import (
     DATASET,
     DEADLINE_SECONDS,
@@ -218,6 +221,30 @@ def test_a_request_survives_a_restore_of_its_hospital_and_then_of_the_hub(scenar
     scenario.run_task(workload.decide_request(request_id, DATASET, "reject"))
     restore_in_turn(scenario, backups)
     assert scenario.run_task(workload.read_request(request_id)).state == "rejected"
+
+
+def test_an_erased_hub_learns_of_an_absent_hospital_from_a_returned_request(scenario):
+    """No hospital has a roster just after an upgrade."""
+    workload, absent_owner = scenario.workload, scenario.deployment.owners[1]
+    request_id, dataset = workload.request_ids[0], f"{absent_owner}/visits"
+    scenario.run_task(workload.decide_request(request_id, dataset, "revoke"))
+    for replica in scenario.list_replicas(absent_owner):
+        replica.pause()
+    with inject_bug(replace_result(OwnerState, "read_network_records", NetworkRecords())):
+        scenario.deployment.erase_group("hub")
+        scenario.simulation.run_for(10)
+    status = scenario.run_task(workload.read_request(request_id))
+    assert (status.state, status.decisions[dataset].state) == ("integrated", "unknown")
+
+
+def test_a_rejection_after_a_veto_is_shown_and_survives_restores(scenario):
+    backups, workload = create_backups(scenario), scenario.workload
+    request_id = scenario.run_task(workload.submit_request((DATASET,), 10))
+    scenario.run_task(workload.withdraw_request(request_id))
+    scenario.run_task(workload.decide_request(request_id, DATASET, "reject"))
+    restore_in_turn(scenario, backups)
+    status = scenario.run_task(workload.read_request(request_id))
+    assert (status.state, status.decisions[DATASET].state) == ("withdrawn", "rejected")
 
 
 def test_a_hospital_gets_no_partial_of_another(scenario):
