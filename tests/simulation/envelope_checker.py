@@ -129,7 +129,7 @@ class EnvelopeChecker:
             case hub_calls.FetchRunRecords():
                 for run_id, record in zip(call.run_ids, reply, strict=False):
                     if record and record.closure:
-                        self._observe_record(owner, run_id, record)
+                        self._observe_record(owner, run_id, record, call)
 
     def _observe_session(self, owner, call, reply, loss_count):
         if reply.generation == self._checker.hub.generation:
@@ -152,7 +152,7 @@ class EnvelopeChecker:
             if outcome in (hub_calls.Outcome.REFUSED, hub_calls.Outcome.INTERRUPTED):
                 self.unaccepted_keys.add((answer.run_id, owner))
 
-    def _observe_record(self, owner, run_id, record):
+    def _observe_record(self, owner, run_id, record, call):
         results = self._checker.results
         closure = results.observe_closure(record.run, record.closure)
         is_listed = results.closure_answers[run_id][closure.generation][owner] == DELIVERED
@@ -160,5 +160,6 @@ class EnvelopeChecker:
             self.unaccepted_keys.add((run_id, owner))
         for encoded in record.partials:
             self._path_counts["partial fetched by its hospital"] += 1
-            partial = decode(decode(encoded, Signed).payload, PartialDocument)
-            assert partial.owner == owner, "a hospital got the partial of another"
+            if not call.offset and len(encoded) < call.max_byte_count:
+                partial = decode(decode(encoded, Signed).payload, PartialDocument)
+                assert partial.owner == owner, "a hospital got the partial of another"

@@ -12,6 +12,7 @@ from functools import partial
 from types import SimpleNamespace
 from unittest import mock
 
+from riverbend.consensus.epochs import get_epoch
 from riverbend.consensus.file_quorum import UNAPPLIED_INDEX, FileQuorum
 from riverbend.consensus.status import get_role
 from riverbend.model.schema import Column, Schema
@@ -88,6 +89,12 @@ class ReplicaAdapter:
         core = self._replica.node and self._replica.node.core
         leader, role = (core.leader, get_role(core)) if core else (None, None)
         return SimpleNamespace(leader=leader, role=role, members=self.members, detail="")
+
+    def list_problems(self):
+        """Stands in for the read barrier with which a node's health starts."""
+        node = self._replica.node
+        applied_term = node.core.log.get_position(node.applied_index).term
+        return [] if get_epoch(applied_term) == self.epoch else ["the replica is catching up"]
 
     def propose(self, command, timeout_seconds=5.0):
         return self._submit(partial(self._replica.propose, command), timeout_seconds)
@@ -199,8 +206,7 @@ def install_fakes(simulation):
         "node.base.Credentials": _create_credentials,
         "node.base.Replica": ReplicaAdapter,
         "node.base.time": clock,
-        # The simulated replicas have no status.
-        "node.base.Node.get_problems": lambda _: [],
+        "node.base.Node.get_problems": lambda node: node.replica.list_problems(),
         "hub.node.read_boot_id": lambda: get_process().replica.boot_id,
         "owner.dataset_api.time": clock,
         "owner.node.Witness": partial(FakeWitness, {}),

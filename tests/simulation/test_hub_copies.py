@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import re
 
 import pytest
 
@@ -169,9 +170,8 @@ def test_no_replica_is_healthy_before_the_fetch_has_ended(scenario, fault):
         for _ in range(seconds * 100):
             scenario.simulation.run_for(0.01)
             for node in deployment.list_nodes(OWNER):
-                # Node.get_problems covers a replica until it has applied the restore's election.
                 if node.replica.epoch > backup_epoch and not has_copies(node.state):
-                    assert any("fetched" in p or "compared" in p for p in node.get_problems())
+                    assert re.search("catching up|compared|fetched", str(node.get_problems()))
 
     for name in ("GetRequestDocument", "FetchRunRecords"):
         scenario.is_lost = functools.partial(is_call, name)

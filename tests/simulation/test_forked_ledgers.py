@@ -1,0 +1,69 @@
+"""A hospital is restored from a backup with records that its later history has discarded."""
+
+import pytest
+
+from riverbend import UnavailableError
+from riverbend.protocol import owner_calls
+from tests.simulation.network_campaign import wait_until
+from tests.simulation.network_scenario import (
+    DATA_OWNER,
+    DATASET,
+    OWNER,
+    has_envelope,
+    is_report,
+    open_scenario,
+)
+
+
+@pytest.fixture
+def scenario():
+    with open_scenario(1) as scenario:
+        yield scenario
+
+
+def reboot_hub(scenario):
+    scenario.checker.is_hub_healthy = False
+    for replica in scenario.list_replicas("hub"):
+        replica.lose_power()
+    for replica in scenario.list_replicas("hub"):
+        replica.start()
+
+
+@pytest.mark.parametrize("is_hub_rebooted", [False, True])
+def test_a_longer_discarded_history_undoes_no_acknowledged_change(scenario, is_hub_rebooted):
+    deployment, epsilon = scenario.deployment, scenario.workload.epsilon
+    first_backup = deployment.create_backup(OWNER)
+    scenario.is_lost = is_report
+    for run_count in range(100, 104):
+        nonce = scenario.call_group(DATA_OWNER, owner_calls.StartChange())
+        call = owner_calls.SetPolicy(nonce, DATASET, {"budget": run_count * epsilon})
+        assert scenario.call_group(DATA_OWNER, call) is UnavailableError
+    longer_backup = deployment.create_backup(OWNER)
+    deployment.restore_backup(OWNER, first_backup)
+    scenario.stop_losing_calls()
+    scenario.set_policy(budget=epsilon)
+    deployment.restore_backup(OWNER, longer_backup)
+    if is_hub_rebooted:
+        reboot_hub(scenario)
+    assert scenario.get_budget().policy.budget == epsilon
+
+
+def test_the_refund_of_a_discarded_history_frees_no_budget(scenario):
+    deployment, simulation = scenario.deployment, scenario.simulation
+    scenario.is_lost = is_report
+    scenario.start_run()
+    run_id = scenario.run_id
+    deployment.restore_backup("hub", deployment.create_backup("hub"))
+    scenario.is_lost = lambda body: is_report(body) and scenario.get_debit_state(run_id) != "held"
+    simulation.run_for(6)
+    held_backup = deployment.create_backup(OWNER)
+    wait_until(simulation, lambda: scenario.get_debit_state(run_id) == "refunded", "the refund")
+    refunded_backup = deployment.create_backup(OWNER)
+    deployment.restore_backup(OWNER, held_backup)
+    scenario.is_lost = has_envelope
+    scenario.workload.start_task(scenario.workload.get_researcher(run_id).resume_run(run_id))
+    wait_until(simulation, scenario.has_lost_envelope, "the envelope")
+    deployment.restore_backup(OWNER, refunded_backup)
+    scenario.outlast_deadline()
+    assert scenario.finish() == ("deadline", True)
+    assert simulation.path_counts["ledger cut at a fork"]
