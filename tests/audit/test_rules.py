@@ -71,7 +71,11 @@ def list_violations(f):
         "further dataset": [*start, replace(f.build_policy("operator"), dataset="hospital-01/b")],
         "only an upgrade": [*start, ledger.TotalsEntry(BudgetStatus(debit.dataset, 1, Policy()))],
         "unknown options": [*start, f.change_debit(options=ledger.DebitOptions(("other",)))],
-        "should be 12844037 with rho 2800000000": [*start, f.build_policy(accountant="zcdp"), debit],
+        "should be 12844037 with rho 2800000000": [
+            *start,
+            f.build_policy(accountant="zcdp"),
+            debit,
+        ],
         "accountant changed": [*start, debit, f.build_policy(accountant="zcdp")],
         "below what was spent": [*start, debit, f.build_policy(budget=1)],
         "rika was not a listed": [*start, f.build_policy("rika")],

@@ -143,3 +143,37 @@ def test_no_run_from_before_an_import_is_reused(cli, cluster, study):
         assert rika.find_earlier_run(study.id) is None
         cli.run("run", "submit", study.id, "--reuse", "--profile", cluster.get_profile_path("rika"))
         assert rika.find_earlier_run(study.id).id != first.run.id
+
+
+def test_result_larger_than_one_message_is_repeated_and_returned(create_cluster):
+    cluster = create_cluster(hospital_count=6)
+    counts = ", ".join(f"COUNT(*) FILTER (WHERE total_cost > {n}) AS over_{n}" for n in range(10))
+    sql = f"SELECT age, systolic_bp, {counts} FROM visits GROUP BY ALL"
+    keys = {"age": {"min": 0, "max": 99}, "systolic_bp": {"min": 100, "max": 199}}
+    study = approve_study(cluster, submit_study(cluster, sql=sql, keys=keys))
+    result = run_study(cluster, study, idempotency_key="large")
+    assert sum(len(plaintext) for _, plaintext in result.openings.values()) > 4 * 2**20
+    with cluster.connect("rika") as rika:
+        assert rika.submit_run(study.id, idempotency_key="large") == result.run
+        cluster.stop(*cluster.get_node_names("hospital-06"), force=True)
+        reboot_hub(cluster, is_erased=True)
+        assert rika.resume_run(result.run.id) == result.run
+    with connect_without_copies(cluster) as rika:
+        assert rika.wait_for_result(result.run.id).partials == result.partials
+
+
+def test_commands_start_runs_at_an_erased_hub_while_a_hospital_is_absent(cli, cluster, study):
+    submission = ("run", "submit", study.id, "--profile", cluster.get_profile_path("rika"))
+    submission += ("--dataset", "hospital-01/visits")
+    cli.run(*submission)
+    with stop_groups(cluster, "hospital-03"), cluster.connect("admin") as admin:
+        reboot_hub(cluster, is_erased=True)
+        admin.publish_revocation_list(cluster.directory / "authority" / "revocations.crl")
+        wait_until(lambda: len(admin.list_datasets(cluster.datasets[:2])) == 2)
+        cli.run(*submission, "--idempotency-key", "second")
+        request = submit_study(cluster, datasets=cluster.datasets[:2])
+        with cluster.connect("hospital-01-owner-1") as data_owner:
+            assert request.id in [item.id for item in data_owner.list_inbox()]
+        approve_study(cluster, request, cluster.hospitals[:2])
+        assert run_study(cluster, request).state == "complete"
+    assert list_charges(cluster, study) == [2 * ONE_CHARGE, [], []]

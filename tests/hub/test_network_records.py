@@ -220,6 +220,8 @@ def test_no_read_omits_what_an_absent_hospital_may_return(network):
         with pytest.raises(UnavailableError, match="b has not connected"):
             network.call(call)
     assert list_requests(network, data_owner, decision="approved") == [network.request_id]
+    assert list_requests(network, data_owner, decision="pending") == []
+    assert network.call(hub_calls.ListRuns(network.request_id, None, None, 9, True)).rows == []
     assert list_requests(network, datasets=["a/visits"]) == [network.request_id]
     assert list_requests(network, datasets=["a/visits", "c/visits"]) == []
     assert network.call(hub_calls.ListDatasets(["a/visits"]))[0].publication_id == "first"

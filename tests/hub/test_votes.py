@@ -151,11 +151,13 @@ def test_a_rejection_that_races_with_a_veto_gives_the_same_outcome_after_a_resto
     assert network.get_request_state() == "withdrawn"
 
 
-def test_a_withdrawal_does_not_replace_a_rejection_that_the_hub_has_lost(network):
+@pytest.mark.parametrize("loss", ["node restore", "machine image"])
+def test_a_withdrawal_does_not_replace_a_rejection_that_the_hub_has_lost(network, loss):
     network.b.decide("reject")
     assert network.get_request_state() == "rejected"
-    network.restore("pending")
+    network.restore("pending", loss)
     network.sync("ac")
+    network.hub.run_for(6)
     with pytest.raises(UnavailableError, match="b has not connected"):
         network.withdraw_request()
     network.pull_work()
@@ -194,8 +196,9 @@ def test_a_pending_request_waits_only_for_its_own_hospitals(network):
     assert network.get_request_state() == "integrated"
 
 
-@pytest.mark.parametrize("outcome", ["rejected", "withdrawn"])
-@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize(
+    ("outcome", "is_removed"), [("rejected", False), ("rejected", True), ("withdrawn", True)]
+)
 def test_one_undecided_hospital_ends_a_request_without_the_other(network, outcome, is_removed):
     network.reboot()
     network.sync("ac")

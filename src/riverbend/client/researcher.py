@@ -328,11 +328,12 @@ class ResearcherClient(RunReader):
         """Tell whether one has a run of the request with idempotency_key."""
         request_id = await self.resolve_id("request", request_id)
         run = self._build_run(request_id, None, None, None, idempotency_key=idempotency_key)
-        try:
-            await self.get_run(run.compute_id())
-        except NotFoundError:
-            return False
-        return True
+        if self._store.load_record(run_id := run.compute_id()):
+            return True
+        async for row in self._iterate_runs(request_id, None, sys.maxsize, allows_omissions=True):
+            if row.id == run_id:
+                return True
+        return False
 
     async def find_earlier_run(
         self,
@@ -386,18 +387,20 @@ class ResearcherClient(RunReader):
     ) -> AsyncIterator[tuple[hub_calls.RunRow, RunDocument]]:
         """Yield one's runs that differ from question in their datasets at most, newest first."""
         fingerprint = question.compute_fingerprint()
-        async for row in self._iterate_runs(question.request_id, None, sys.maxsize):
+        async for row in self._iterate_runs(question.request_id, None, sys.maxsize, True):
             earlier = decode(row.run, RunDocument)
             comparable = msgspec.structs.replace(earlier, datasets=question.datasets)
             if comparable.compute_fingerprint() == fingerprint:
                 yield row, earlier
 
     async def _iterate_runs(
-        self, request_id: str | None, before: str | None, limit: int
+        self, request_id: str | None, before: str | None, limit: int, allows_omissions: bool = False
     ) -> AsyncIterator[hub_calls.RunRow]:
         """Yield up to limit of one's runs, newest first. The hub limits the bytes of each page."""
         while limit > 0:
-            call = hub_calls.ListRuns(request_id, None, before, min(limit, _RUN_PAGE_SIZE))
+            call = hub_calls.ListRuns(
+                request_id, None, before, min(limit, _RUN_PAGE_SIZE), allows_omissions
+            )
             page = await self.call_hub(call)
             for row in page.rows:
                 yield row

@@ -20,21 +20,25 @@ _HEADER = b"RBRESULT" + (1).to_bytes(4)
 _CONTENT_OFFSET = len(_HEADER) + hashlib.sha256().digest_size
 
 
+def index_partials(record: RunRecord) -> dict[str, bytes]:
+    """Return the encoded partials of record, by owner."""
+    return {
+        decode(decode(encoded, Signed).payload, PartialDocument).owner: encoded
+        for encoded in record.partials
+    }
+
+
 def build_status(record: RunRecord) -> RunStatus:
     """Return the status of a stored record, as the hub gave it."""
     assert record.closure
     closure = decode_closure(record.closure, record.run)
-    partials = {
-        decode(decode(encoded, Signed).payload, PartialDocument).owner: encoded
-        for encoded in record.partials
-    }
     owners = map(get_owner, decode(record.run.payload, RunDocument).datasets)
     return RunStatus(
         derive_final_state(closure.answers),
         record.run,
         closure.admitted_at,
         closure.answers,
-        list(map(partials.get, owners)),
+        list(map(index_partials(record).get, owners)),
         generation=closure.generation,
         closure=record.closure,
     )

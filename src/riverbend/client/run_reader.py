@@ -16,7 +16,7 @@ from riverbend.aggregator.cutoffs import list_version_notices
 from riverbend.client import models
 from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient, check_timeout
 from riverbend.client.result import Result
-from riverbend.client.result_store import ResultStore, build_status
+from riverbend.client.result_store import ResultStore, build_status, index_partials
 from riverbend.client.revoked_signers import check_partial_signers
 from riverbend.model.relations import Join, walk_relation
 from riverbend.protocol import hub_calls
@@ -263,27 +263,45 @@ class RunReader(BaseClient):
         """Return the status of a stored run, after an attempt to give it to a hub that lacks it."""
         if not (record := self._store.load_record(run_id)):
             return None
-        stored, return_call = build_status(record), await self._build_return(record)
-        read = GetRunStatus(run_id, omits_partials=True, generation=stored.generation)
-        with contextlib.suppress(NotFoundError, ConflictError, UnavailableError):
-            status = await self._hub.call(read, _RETURN_TIMEOUT_SECONDS)
-            if status.closure and status.generation == stored.generation:
-                return replace(stored, other_generations=status.other_generations)
+        stored, request = build_status(record), await self._load_stored_request(record)
+        status = await self._find_hub_status(run_id, stored.generation)
         with contextlib.suppress(RiverbendError):
-            await self._hub.call(return_call, _RETURN_TIMEOUT_SECONDS)
-        return stored
+            await self._return_record(request, record, status, _RETURN_TIMEOUT_SECONDS)
+        return replace(stored, other_generations=status.other_generations if status else [])
 
     async def _return_stored_run(self, run_id: str) -> RunRecord | None:
         """Return a run's stored record, if there is one, once the hub has it too."""
         if record := self._store.load_record(run_id):
-            await self.call_hub(await self._build_return(record))
+            request = await self._load_stored_request(record)
+            status = await self._find_hub_status(run_id, build_status(record).generation)
+            await self._return_record(request, record, status, self._timeout_seconds)
         return record
 
-    async def _build_return(self, record: RunRecord) -> hub_calls.ReturnResult:
-        """It also caches the stored request, which the hub may have lost."""
+    async def _find_hub_status(self, run_id: str, generation: int) -> RunStatus | None:
+        """Return the hub's status of one closure, or None unless the hub shows it at once."""
+        call = GetRunStatus(run_id, omits_partials=True, generation=generation)
+        with contextlib.suppress(NotFoundError, ConflictError, UnavailableError):
+            return await self._hub.call(call, _RETURN_TIMEOUT_SECONDS)
+        return None
+
+    async def _return_record(
+        self, request: Signed, record: RunRecord, status: RunStatus | None, timeout_seconds: float
+    ) -> None:
+        """Send what status lacks of record. A whole result can be larger than one message."""
+        parts = [
+            [partial]
+            for owner, partial in index_partials(record).items()
+            if status is None or owner in status.missing_owners
+        ]
+        for partials in parts or ([] if status else [[]]):
+            call = hub_calls.ReturnResult(request, replace(record, partials=partials))
+            await self._hub.call(call, timeout_seconds)
+
+    async def _load_stored_request(self, record: RunRecord) -> Signed:
+        """Return and cache the request of record, which the hub may have lost."""
         request_id = decode(record.run.payload, RunDocument).request_id
         if stored_request := self._store.load_request(request_id):
             self._cache_request(request_id, stored_request)
         signed_request, _ = await self._load_request(request_id)
         self._store.save_request(request_id, signed_request)
-        return hub_calls.ReturnResult(signed_request, record)
+        return signed_request

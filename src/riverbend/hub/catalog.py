@@ -107,8 +107,9 @@ class Catalog:
     ) -> list[hub_calls.RequestRow]:
         """Answer ListRequests."""
         holders = list(map(get_owner, call.datasets)) if call.datasets else None
-        if caller.role == "data_owner" and call.decision in ("approved", "rejected", "revoked"):
+        if caller.role == "data_owner" and call.decision:
             # Her hospital has returned all that it has decided, and she must be able to revoke it.
+            # Her inbox can lack only requests of an absent hospital, which wait for it anyway.
             holders = [caller.group]
         self._check_list(holders)
         before = self.find_request(caller, call.before) if call.before else 2**62
@@ -136,7 +137,8 @@ class Catalog:
 
     def list_runs(self, researcher: str, call: hub_calls.ListRuns) -> list[tuple[str, Item]]:
         """Answer FindOwnRuns."""
-        self._check_list(self._state.votes.get_votes(call.request_id or "") or None)
+        holders = self._state.votes.get_votes(call.request_id or "") or None
+        self._check_list([] if call.allows_omissions else holders)
         before = self._find_own_run(researcher, call.before) if call.before else 2**62
         rows = self._state.store.execute(
             "SELECT title, record, blob_id, offset, length FROM runs"

@@ -102,6 +102,8 @@ class RunStatus(msgspec.Struct, frozen=True, array_like=True):
     other_generations: list[Count] = []
     # The publication that each delivered partial has read, or "" if that is not known.
     publication_ids: list[str] = []
+    # The contributors whose partial the hub has lost.
+    missing_owners: list[str] = []
 
 
 class RunRow(msgspec.Struct, frozen=True, array_like=True):
@@ -254,6 +256,8 @@ class ListRuns(Call[RunPage], frozen=True):
     fingerprint: bytes | None
     before: Name | None
     limit: PageSize
+    # True accepts a list without the runs that only an absent hospital can return to the hub.
+    allows_omissions: bool = False
 
 
 class ListDatasets(Call[list[DatasetStatus]], frozen=True):

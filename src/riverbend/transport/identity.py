@@ -160,7 +160,8 @@ class RevocationList(msgspec.Struct, frozen=True):
         """Return whether the authority signed none of the lists knowing all of their entries."""
         serial_numbers = self.serial_numbers | other.serial_numbers
         blocks = _LIST_PATTERN.findall(self.encoded + other.encoded)
-        return not any(serial_numbers.issubset(_read_serial_numbers(block)) for block in blocks)
+        is_covered = any(serial_numbers.issubset(_read_serial_numbers(item)) for item in blocks)
+        return bool(serial_numbers) and not is_covered
 
     def compute_digest(self) -> int:
         """Return a hash of the serial numbers. Lists of a restored authority can share a number."""

@@ -107,6 +107,7 @@ class ResultReader:
                 may_resume=run.phase == Phase.INTERRUPTED and run.may_resume,
                 other_generations=other_generations,
                 publication_ids=run.publication_ids or [""] * len(answers),
+                missing_owners=run.list_missing_owners() if omits_partials else [],
             )
 
         return LargeReply(len(run.signed) + sum(map(get_item_length, items)), build_status)

@@ -233,7 +233,7 @@ class HubState:
 
     def _withdraw_request(self, request_id: str) -> None:
         # A veto would outrank a rejection that the hub has shown and lost.
-        error = self.generations.find_omission_error(self.votes.get_votes(request_id))
+        error = self.generations.find_absence_error(self.votes.get_votes(request_id))
         if error and self.requests.find_state(request_id) == "pending":
             raise error
         self.votes.cancel_request(request_id, "withdrawn")
