@@ -123,7 +123,10 @@ class GatewayApi:
                         results[index] = self._admission.build_refusal(obstacle)
             if proposed:
                 entries = await self._proposer.admit_runs(list(proposed.values()))
-                results |= zip(proposed, entries, strict=True)
+                for (index, admission), entry in zip(proposed.items(), entries, strict=True):
+                    # A partial that was missing at the admission may have been returned since.
+                    is_final = isinstance(entry, RunEntry) and entry.final
+                    results[index] = self._find_entry(admission.run_id) if is_final else entry
         finally:
             self._admission.release_capacity(proposed.values())
         return [
