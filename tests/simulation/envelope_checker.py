@@ -76,7 +76,7 @@ class EnvelopeChecker:
                 for partial in record.partials:
                     self._path_counts["partial returned by its hospital"] += 1
                     self._check_partial(owner, run_id, partial)
-                    is_accepted = (run_id, owner) in self._checker.hub.accepted_keys
+                    is_accepted = (run_id, owner) in self._checker.hub.accepted_commitments
                     assert is_accepted, "a partial was returned that the hub never accepted"
 
     def _check_partial(self, owner, run_id, encoded):
@@ -115,7 +115,6 @@ class EnvelopeChecker:
             checker.ledgers.check_continuation(owner)
         self._sent_commitments[answer.commitment] = context
         self._losses.add_partial_holder(run_id, owner, owner)
-        checker.on_envelope(run_id)
 
     # Replies
 

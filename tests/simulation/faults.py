@@ -3,6 +3,7 @@
 from functools import partial
 
 from tests.simulation.disk import Disk
+from tests.simulation.replica import SYNC_SECONDS
 
 
 def randomize_network(simulation):
@@ -69,7 +70,7 @@ class FaultInjector:
         self._simulation.network.blocked_links -= self._blocked_links
         for replica in self._group.replicas.values():
             replica.disarm_crash()
-            replica.sync_seconds = 0.002
+            replica.sync_seconds = SYNC_SECONDS
             replica.resume()
             replica.start()
 

@@ -34,8 +34,8 @@ class HubLogChecker:
         self.attempts, self.signed_keys = {}, set()
         # By run id: the answers of its latest attempt.
         self.answers = {}
-        # The (run id, owner) of each partial that some generation has accepted.
-        self.accepted_keys = set()
+        # By (run id, owner): the commitment of the partial that some generation has accepted.
+        self.accepted_commitments = {}
         # In the hub's present history, by run id: the attempt that awaits its closure, and the
         # contributors of each closure by generation.
         self.open_attempts, self.closures = {}, collections.defaultdict(dict)
@@ -186,7 +186,9 @@ class HubLogChecker:
         self._path_counts[f"verdict {outcome.name}"] += 1
         run_id = answer.run_id
         if outcome == Outcome.ACCEPTED:
-            assert (run_id, owner) in self.accepted_keys, "a verdict accepts an excluded owner"
+            assert (run_id, owner) in self.accepted_commitments, (
+                "a verdict accepts an excluded owner"
+            )
         elif outcome == Outcome.INTERRUPTED:
             assert run_id not in decided_ids, "the hub has no verdict on an open or final run"
         elif outcome == Outcome.REFUSED:
@@ -246,6 +248,8 @@ class HubLogChecker:
         assert not (is_late and self._checker.is_hub_healthy), "a run outlasted its deadline by 1 s"
 
     def _observe_answers(self, run, attempt, is_new):
+        if PENDING in attempt.answers.values() and PENDING not in run.answers:
+            self._checker.on_run_closed(run.id)
         for owner, answer in zip(run.owners, run.answers, strict=True):
             previous_answer, attempt.answers[owner] = attempt.answers[owner], answer
             if answer == previous_answer:
@@ -260,6 +264,8 @@ class HubLogChecker:
             elif answer == DELIVERED:
                 assert owner not in attempt.refused_owners, "a refused claim was accepted"
                 assert is_new or owner in self.synced_owners, "an unsynced owner has delivered"
-                self.accepted_keys.add((run.id, owner))
+                commitment = run.commitments[run.owners.index(owner)]
+                if commitment:
+                    self.accepted_commitments[run.id, owner] = commitment
                 self._checker.losses.add_partial_holder(run.id, owner, HUB_GROUP)
                 self._checker.on_transition(owner)

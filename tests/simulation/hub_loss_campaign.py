@@ -23,6 +23,7 @@ from tests.simulation.network_campaign import (
 )
 from tests.simulation.network_faults import NetworkFaultInjector
 from tests.simulation.network_workload import NetworkWorkload
+from tests.simulation.replica import SYNC_SECONDS
 from tests.simulation.scheduler import Simulation
 
 RARE_PATHS = (
@@ -57,6 +58,7 @@ RARE_PATHS = (
     "membership kept over a loss",
     "partial inherited",
     "partial returned by its hospital",
+    "power loss before a closure's commit",
     "rejected shown after its loss",
     "result lost",
     "result returned by its hospitals",
@@ -85,6 +87,8 @@ class HubLossInjector(NetworkFaultInjector):
 
     def start(self):
         super().start()
+        if self._simulation.draw_chance(0.3):
+            self._checker.on_run_closed = self._react_to_closed_run
         self._back_up_hub()
         for _ in range(self._random.choice([1, 1, 2, 3])):
             loss_time = self._random.uniform(1, FAULT_DURATION_SECONDS)
@@ -105,6 +109,18 @@ class HubLossInjector(NetworkFaultInjector):
             # A new ledger opens its first year only if the clocks agree on it.
             self._checker.ledgers.observe_clocks()
             self._deployment.clock_offsets.clear()
+
+    def _react_to_closed_run(self, run_id):
+        """Perhaps stall the commit of the closure, read the run, and cut the hub's power."""
+        if self._is_running and self._simulation.draw_chance(0.1):
+            self._checker.is_hub_healthy = False
+            self._simulation.path_counts["power loss before a closure's commit"] += 1
+            for replica in self._deployment.groups["hub"].replicas.values():
+                self._simulation.schedule(0.2, setattr, replica, "sync_seconds", SYNC_SECONDS)
+                replica.sync_seconds = 1
+            read = self._workload.get_researcher(run_id).get_status
+            self._simulation.schedule(0, lambda: self._workload.start_operation(read(run_id)))
+            self._simulation.schedule(0.2, lambda: self._is_running and self._cut_hub_power())
 
     def _react_to_delayed_change(self, owner):
         if self._restores_owners:

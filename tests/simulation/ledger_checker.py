@@ -134,7 +134,7 @@ class LedgerChecker:
                 verb = "repeated" if is_new else "recovered"
                 self._path_counts[f"{verb} {type(record.get_content()).__name__}"] += 1
                 self._checker.on_transition(owner)
-        self._votes.update((owner, key, vote[0]) for key, vote in model.votes.items())
+        self._votes.update((owner, *vote) for vote in model.votes.items())
 
     def _check_new_record(self, owner, record):
         if isinstance(record.entry, ledger.ChangeEntry):
@@ -194,7 +194,7 @@ class LedgerChecker:
     def _check_verdicts(self, owner, entry):
         checker, model = self._checker, self.models[owner]
         for run_id in entry.settled:
-            is_accepted = (run_id, owner) in checker.hub.accepted_keys
+            is_accepted = (run_id, owner) in checker.hub.accepted_commitments
             assert is_accepted, "a debit was settled without the hub's acceptance"
             is_late = (run_id, owner) in checker.envelopes.unaccepted_keys
             self._path_counts["debit settled after an interruption"] += is_late
@@ -227,7 +227,7 @@ class LedgerChecker:
 
     def list_accepted_ids(self, owner):
         sent_ids = self._checker.envelopes.sent_entries[owner]
-        return [key for key in sent_ids if (key, owner) in self._checker.hub.accepted_keys]
+        return [key for key in sent_ids if (key, owner) in self._checker.hub.accepted_commitments]
 
     def check_budget(self, owner, budget, accepted_ids):
         """accepted_ids is what list_accepted_ids returned at the start of the read."""
@@ -255,7 +255,7 @@ class LedgerChecker:
             is_durable = row.hold.commitment in commitments
             assert is_durable or not row.is_confirmed, "a confirmed debit has no receipt"
             key = (row.hold.run_id, row.hold.dataset.partition("/")[0])
-            is_released = row.state != "held" and key in self._checker.hub.accepted_keys
+            is_released = row.state != "held" and key in self._checker.hub.accepted_commitments
             assert is_released or row.plaintext is None, "an unsettled value was shown"
 
     # After the faults
@@ -279,13 +279,7 @@ class LedgerChecker:
         for owner, model in self.models.items():
             for run_id in model.list_run_ids("settled"):
                 commitments = results.released_commitments.get((run_id, owner), ())
-                # The hub still knows the contributors of a closure whose archive it has lost.
-                closures = self._checker.hub.closures[run_id].items()
-                is_listed = any(
-                    owner in names and key not in results.closure_answers[run_id]
-                    for key, names in closures
-                )
-                if model.debits[run_id].entry.commitment not in commitments and not is_listed:
+                if model.debits[run_id].entry.commitment not in commitments:
                     return f"an excluded owner was charged: {owner} in run {run_id}"
         for (run_id, owner), commitments in results.released_commitments.items():
             debit = self.models[owner].debits.get(run_id)

@@ -77,7 +77,7 @@ class LedgerModel:
         self.record_hashes = set()
         self.debits = {}
         self.listed_names, self.blocked_ids = set(), set()
-        # By request id: whether the first decision approves it, and the hash of that record.
+        # By request id: whether the first decision approves it.
         self.votes = {}
         # That of the last LossEntry.
         self.loss_hash = None
@@ -157,6 +157,8 @@ class LedgerModel:
                 decision = decode(entry.decision.payload, DecisionDocument)
                 self._apply_decision(decision.request_id, decision.kind == "approve")
             case ledger.VetoEntry():
+                # A checkpoint restates the end of a request as a veto, also after an approval.
+                self.votes.pop(entry.request_id, None)
                 self._apply_decision(entry.request_id, is_approval=False)
             case ledger.IntegrationEntry():
                 request = decode(payload := entry.request.payload, RequestDocument)
@@ -179,7 +181,7 @@ class LedgerModel:
                 self._apply_confirmation(entry.remaining)
 
     def _apply_decision(self, request_id, is_approval):
-        self.votes.setdefault(request_id, (is_approval, self.record_hash))
+        self.votes.setdefault(request_id, is_approval)
         if is_approval:
             self._approved_ids.add(request_id)
             self._valid_approval_ids.add(request_id)

@@ -29,25 +29,32 @@ RARE_PATHS = (
 )
 
 
-def run_seed(seed):
-    """Run one simulation, and return its path counts."""
-    simulation = Simulation(seed)
-    network = simulation.random.choice(load_networks())
+@contextlib.contextmanager
+def start_upgrade(simulation, network):
+    """Start this release on the last disks of network, and yield the deployment and its users."""
     with (
-        report_seed(seed),
         install_fakes(simulation),
         contextlib.closing(Deployment(simulation, network.get_shape())) as deployment,
     ):
         workload = NetworkWorkload(deployment)
-        faults = HubLossInjector(deployment, workload)
         network.inform_users(workload)
         network.inform_checker(deployment.checker)
         for name in deployment.groups:
-            faults.add_backup(name, network.early_backups[name].build_backup())
             deployment.install_disks(name, network.last_backups[name].build_backup())
             deployment.checker.ledgers.observe_epoch(name)
         deployment.checker.is_hub_healthy = False
         deployment.start()
+        yield deployment, workload
+
+
+def run_seed(seed):
+    """Run one simulation, and return its path counts."""
+    simulation = Simulation(seed)
+    network = simulation.random.choice(load_networks())
+    with report_seed(seed), start_upgrade(simulation, network) as (deployment, workload):
+        faults = HubLossInjector(deployment, workload)
+        for name, backup in network.early_backups.items():
+            faults.add_backup(name, backup.build_backup())
         run_with_losses(deployment, workload, faults)
     return simulation.path_counts
 

@@ -164,7 +164,6 @@ class NetworkWorkload:
             self.import_rows: 0.2,
         }
         self._checker.on_restore = self._react_to_restore
-        self._checker.on_envelope = self._react_to_envelope
         if cap := self._random.choice([*[None] * 6, "request_cap", "researcher_cap"]):
             self.start_operation(self._change_policy({cap: 4 * self.epsilon}))
         deputy_probability = self._random.choice([0, 0.05, 0.3])
@@ -333,20 +332,6 @@ class NetworkWorkload:
 
     def get_researcher(self, run_id):
         return next(researcher for researcher, run in self.runs if run.compute_id() == run_id)
-
-    def _react_to_envelope(self, run_id):
-        """Aim a read at the window between the close of a run and the commit of its closure."""
-
-        async def read_status():
-            await asyncio.sleep(
-                6 * self._simulation.network.latency_seconds * self._random.random()
-            )
-            await self.get_researcher(run_id).get_status(run_id)
-
-        if self.is_running and self._simulation.draw_chance(0.2):
-            loop = asyncio.get_running_loop()
-            self.start_operation(read_status())
-            loop.activate()
 
     async def _repeat_run(self):
         if self.runs:

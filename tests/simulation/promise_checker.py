@@ -26,8 +26,8 @@ class PromiseChecker:
         self.on_transition = lambda owner: None
         self.on_change_delayed = self.on_report_overtaken = lambda owner: None
         self.on_session_opened = self.on_restore = lambda owner: None
-        # Called with the id of a run when one of its envelopes leaves.
-        self.on_envelope = lambda run_id: None
+        # Called with the id of a run that has closed, and has no signed closure yet.
+        self.on_run_closed = lambda run_id: None
         # The upper bound on a run's duration holds only while the hub is healthy.
         self.is_hub_healthy = True
         self.losses = LossHistory(deployment.simulation, deployment.owners)

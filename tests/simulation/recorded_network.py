@@ -103,7 +103,7 @@ class RecordedNetwork(msgspec.Struct):
             checker.envelopes.observe_earlier_envelope(owner, envelope)
             checker.results.earlier_commitments[key] = envelope.commitment
             if self.answers[run_id][owner] == DELIVERED:
-                hub.accepted_keys.add(key)
+                hub.accepted_commitments[key] = envelope.commitment
                 checker.losses.add_partial_holder(run_id, owner, HUB_GROUP)
 
 

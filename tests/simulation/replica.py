@@ -10,6 +10,8 @@ from riverbend.consensus.state_machine import WriteBackState
 from riverbend.system.errors import UnavailableError
 from tests.simulation.disk import Disk
 
+SYNC_SECONDS = 0.002
+
 
 class SimulatedCrashError(BaseException):
     """Unwinds the current event of a replica that has reached its crash point."""
@@ -31,7 +33,7 @@ class SimulatedReplica:
         self.has_lost_disk = False
         # The same for a hub replica's blobs, which it repairs after it has recovered.
         self.has_lost_blobs = False
-        self.sync_seconds = 0.002
+        self.sync_seconds = SYNC_SECONDS
         self.clock_offset_seconds = 1_800_000_000
         self.node = self.state_machine = self.database = None
         self.on_start = self.on_crash = None

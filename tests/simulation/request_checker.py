@@ -106,7 +106,7 @@ class RequestChecker:
 
     def check_ledger(self, model):
         """Check the votes in a ledger that its hospital continues."""
-        for request_id, (is_approval, _) in model.votes.items():
+        for request_id, is_approval in model.votes.items():
             is_overruled = not is_approval and self._outcomes.get(request_id) == "integrated"
             assert not is_overruled or self.has_lost_votes(request_id), "integrated against a vote"
 

@@ -1,6 +1,7 @@
 """Checks the statuses and closures that researchers and hospitals get."""
 
 import collections
+import itertools
 from typing import NamedTuple
 
 from riverbend.aggregator.verification import verify_partial
@@ -168,3 +169,7 @@ class ResultChecker:
         # No hospital needs to have the closure of a failed run, whose archive can be lost.
         is_held = is_held and all(self._hub.closures[read.run_id].values())
         assert not is_held, "a result that its hospitals hold was lost"
+        # The hub still knows the contributors of a closure whose archive it has lost.
+        for owner in itertools.chain(*self._hub.closures[read.run_id].values()):
+            key = (read.run_id, owner)
+            self.released_commitments[key].add(self._hub.accepted_commitments[key])
