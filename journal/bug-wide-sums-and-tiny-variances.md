@@ -1,39 +1,49 @@
-# One patient's sum overflowed to NULL, and a tiny variance lost its digits
+# One patient's sums past 64 bits, and variances of close values
 
-Found by an independent model tester of SQL. The variance of large decimals was found while fixing it.
+## Sums
 
-**How it showed.** `HAVING sum(total_cost * 2000000) > 0` missed a patient with 5,000 rows. `var_pop` of doubles near 920 that differ by 0.00001 was wrong in a window.
-With `GROUP BY`, so was that of two decimals near 10,000,000 that differ by 0.1.
+The compiler checked a patient's counts and sums for 4,096 rows, where an import admits 100,000 and a
+join gives 2^24. `HAVING sum(total_cost * 2000000) + 1 > 0` missed a patient with 5,000 rows, and a
+sum over the pairs of 100 rows was NULL.
 
-**Cause.** Sums, means and the limbs of doubles provided for 4,096 rows, where an import admits 100,000 and a join gives 2^24. A variance is computed from sums
-of squares, which cancel. Only doubles in a group were shifted toward 0 first.
-
-**Fix,** from version 3:
-
-- Limbs are as wide as the relation's bound on rows allows, so a sum of doubles cannot overflow.
-- If an exact sum can overflow at that bound, it is also summed as doubles. A mean, and a division or cast of the sum in its `SELECT`, use that past 64 bits.
-  The sum itself is then the largest value of its type, which compares with smaller values, and clamps, as the true sum does.
-- A window shifts and scales by its partition. Its offset is the partition's value nearest 0, or 0 between signs: the minimum would cost every frame its digits
-  after one negative outlier.
-- In a group, an integer or a decimal that can pass 2^20 units has its minimum subtracted, exactly.
-
-**A regression of that fix.** It first converted such decimals to doubles, and covered joins too. An independent model tester of SQL found that a deviation of OMOP's laboratory values over a
-join then ran in DuckDB, and missed the default deadline. Over pairs of rows, only a sum or mean of doubles now gets the fix; the rest still provides for 4,096 terms and is not shifted.
-
-**What remains.** Each has an expected failure in `tests/query/test_sql_known_differences.py`. Arithmetic on a sum or count of over 4,096 rows can still pass 64 bits, and is then NULL. Two saturated sums are equal, and
-arithmetic on one, as in an outer `SELECT`, gives too small a number, so a condition that NULL made false can now be wrongly true.
-
-| Option | Why not |
+| Option | Outcome |
 |---|---|
-| Check all arithmetic for 100,000 rows | It refuses `sum(value_as_number)` in OMOP, and a written `count(*) * sum(age * total_cost)` |
-| Make such a sum a double | `sum(a) - sum(b) = 0.1` would become wrong for ordinary patients |
-| Leave out patients with more rows | It changes answers that are right now |
-| A double beside every exact expression, or 128-bit kernels | It would be right, and was not built |
+| Refuse what overflows for the true number of rows | The first plan. It refuses `sum(value_as_number)` and `sum(quantity)` in OMOP, whose terms reach 1e15 units. |
+| Make such a sum a double | `sum(a) - sum(b) = 0.1` would become wrong for ordinary patients. |
+| Leave out patients with more rows | It changes answers that are right. |
+| Saturate the sum, as 0.3 did | Two saturated sums are equal, and arithmetic on one is wrong. Refusing that arithmetic also refuses `total / days` in OMOP. |
+| 128-bit kernels | More C, and products still overflow. |
+| **A double beside each exact value that can overflow** | Chosen. |
 
-A variance still loses its digits in a correlated subquery, for decimals also in a window or over pairs, and in a frame whose spread is a millionth of its distance from the partition's offset. An offset for each frame needs
-every pair of rows, which is padded to seconds. DuckDB's own method depends on the order of its terms, and so on other patients.
+`optimizer/wide_numbers.py` runs after pairs have been rewritten, so it knows each operator's true
+bound on rows, and leaves other plans as they are. The exact value is used wherever it exists, so
+ordinary patients keep every digit. Past 64 bits a number has the 15 digits of a double. A remainder,
+a text and a distinct count need every digit, and are refused. The second sum is not free over
+pairs: the estimate for one patient's sum of OMOP values over a join rose from 0.06 to 0.19 s.
 
-**Cost.** Two or three more sums for such a sum or mean, and one or two window functions for such a variance. That lowers the limit on stored rows of 6 of that tester's
-107 statistics, all with a variance or regression in a window or a subquery, to 32,768 or 16,384.
+## Variances
 
-**Tests.** `tests/query/test_sql_wide_sums.py`.
+`n * sum(x * x) - sum(x) ** 2` cancels if the values are close together. A group can subtract its
+minimum first, but no one offset suits all frames of a window or all matches of a subquery.
+
+| Option | Outcome |
+|---|---|
+| Merge (count, mean, M2) states, as DuckDB does | Not built. In the DuckDB executor, its rounding would depend on how other patients' rows are batched, which breaks the sensitivity. |
+| Subtract each frame's own minimum from its rows | It needs every pair of rows, which is padded to seconds. |
+| **Exact sums of limbs, from which the minimum is subtracted afterwards** | Chosen, where the plain formula can fail. |
+| Limbs for every variance | Simpler, but much slower where the plain formula is right. |
+
+CPU milliseconds for a million rows of 100,000 patients, the best of four on a busy machine:
+
+| Statistic | Before | Limbs everywhere | Chosen |
+|---|---|---|---|
+| `stddev(hba1c)` in a frame | 9 | 33 | 8 |
+| `stddev(total_cost)` by patient | 44 | 24 | 26 |
+| `stddev(total_cost)` in a frame | 146 | 148 | 130 |
+| `corr(ln(total_cost), age / 7)` by patient | 451 | 5,851 | 441 |
+| `stddev(age / 7)` in a frame | 166 | 1,055 | 462 |
+| `stddev(age / 7)` in a correlated subquery | 18 | 1,163 | 690 |
+
+The last two are the price of the right answer. They also get a limit of 32,768 and 65,536 stored
+rows, and so another release. A double is scaled to 63 bits by its public range, which halved their
+time against a window for each patient's largest value. Only a range over 2^24 needs that window.

@@ -1,4 +1,4 @@
-"""Accepted SQL whose result is known to differ from DuckDB's."""
+"""SQL at the limits of the number types gives DuckDB's result, or is refused."""
 
 import re
 from decimal import Decimal
@@ -29,13 +29,11 @@ def assert_same_patients(condition, snapshot):
     assert_equals_duckdb(sql, compile_sql(sql), snapshot)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sum is checked for 4,096 rows")
 @pytest.mark.parametrize("test", ["+ 1 > 0", "= sum(total_cost * 1900000)"])
 def test_exact_arithmetic_on_a_sum_past_64_bits(test, tmp_path):
     assert_same_patients(f"sum(total_cost * 2000000) {test}", write_patient(5000, tmp_path))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pairs get no second sum")
 def test_an_overflow_of_an_exact_sum_over_many_pairs(tmp_path):
     sql = """SELECT count(*) FROM (SELECT 1 FROM visits a JOIN visits b USING (patient_id)
         GROUP BY patient_id HAVING sum((a.total_cost + b.total_cost) * 1000000) > 0)"""
@@ -109,7 +107,6 @@ def test_a_former_difference_in_precision(condition, snapshot):
     assert_same_patients(condition, snapshot)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no one offset suits all frames")
 def test_a_tiny_variance_in_a_frame_far_from_its_partitions_other_values(snapshot):
     sql = """SELECT count(DISTINCT patient_id) FROM (SELECT patient_id FROM (
         SELECT *, row_number() OVER (PARTITION BY patient_id ORDER BY visit_id) AS n FROM visits

@@ -1,5 +1,7 @@
 """One patient's aggregates keep their value past 64 bits, and their digits in a window."""
 
+import datetime
+import random
 from decimal import Decimal
 
 import pytest
@@ -7,6 +9,7 @@ import pytest
 from riverbend.model.schema import load_schema
 from riverbend.query.analysis.patient_time import compute_min_deadline_seconds
 from riverbend.query.compiler import compile_statistic
+from riverbend.system.errors import InvalidRequestError
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql, make_statistic
 from tests.query.test_sql_known_differences import assert_same_patients, write_patient
@@ -86,3 +89,100 @@ def test_outlier_costs_other_frames_no_digits(tmp_path):
         OVER (PARTITION BY patient_id ORDER BY visit_id ROWS 1 PRECEDING)
         BETWEEN 0.005102 AND 0.005103)"""
     assert_equals_duckdb(sql, compile_sql(sql, 100), write_rows(rows, tmp_path))
+
+
+@pytest.fixture(scope="module")
+def mixed_snapshot(tmp_path_factory):
+    """Patient 1 has three groups by age, of which the sums of TERM over two pass 64 bits."""
+    row = generate_rows(0)[0] | {"patient_id": 1, "total_cost": Decimal(10**7)}
+    ages = [40] * 5000 + [41] * 6000 + [42] * 3
+    rows = [row | {"visit_id": index, "age": age} for index, age in enumerate(ages)]
+    return write_rows(rows + generate_rows(2), tmp_path_factory.mktemp("mixed"))
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "FROM sums WHERE x + 1 > 0.01",
+        "FROM sums WHERE x / n BETWEEN 1.9999e13 AND 2.0001e13",
+        "FROM sums WHERE x - n * 1000000000000 BETWEEN 9.4e16 AND 9.6e16",
+        "FROM sums WHERE x > y AND x <> y AND -x < -y AND abs(-x) > y",
+        "FROM sums WHERE x NOT IN (0, 5) AND x IS NOT NULL",
+        "FROM sums WHERE coalesce(x, 0) > 1e15 AND greatest(x, 5) > 1e15 AND least(x, 5) = 5",
+        "FROM sums WHERE CASE WHEN age = 40 THEN x ELSE 1 END + 3 > 0.9e17",
+        "FROM sums WHERE round(x) > 0.99e17 AND floor(x) < 1.01e17",
+        "FROM sums WHERE z // n BETWEEN 1.9999e15 AND 2.0001e15",
+        "FROM sums WHERE n::DECIMAL(38, 0) * n * n * n * n * 2 > 1e19",
+        "SELECT 1 FROM sums GROUP BY patient_id HAVING max(x) > 1.1e17 AND min(x) = 6e13",
+        "SELECT 1 FROM sums GROUP BY patient_id HAVING arg_max(age, x) = 41",
+        "SELECT 1 FROM sums GROUP BY patient_id HAVING arg_min(x, age) / 1e17 = 1",
+        "SELECT 1 FROM sums GROUP BY patient_id HAVING quantile_disc(x, 0.5) / 1e17 = 1",
+        "SELECT 1 FROM sums GROUP BY patient_id HAVING median(x) / 1e17 BETWEEN 0.99 AND 1.01",
+        "SELECT 1 FROM sums GROUP BY patient_id HAVING stddev(x) BETWEEN 6.4e16 AND 6.5e16",
+        "SELECT 1 FROM sums GROUP BY patient_id HAVING sum(z // 10000) > 2.2e15",
+        "SELECT DISTINCT patient_id, x FROM sums",
+        "FROM sums QUALIFY rank() OVER (PARTITION BY patient_id ORDER BY x DESC) = 1",
+        "FROM sums QUALIFY x > lag(x) OVER (PARTITION BY patient_id ORDER BY age)",
+        "FROM sums QUALIFY count(*) OVER (PARTITION BY patient_id, x) = 1",
+        "FROM sums a JOIN sums b USING (patient_id, x)",
+        "FROM sums a WHERE x = (SELECT max(x) FROM sums b WHERE a.patient_id = b.patient_id)",
+        "FROM (SELECT x FROM sums UNION ALL SELECT total_cost FROM visits) WHERE x > 1.1e17",
+        f"FROM visits QUALIFY sum({TERM}) OVER (PARTITION BY patient_id ORDER BY visit_id) > 2e17",
+        f"""FROM sums a WHERE (SELECT sum({TERM}) FROM visits b
+            WHERE a.patient_id = b.patient_id AND b.age <= a.age) > 2e17""",
+    ],
+)
+def test_each_use_of_a_sum_past_64_bits(rows, mixed_snapshot):
+    sql = f"""WITH sums AS (SELECT patient_id, age, count(*) AS n, sum({TERM}) AS x,
+        sum(total_cost * 200000) * 9 AS y, sum(total_cost::BIGINT * 200000000) AS z
+        FROM visits GROUP BY ALL) SELECT count(*) FROM ({rows})"""
+    assert_equals_duckdb(sql, compile_sql(sql, 20_000), mixed_snapshot)
+
+
+@pytest.mark.parametrize("value", ["{} % 7 > 0", "{}::VARCHAR LIKE '1%'"])
+def test_a_use_that_needs_every_digit_is_refused(value, large_snapshot):
+    with pytest.raises(InvalidRequestError, match=r"64-bit limit.*WHERE or LEAST"):
+        assert_same_patients(value.format(f"sum({TERM})"), large_snapshot)
+    assert_same_patients(value.format(f"sum(least({TERM}, 1000))"), large_snapshot)
+
+
+@pytest.fixture(scope="module")
+def clustered_snapshot(tmp_path_factory):
+    """Each patient has a cost of 0, followed by large costs that differ by a few cents."""
+    source, row = random.Random(0), generate_rows(0)[0]
+    rows = [
+        row
+        | {"patient_id": patient, "visit_id": day, "admit_date": datetime.date(2020, 1, day + 1)}
+        | {"total_cost": Decimal(day and center + source.randrange(-3, 4)) / 100, "age": day}
+        for patient, center in enumerate([2**17, 2**21, 2**29, 999_999_990] * 3)
+        for day in range(8)
+    ]
+    return write_rows(rows, tmp_path_factory.mktemp("clustered"))
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "SELECT {} AS x FROM visits b WHERE age > 0 GROUP BY patient_id",
+        "SELECT {} OVER (PARTITION BY patient_id ORDER BY age ROWS 2 PRECEDING) AS x FROM visits b",
+        """SELECT (SELECT {} FROM visits b WHERE a.patient_id = b.patient_id
+            AND b.admit_date > a.admit_date) AS x FROM visits a""",
+        """SELECT {} AS x FROM visits a JOIN visits b USING (patient_id)
+            WHERE b.admit_date > a.admit_date GROUP BY patient_id, a.visit_id""",
+    ],
+    ids=["group", "frame", "subquery", "join"],
+)
+@pytest.mark.parametrize(
+    "call",
+    [
+        "var_pop(b.total_cost)",
+        "var_samp(-b.total_cost / 1.1e0)",
+        "covar_pop(b.total_cost, b.age / 70)",
+        "covar_samp(b.total_cost - 7, -b.total_cost)",
+    ],
+)
+def test_a_variance_of_close_values_keeps_its_digits(call, rows, clustered_snapshot):
+    sql = f"""SELECT sum(round(x * pi() * 3e6)) AS total
+        FROM ({rows.format(call)}) WHERE abs(x) < 0.01"""
+    plan = compile_sql(sql, bounds={"total": [-100_000, 100_000]})
+    assert_equals_duckdb(sql, plan, clustered_snapshot)

@@ -105,8 +105,8 @@ Operator = Literal[
     "multiply",
     # Two doubles.
     "divide",
-    # As in C: the quotient of two integers, truncated toward zero, and the remainder of two
-    # integers or two decimals of one scale, with the sign of the dividend.
+    # Of two integers or two decimals of one scale, as in C: the quotient, an integer truncated
+    # toward zero, and the remainder, with the sign of the dividend.
     "integer_divide",
     "modulo",
     # A number, with the same result type.

@@ -369,6 +369,12 @@ def make_rounded_double(value: Expression, places: int) -> Expression:
     return make_divide(make_operation("round", DOUBLE, make_multiply(value, factor)), factor)
 
 
+def make_truncated_double(value: Expression) -> Expression:
+    """Return the double `value` without its fraction."""
+    ends = (make_operation(name, DOUBLE, value) for name in ("ceil", "floor"))
+    return make_case(make_comparison("less", value, ZERO), *ends)
+
+
 def make_integer_divide(left: Expression, right: Expression) -> Expression:
     """Return left // right. As in DuckDB, it truncates only if both are integers."""
     left, right = require_number(left), require_number(right)

@@ -55,6 +55,7 @@ from riverbend.query.optimizer.join_rewrites import lower_output_joins, rewrite_
 from riverbend.query.optimizer.match_aggregates import substitute_part
 from riverbend.query.optimizer.pair_rewrites import PairRewriter
 from riverbend.query.optimizer.shared_expressions import project_shared_expressions
+from riverbend.query.optimizer.wide_numbers import WideNumberRewriter
 from riverbend.query.plan import Aggregation, Plan
 from riverbend.query.ratio_samples import share_ratio_samples
 from riverbend.query.refusals import RefusalError, locate_refusals
@@ -192,9 +193,10 @@ def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> A
     compilation.cardinalities.check_patient_work(relation)
     aggregation = replace(aggregation, input=relation)
     check_plan_depth(aggregation)
-    rewriter = PairRewriter(compilation.cardinalities, compilation.inference)
-    aggregation = rewriter.rewrite_aggregation(aggregation)
-    return aggregation
+    bounded_sums = compilation.checks.overflow.bounded_sums
+    arguments = compilation.cardinalities, compilation.inference, bounded_sums
+    aggregation = PairRewriter(*arguments).rewrite_aggregation(aggregation)
+    return WideNumberRewriter(*arguments).rewrite_aggregation(aggregation)
 
 
 def _apply_exact_forms(aggregation: Aggregation, compilation: Compilation) -> Aggregation:

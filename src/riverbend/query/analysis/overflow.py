@@ -2,7 +2,9 @@
 
 import math
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+
+from msgspec.structs import replace
 
 from riverbend.model.expressions import (
     DATE_PART_RANGES,
@@ -16,11 +18,13 @@ from riverbend.model.expressions import (
     Parameter,
 )
 from riverbend.model.relations import (
+    Aggregate,
     Filter,
     Join,
     Relation,
     UnionAll,
     Values,
+    WindowFunction,
     get_inputs,
     walk_relation,
 )
@@ -32,9 +36,9 @@ from riverbend.query.refusals import RefusalError
 from riverbend.query.rewriting import list_expressions
 
 # One patient's counts and sums have no public range. They are checked for this many rows, each at
-# the end of its range.
+# the end of its range. optimizer/wide_numbers.py provides for more rows.
 CHECKED_ROW_COUNT = 4096
-_EXACT_KINDS = ("integer", "decimal")
+EXACT_KINDS = ("integer", "decimal")
 _GROWING_OPERATORS = ("add", "subtract", "multiply", "cast")
 _CALL_MAGNITUDES = {
     **dict.fromkeys(("length", "strpos"), MAX_TEXT_LENGTH),
@@ -51,7 +55,13 @@ class OverflowCheck:
     Domain inference evaluates expressions, so it runs only where this estimate is too large.
     """
 
-    def __init__(self, inference: DomainInference) -> None:
+    def __init__(
+        self, inference: DomainInference, count_terms: Callable[[Relation], int] | None = None
+    ) -> None:
+        """`count_terms` bounds the rows of an operator's aggregates, in place of the default."""
+        self._count_terms = count_terms or (lambda _: CHECKED_ROW_COUNT)
+        # The aggregates whose terms the binder has sized, so that all their uses fit in 64 bits.
+        self.bounded_sums: set[Column] = set()
         self._inference = inference
         self._checked_nodes: set[Expression] = set()
         self._relations: dict[int, Relation] = {}
@@ -62,7 +72,7 @@ class OverflowCheck:
         self._infer_magnitude(expression, relation)
         if not isinstance(expression, Operation):
             return
-        self._define_columns(relation)
+        self.define_columns(relation)
         if _is_exponential(expression):
             high = self._inference.infer_domain(expression, relation).high
             if math.isfinite(high):
@@ -86,9 +96,7 @@ class OverflowCheck:
             case Operation("divide", (dividend, divisor)):
                 domain = self._inference.infer_domain(divisor, relation)
                 if 0 < (least_divisor := max(domain.low, -domain.high)) < math.inf:
-                    self._magnitudes[expression] = (
-                        self._estimate_magnitude(dividend) / least_divisor
-                    )
+                    self._magnitudes[expression] = self.estimate_magnitude(dividend) / least_divisor
 
     def assume_magnitude(self, expression: Expression, magnitude: float) -> None:
         """Record a bound that the arithmetic of `expression` hides."""
@@ -102,7 +110,7 @@ class OverflowCheck:
 
     def check_operator_casts(self, root: Relation) -> None:
         """Check the implicit casts of joins, unions and constant tables, which have no syntax."""
-        self._define_columns(root)
+        self.define_columns(root)
         for node in walk_relation(root):
             if isinstance(node, UnionAll):
                 for branch, sources in zip(node.inputs, node.sources, strict=True):
@@ -119,12 +127,12 @@ class OverflowCheck:
                 self._checked_nodes.add(node)
                 self._check_casts(node.arguments, relation)
                 match node:
-                    case Operation("cast", (value,)) if value.type.kind in _EXACT_KINDS:
+                    case Operation("cast", (value,)) if value.type.kind in EXACT_KINDS:
                         self._check_operation(node, relation)
 
     def _check_operation(self, node: Operation, relation: Relation) -> None:
-        is_growing = node.type.kind in _EXACT_KINDS and node.operator in _GROWING_OPERATORS
-        if is_growing and self._estimate_magnitude(node) > MAX_INTEGER:
+        is_growing = node.type.kind in EXACT_KINDS and node.operator in _GROWING_OPERATORS
+        if is_growing and self.estimate_magnitude(node) > MAX_INTEGER:
             operands = [self._narrow_magnitude(item, relation) for item in node.arguments]
             self._magnitudes[node] = _combine_magnitudes(node, operands)
             # DuckDB widens a decimal, but fails if a BIGINT or a cast overflows.
@@ -134,46 +142,51 @@ class OverflowCheck:
 
     def check_sum(self, argument: Expression, relation: Relation) -> None:
         """Check one patient's sum of `argument`."""
-        if self.may_sum_overflow(argument, relation):
+        is_large = self.find_magnitude(argument, relation) * CHECKED_ROW_COUNT > MAX_INTEGER
+        if is_large and argument.type.kind in EXACT_KINDS:
             magnitude = self._narrow_magnitude(argument, relation) * CHECKED_ROW_COUNT
             _check_magnitude(magnitude, argument, f"its sum over {CHECKED_ROW_COUNT} rows")
 
-    def may_sum_overflow(
-        self, argument: Expression, relation: Relation, row_count: int = CHECKED_ROW_COUNT
-    ) -> bool:
-        """Return whether a sum of `argument` over `row_count` rows overflows, ignoring filters."""
-        is_large = self.find_magnitude(argument, relation) * row_count > MAX_INTEGER
-        return argument.type.kind in _EXACT_KINDS and is_large
+    def may_overflow(self, expression: Expression) -> bool:
+        """Return whether `expression`, whose columns are already defined, can pass 64 bits."""
+        return self.estimate_magnitude(expression) > MAX_INTEGER
 
     def find_magnitude(self, expression: Expression, relation: Relation) -> float:
         """Return the estimated largest magnitude of `expression`, ignoring filters."""
-        self._define_columns(relation)
-        return self._estimate_magnitude(expression)
+        self.define_columns(relation)
+        return self.estimate_magnitude(expression)
 
     def _narrow_magnitude(self, expression: Expression, relation: Relation) -> float:
         domain = self._inference.infer_domain(expression, relation)
-        return min(self._estimate_magnitude(expression), max(-domain.low, domain.high, 0))
+        return min(self.estimate_magnitude(expression), max(-domain.low, domain.high, 0))
 
-    def _define_columns(self, relation: Relation) -> None:
+    def define_columns(self, relation: Relation) -> None:
+        """Record the magnitudes of the columns of `relation` and of its inputs."""
         if id(relation) in self._relations:
             return
         self._relations[id(relation)] = relation
         for child in get_inputs(relation):
-            self._define_columns(child)
+            self.define_columns(child)
         if isinstance(relation, Values | UnionAll):
             rows = relation.rows if isinstance(relation, Values) else relation.sources
             for index, column in enumerate(relation.columns):
-                magnitudes = (self._estimate_magnitude(row[index]) for row in rows)
+                magnitudes = (self.estimate_magnitude(row[index]) for row in rows)
                 self._magnitudes[column] = max(magnitudes, default=0)
         for item in (*getattr(relation, "definitions", ()), *getattr(relation, "keys", ())):
-            self._magnitudes[item.output] = self._estimate_magnitude(item.expression)
+            self._magnitudes[item.output] = self.estimate_magnitude(item.expression)
         for item in (*getattr(relation, "aggregates", ()), *getattr(relation, "functions", ())):
             is_count = item.function in _COUNTING_FUNCTIONS
-            magnitude = 1 if is_count else self._estimate_magnitude(item.argument)
-            row_count = CHECKED_ROW_COUNT if is_count or item.function == "sum" else 1
+            magnitude = 1 if is_count else self.estimate_magnitude(item.argument)
+            row_count = self._count_terms(relation) if grows_with_rows(item) else 1
+            is_checked_sum = item.function == "sum" and item.output not in self.bounded_sums
+            if is_checked_sum and magnitude * row_count > MAX_INTEGER:
+                is_join = isinstance(relation, Join)
+                source = replace(relation, kind="inner") if is_join else get_inputs(relation)[0]
+                magnitude = self._narrow_magnitude(item.argument, source)
             self._magnitudes[item.output] = magnitude * row_count
 
-    def _estimate_magnitude(self, expression: Expression) -> float:
+    def estimate_magnitude(self, expression: Expression) -> float:
+        """Return the largest magnitude of `expression`, whose columns are already defined."""
         if expression not in self._magnitudes:
             magnitude: float = 1
             match expression:
@@ -188,18 +201,23 @@ class OverflowCheck:
                     if function.startswith("text_to_") and expression.type.kind in NUMERIC_KINDS:
                         magnitude = math.inf
                     if function == "remainder":
-                        magnitude = min(map(self._estimate_magnitude, expression.arguments))
+                        magnitude = min(map(self.estimate_magnitude, expression.arguments))
                 case Operation("divide", (dividend, Operation("cast", (divisor,)))):
                     # The least divisor other than 0 is one unit of its last decimal place.
-                    magnitude = self._estimate_magnitude(dividend) * 10**divisor.type.scale
+                    magnitude = self.estimate_magnitude(dividend) * 10**divisor.type.scale
                 case Operation() if _has_pole(expression):
                     magnitude = math.inf
                 case Operation() if expression.type.kind not in ("boolean", "text"):
-                    operands = list(map(self._estimate_magnitude, expression.arguments))
+                    operands = list(map(self.estimate_magnitude, expression.arguments))
                     magnitude = _combine_magnitudes(expression, operands)
                     magnitude = magnitude if math.inf in operands else min(magnitude, 1e100)
             self._magnitudes[expression] = magnitude
         return self._magnitudes[expression]
+
+
+def grows_with_rows(function: Aggregate | WindowFunction) -> bool:
+    """Return whether the magnitude of `function` grows with the number of its rows."""
+    return function.function in (*_COUNTING_FUNCTIONS, "sum")
 
 
 def _is_exponential(operation: Operation) -> bool:

@@ -4,7 +4,7 @@ import functools
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from typing import Any
+from typing import Any, Literal
 
 from riverbend.model.expressions import (
     BOOLEAN,
@@ -13,41 +13,33 @@ from riverbend.model.expressions import (
     Column,
     Constant,
     Expression,
+    Operation,
     Operator,
-    ValueType,
+    get_column_names,
 )
 from riverbend.model.relations import Aggregate, SortKey, WindowFunction
-from riverbend.model.schema import MAX_SCALE
 from riverbend.query import builders as build
-from riverbend.query.analysis.cardinality import ROW_COUNT, evaluate_bound
 from riverbend.query.analysis.domains import Domain
-from riverbend.query.analysis.overflow import CHECKED_ROW_COUNT
 from riverbend.query.binder.aggregate_calls import AggregateCall
+from riverbend.query.binder.covariances import FixedPoint, lower_comoment
 from riverbend.query.binder.scopes import QueryBlock
-from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS, MAX_PATIENT_ROW_COUNT
+from riverbend.query.double_sums import sum_doubles
 from riverbend.query.refusals import RefusalError
 
-# A floating-point sum depends on the order of its terms, and so on how an executor batches other
-# patients' rows. One patient's doubles are therefore summed in fixed point.
-_MIN_SUM_SCALE, _MAX_SUM_SCALE = 6, 60
-# The sum of 2**24 such terms, which is the limit on a patient's rows in a step, fits in 64 bits.
-_MAX_TERM = 5e11
-# A limb of 46 bits cannot overflow over MAX_PATIENT_ROW_COUNT rows. Limbs cover values up to 2e55.
-_LIMB_BITS, _MAX_SUMMED_BITS = 46, 184
-# The highest limb may be this much larger in a sum over CHECKED_ROW_COUNT rows.
-_MAX_LIMB_EXCESS = 32
 # An interpolated quantile of decimals is rounded to this many more places than they have.
 _INTERPOLATED_PLACES = 6
-# Up to this many units, a square's rounding error is below 1e-4 square units.
-_MIN_SHIFTED_MAGNITUDE = 2**20
-_UNITS = ValueType("decimal", 0)
-
-
-def _choose_scale(magnitude: float) -> int:
-    """Return the decimal places in which doubles up to `magnitude` can be summed, or else 0."""
-    if magnitude * 10**_MAX_SUM_SCALE <= _MAX_TERM:
-        return _MAX_SUM_SCALE
-    return math.floor(math.log10(max(_MAX_TERM / magnitude, 1)))
+# A double enters a covariance as an integer of this many bits, scaled by a power of 2.
+_DOUBLE_BITS = 63
+# The logarithm that chooses that power may round down.
+_DOUBLE_SCALE_BITS = _DOUBLE_BITS - 1
+# Up to this public magnitude, a double resolves 4e-12. Past it, the patient's rows set the power.
+_MAX_PUBLICLY_SCALED = 2**24
+# The sums of such values cancel exactly in doubles up to 46,000 rows.
+_MAX_UNSHIFTED_MAGNITUDE = 2**11
+# Such values are one limb, whose ordinary sums a join can compute without listing its pairs.
+_MAX_SEARCHED_BITS = 15
+# Keeps a double's power of 2 finite.
+_MIN_DOUBLE_MAGNITUDE = 1e-200
 
 
 class AggregateLowering:
@@ -68,7 +60,9 @@ class AggregateLowering:
         self._block = block
         self._keys = keys
         self._outputs: dict[Aggregate, Column] = {}
+        self._bounded_outputs: dict[tuple[object, ...], Column] = {}
         self._normalize_once = functools.cache(self._normalize_value)
+        self._convert_once = functools.cache(self._convert_to_fixed_point)
 
     def add_aggregate(self, function: Any, argument: Expression | None, **options: Any) -> Column:
         """Add one of the plan's aggregates unless it is already there, and return its column."""
@@ -159,75 +153,30 @@ class AggregateLowering:
             order_by = (SortKey(frequency, descending=True), *order_by)
         return self.add_aggregate("first", value, condition=condition, order_by=order_by)
 
-    def _add_sum(
-        self, value: Expression, condition: Expression | None, covers_pairs: bool = False
-    ) -> Expression:
-        if value.type != DOUBLE or self._block.level != "patient":
+    def _add_sum(self, value: Expression, condition: Expression | None) -> Expression:
+        if not self._rounds_terms(value):
             return self.add_aggregate("sum", value, condition=condition)
-        compilation = self._block.compilation
-        domain = compilation.inference.infer_domain(value, self._block.relation, condition)
-        magnitude = max(-domain.low, domain.high)
-        if (scale := _choose_scale(magnitude)) >= _MIN_SUM_SCALE:
-            return self._add_fixed_point_sum(value, condition, scale)
-        estimate = compilation.checks.overflow.find_magnitude(value, self._block.relation)
-        return self._add_limb_sums(
-            value, condition, min(magnitude, estimate), self._count_max_rows(covers_pairs)
+        compilation, relation = self._block.compilation, self._block.relation
+        domain = compilation.inference.infer_domain(value, relation, condition)
+        return sum_doubles(
+            functools.partial(self._add_bounded_aggregate, "sum", condition=condition),
+            value,
+            max(-domain.low, domain.high),
+            compilation.checks.overflow.find_magnitude(value, relation),
+            compilation.cardinalities.count_held_rows(relation),
         )
 
-    def _count_max_rows(self, covers_pairs: bool = False) -> int:
-        """Return the most terms of one sum that the compiler provides for."""
-        if self._has_pairs() and not covers_pairs:
-            return CHECKED_ROW_COUNT
-        bound = self._block.compilation.cardinalities.count_rows(self._block.relation)
-        return min(evaluate_bound(bound, MAX_PATIENT_ROW_COUNT), MAX_PATIENT_RELATION_ROWS)
-
-    def _add_wide_sum(self, value: Expression, condition: Expression | None) -> Expression | None:
-        """Return the sum of an exact `value` as a double, if many rows can overflow 64 bits."""
-        block, overflow = self._block, self._block.compilation.checks.overflow
-        if block.level != "patient":
-            return None
-        if not overflow.may_sum_overflow(value, block.relation, self._count_max_rows()):
-            return None
-        return self._add_sum(build.make_cast(value, DOUBLE), condition)
-
-    def _saturate_sum(self, total: Expression, wide_total: Expression) -> Expression:
-        """Return `total`, or past 64 bits the nearest value, which compares and clamps alike."""
-        branches: list[Expression] = []
-        ends: dict[Operator, int] = {"greater": build.MAX_INTEGER, "less": -build.MAX_INTEGER}
-        for operator, end in ends.items():
-            test = build.make_comparison(operator, wide_total, build.ZERO)
-            branches += test, Constant(end, total.type)
-        result = build.make_variadic("coalesce", total, build.make_case(*branches, build.NULL))
-        exact_form = build.make_variadic("coalesce", build.make_cast(total, DOUBLE), wide_total)
-        self._record_exact_form(build.make_cast(result, DOUBLE), exact_form)
-        return result
-
-    def _add_limb_sums(
-        self, value: Expression, condition: Expression | None, magnitude: float, row_count: int
-    ) -> Expression:
-        """Sum a double whose range suits no one scale, as 64-bit limbs and a fraction."""
-        totals, bits, excess = [], _LIMB_BITS, _MAX_LIMB_EXCESS
-        if row_count > CHECKED_ROW_COUNT:
-            bits, excess = min(bits, 63 - (row_count - 1).bit_length()), 1
-        units = (2.0**exponent for exponent in reversed(range(bits, _MAX_SUMMED_BITS, bits)))
-        for unit in (build.make_constant(item) for item in units if item * excess < magnitude):
-            limb = build.make_operation("round", DOUBLE, build.make_divide(value, unit))
-            totals.append(build.make_multiply(self._add_fixed_point_sum(limb, condition, 0), unit))
-            value = build.make_subtract(value, build.make_multiply(limb, unit))
-        fraction = build.make_subtract(value, build.make_cast(value, _UNITS))
-        totals.append(self._add_fixed_point_sum(value, condition, 0))
-        totals.append(self._add_fixed_point_sum(fraction, condition, _choose_scale(0.5)))
-        return functools.reduce(build.make_add, totals)
-
-    def _add_fixed_point_sum(
-        self, value: Expression, condition: Expression | None, scale: int
-    ) -> Expression:
-        if scale > MAX_SCALE:
-            factor = build.make_constant(10.0**scale)
-            total = self._add_fixed_point_sum(build.make_multiply(value, factor), condition, 0)
-            return build.make_divide(total, factor)
-        term = build.make_cast(value, ValueType("decimal", scale))
-        return build.make_cast(self.add_aggregate("sum", term, condition=condition), DOUBLE)
+    def _add_bounded_aggregate(
+        self, function: Literal["sum", "min"], argument: Expression, condition: Expression | None
+    ) -> Column:
+        """Add an aggregate that cannot overflow. No aggregate of the SQL shares its column."""
+        key = function, argument, condition
+        if key not in self._bounded_outputs:
+            output = self._block.compilation.create_column(function, argument.type)
+            self._bounded_outputs[key] = output
+            self._block.compilation.checks.overflow.bounded_sums.add(output)
+            self.aggregates.append(Aggregate(output, function, argument, condition))
+        return self._bounded_outputs[key]
 
     def _lower_numeric(self, call: AggregateCall, value: Expression) -> Expression:
         name, condition = call.name, call.condition
@@ -245,7 +194,7 @@ class AggregateLowering:
             if self._block.level == "patient":
                 raise RefusalError("for one patient's rows, write exp(sum(ln(value)))")
             return self.add_aggregate(name, build.make_cast(value, DOUBLE), condition=condition)
-        total = self._add_sum(value, condition, covers_pairs=True)
+        total = self._add_sum(value, condition)
         if name == "sum" and self._rounds_terms(value):
             product = build.make_multiply(
                 self.add_aggregate("min", value, condition=condition),
@@ -254,12 +203,6 @@ class AggregateLowering:
             self._record_exact_form(
                 total, self._replace_if_constant(total, product, value, condition)
             )
-        wide_total = self._add_wide_sum(value, condition) if name in ("sum", "avg") else None
-        if name == "sum" and wide_total:
-            overflow = self._block.compilation.checks.overflow
-            total = self._saturate_sum(total, wide_total)
-            magnitude = overflow.find_magnitude(value, self._block.relation)
-            overflow.assume_magnitude(total, magnitude * CHECKED_ROW_COUNT)
         if name in ("sum", "count_if"):
             return total
         count = self._count_values(value, condition)
@@ -275,13 +218,8 @@ class AggregateLowering:
                 if self._rounds_terms(value):
                     low = self.add_aggregate("min", value, condition=condition)
                     exact_form = self._replace_if_constant(exact_form, low, value, condition)
-            elif wide_total:
-                exact_form = mean
             else:
                 return mean
-            if wide_total:
-                wide_mean = build.make_divide(wide_total, count)
-                exact_form = build.make_variadic("coalesce", exact_form, wide_mean)
             if self._block.level == "patient":
                 # The factor tells it from a written sum(x) / count(x), which has no exact form.
                 mean = build.make_multiply(mean, build.make_constant(1.0))
@@ -307,10 +245,7 @@ class AggregateLowering:
         factor = 10.0**value.type.scale
         scaled = build.make_multiply(quantile, build.make_constant(factor))
         units = build.make_rounded_double(scaled, _INTERPOLATED_PLACES)
-        truncated = build.make_case(
-            build.make_comparison("less", quantile, build.ZERO),
-            *(build.make_operation(name, DOUBLE, units) for name in ("ceil", "floor")),
-        )
+        truncated = build.make_truncated_double(units)
         result = build.make_multiply(build.make_cast(truncated, INTEGER), Constant(1, value.type))
 
         def convert_to_units(end: float) -> float:
@@ -358,41 +293,65 @@ class AggregateLowering:
 
         inference.known_ranges[result] = infer_range
 
-    def _shift_exact_value(self, value: Expression, condition: Expression | None) -> Expression:
-        """Subtract its group's minimum from an integer or a decimal whose square would round."""
-        block, overflow = self._block, self._block.compilation.checks.overflow
-        if block.level != "patient" or self._keys is None:
-            return value
-        magnitude = overflow.find_magnitude(value, block.relation)
-        if self._has_pairs() or not _MIN_SHIFTED_MAGNITUDE < magnitude < build.MAX_INTEGER / 2:
-            return value
-        output = block.compilation.create_column("min", value.type)
-        low = block.add_window(WindowFunction(output, "min", value, condition), self._keys)
-        return build.make_subtract(value, low)
-
-    def _has_pairs(self) -> bool:
-        """Tell whether the rows are pairs, for which further operators take seconds of padding."""
-        return (
-            self._block.compilation.cardinalities.count_rows(self._block.relation) >= ROW_COUNT**2
+    def _convert_to_fixed_point(
+        self, value: Expression, condition: Expression | None
+    ) -> FixedPoint:
+        """Return a bounded exact `value` as its representation, and any other scaled to 63 bits."""
+        block = self._block
+        domain = block.compilation.inference.infer_domain(value, block.relation, condition)
+        magnitude = max(-domain.low, domain.high, 0)
+        if value.type != DOUBLE and magnitude <= build.MAX_INTEGER:
+            unit = Constant(1, value.type)
+            integer = Operation("integer_divide", (value, unit), INTEGER)
+            divisor: Expression = build.make_constant(10.0**value.type.scale)
+            bit_count = int(magnitude).bit_length()
+            return FixedPoint(value if value.type == INTEGER else integer, divisor, bit_count)
+        value, magnitude = build.make_cast(value, DOUBLE), magnitude / 10**value.type.scale
+        largest: Expression
+        reads_outer_row = bool(block.links.outer_names & get_column_names(value, condition))
+        if magnitude > _MAX_PUBLICLY_SCALED and not reads_outer_row:
+            output = block.compilation.create_column("max", DOUBLE)
+            absolute = build.make_operation("abs", DOUBLE, value)
+            function = WindowFunction(output, "max", absolute, condition)
+            largest = block.add_window(function, self._keys or self._partition_by or ())
+        elif magnitude < math.inf:
+            largest = build.make_constant(float(magnitude))
+        else:
+            raise RefusalError(
+                "its argument reads the outer row and has no public range; join the two tables, "
+                "and compute it with GROUP BY"
+            )
+        largest = build.make_variadic(
+            "greatest", largest, build.make_constant(_MIN_DOUBLE_MAGNITUDE)
         )
+        bits = build.make_operation("ceil", DOUBLE, build.make_call("log2", largest))
+        exponent = build.make_subtract(build.make_constant(_DOUBLE_SCALE_BITS), bits)
+        factor = build.make_operation("power", DOUBLE, build.make_constant(2), exponent)
+        scaled = build.make_cast(build.make_multiply(value, factor), INTEGER)
+        known_domains = block.compilation.inference.known_domains
+        known_domains |= {scaled: Domain(-build.MAX_INTEGER, build.MAX_INTEGER), factor: Domain(0)}
+        divisor = self.add_aggregate("min", factor, condition=condition)
+        return FixedPoint(scaled, divisor, _DOUBLE_BITS)
+
+    def _is_small(self, value: Expression, condition: Expression | None) -> bool:
+        domain = self._block.compilation.inference.infer_domain(
+            value, self._block.relation, condition
+        )
+        return value.type != DOUBLE and max(-domain.low, domain.high) <= _MAX_UNSHIFTED_MAGNITUDE
 
     def _normalize_value(
         self, value: Expression, condition: Expression | None
     ) -> tuple[Expression, Expression | None]:
-        """Shift a double to 0 to avoid cancellation. Also return each group's unit, if any."""
+        """Subtract its group's minimum from `value`. Also return the group's unit, if any."""
         block = self._block
-        if not self._rounds_terms(value):
-            return self._shift_exact_value(value, condition), None
+        if block.level != "patient" or self._is_small(value, condition):
+            return value, None
+        value = build.make_cast(value, DOUBLE)
         domain = block.compilation.inference.infer_domain(value, block.relation, condition)
-        keys = self._partition_by if self._keys is None else self._keys
-        if keys is None:
-            is_narrow = 0 < domain.high - domain.low < min(abs(domain.low), abs(domain.high))
-            offset: Expression = build.make_constant(float(domain.low))
-            return (build.make_subtract(value, offset) if is_narrow else value), None
         low, high = (
             block.add_window(
                 WindowFunction(block.compilation.create_column(end, DOUBLE), end, value, condition),
-                keys,
+                self._require_keys(),
             )
             for end in ("min", "max")
         )
@@ -401,61 +360,80 @@ class AggregateLowering:
         exponent = build.make_operation("floor", DOUBLE, logarithm)
         exponent = build.make_variadic("least", exponent, build.ZERO)
         unit = build.make_operation("power", DOUBLE, build.make_constant(10), exponent)
-        offset = low
-        if self._keys is None:
-            # A frame can lie far from the minimum. This offset takes no value further from 0.
-            offset = build.make_variadic(
-                "least", build.make_variadic("greatest", low, build.ZERO), high
-            )
-        result = build.make_divide(build.make_subtract(value, offset), unit)
+        result = build.make_divide(build.make_subtract(value, low), unit)
         overflow = block.compilation.checks.overflow
         spread = min(domain.high - domain.low, 2 * overflow.find_magnitude(value, block.relation))
         known_domains = block.compilation.inference.known_domains
-        min_result = -max(spread, 10) if self._keys is None else 0
-        known_domains |= {result: Domain(min_result, max(spread, 10)), unit: Domain(0, 1)}
+        known_domains |= {result: Domain(0, max(spread, 10)), unit: Domain(0, 1)}
         overflow.assume_magnitude(result, max(spread, 10))
         return result, self.add_aggregate("min", unit)
 
     def _lower_covariance(
         self, name: str, first: Expression, second: Expression, condition: Expression | None
     ) -> Expression:
+        block, values = self._block, (first, second)
         count = self._count_values(first, condition)
-        block, overflow = self._block, self._block.compilation.checks.overflow
+        degrees = count if name.endswith("pop") else build.make_subtract(count, build.ONE)
+        # Limbs take 3 to 13 times as long for doubles, so a group shifts those instead.
+        is_shifted = self._keys is not None and DOUBLE in (first.type, second.type)
+        if (
+            block.level != "patient"
+            or is_shifted
+            or all(self._is_small(item, condition) for item in values)
+        ):
+            numerator, scale = self._lower_plain_comoment(first, second, count, condition)
+        else:
+            numerator, scale = self._lower_exact_comoment(first, second, count, condition)
+        if first == second:
+            # Rounding can make it negative.
+            numerator = build.make_operation("abs", DOUBLE, numerator)
+        divisor = build.make_multiply(count, degrees)
+        result = build.make_divide(
+            numerator, build.make_multiply(divisor, scale) if scale else divisor
+        )
+        overflow = block.compilation.checks.overflow
+        doubles = (build.make_cast(item, DOUBLE) for item in values)
+        magnitude = math.prod(overflow.find_magnitude(item, block.relation) for item in doubles)
+        overflow.assume_magnitude(result, 2 * magnitude)
+        return result
+
+    def _lower_exact_comoment(
+        self, first: Expression, second: Expression, count: Column, condition: Expression | None
+    ) -> tuple[Expression, Expression | None]:
+        """Return count**2 times the covariance, as a numerator and a divisor."""
+        compilation = self._block.compilation
+        x, y = self._convert_once(first, condition), self._convert_once(second, condition)
+        is_searched = max(x.bit_count, y.bit_count) <= _MAX_SEARCHED_BITS
+        add = self.add_aggregate if is_searched else self._add_bounded_aggregate
+        max_count = compilation.cardinalities.count_held_rows(self._block.relation)
+        numerator = lower_comoment(
+            functools.partial(add, condition=condition), x, y, count, max_count
+        )
+        compilation.inference.known_domains[numerator] = Domain()
+        return numerator, build.make_multiply(x.divisor, y.divisor)
+
+    def _lower_plain_comoment(
+        self, first: Expression, second: Expression, count: Column, condition: Expression | None
+    ) -> tuple[Expression, Expression | None]:
+        """Like _lower_exact_comoment, for values that are small or that a group can shift to 0."""
         first, first_unit = self._normalize_once(first, condition)
         second, second_unit = self._normalize_once(second, condition)
-        # Doubles keep n * sum(x * y) - sum(x) * sum(y) from overflowing; it is exact below 2**53.
-        # Decimals enter it as their integer representations, so that equal values give exactly 0.
+        # Decimals enter as their integer representations, so that equal values give exactly 0.
         product = build.make_multiply(first, second)
-        row_count = max(self._count_max_rows(), CHECKED_ROW_COUNT)
-        if block.checks_overflow and overflow.may_sum_overflow(product, block.relation, row_count):
-            first, second = build.make_cast(first, DOUBLE), build.make_cast(second, DOUBLE)
-            product = build.make_multiply(first, second)
-        sums = [self._add_sum(value, condition) for value in (first, second, product)]
         first_sum, second_sum, product_sum = (
             _remove_scale(total) if product.type.scale else build.make_cast(total, DOUBLE)
-            for total in sums
+            for total in (self._add_sum(value, condition) for value in (first, second, product))
         )
         numerator = build.make_subtract(
             build.make_multiply(count, product_sum), build.make_multiply(first_sum, second_sum)
         )
-        if first == second:
-            numerator = build.make_operation(
-                "abs", DOUBLE, numerator
-            )  # Rounding can make it negative.
-        if product.type == DOUBLE and self._block.level == "patient":
-            for value in dict.fromkeys((first, second)):
-                # A slope would divide the rounding errors.
-                numerator = self._replace_if_constant(numerator, build.ZERO, value, condition)
-        degrees = count if name.endswith("pop") else build.make_subtract(count, build.ONE)
-        divisor = build.make_multiply(count, degrees)
-        if product.type.scale:
-            divisor = build.make_multiply(divisor, build.make_constant(10.0**product.type.scale))
-        result = build.make_divide(numerator, divisor)
-        result = functools.reduce(
-            build.make_multiply, filter(None, (first_unit, second_unit)), result
-        )
-        overflow.assume_magnitude(result, 2 * overflow.find_magnitude(product, block.relation))
-        return result
+        for value in dict.fromkeys((first, second)) if self._rounds_terms(product) else ():
+            # A slope would divide the rounding errors.
+            numerator = self._replace_if_constant(numerator, build.ZERO, value, condition)
+        for unit in filter(None, (first_unit, second_unit)):
+            numerator = build.make_multiply(numerator, unit)
+        scale = product.type.scale
+        return numerator, build.make_constant(10.0**scale) if scale else None
 
     def _replace_if_constant(
         self,

@@ -35,7 +35,10 @@ def record_exact_rounding(
     up, down = {"floor": (step, 1), "trunc": (step, step), "round": (step // 2,) * 2}.get(
         name, (1, step)
     )
-    remainder = build.make_modulo(value, Constant(step, value.type))
+    # Unlike a remainder, a quotient also has a value for a sum past 64 bits.
+    quotient = Operation("integer_divide", (value, Constant(step, value.type)), INTEGER)
+    truncated = build.make_multiply(quotient, Constant(step, value.type))
+    remainder = build.make_subtract(value, truncated)
     correction = build.make_case(
         build.make_comparison("greater_equal", remainder, Constant(up, value.type)),
         Constant(step, value.type),
@@ -43,7 +46,7 @@ def record_exact_rounding(
         Constant(-step, value.type),
         build.ZERO,
     )
-    rounded = build.make_add(build.make_subtract(value, remainder), correction)
+    rounded = build.make_add(truncated, correction)
     block.compilation.exact_forms[result] = build.make_cast(rounded, result.type)
 
 

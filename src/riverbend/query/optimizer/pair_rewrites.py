@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from riverbend.model.expressions import (
     DATE,
+    Column,
     Expression,
     Operation,
 )
@@ -63,7 +64,14 @@ def _expand_distance(test: Expression) -> Expression:
 class PairRewriter:
     """Rewrites one aggregation."""
 
-    def __init__(self, cardinalities: CardinalityAnalysis, inference: DomainInference) -> None:
+    def __init__(
+        self,
+        cardinalities: CardinalityAnalysis,
+        inference: DomainInference,
+        bounded_sums: set[Column],
+    ) -> None:
+        """The sums `bounded_sums` fit in 64 bits only within the limit on listed pairs."""
+        self._bounded_sums = bounded_sums
         self._cardinalities = cardinalities
         self._inference = inference
         self._numbers = itertools.count()
@@ -144,6 +152,8 @@ class PairRewriter:
         )
 
     def _rewrite_group(self, group: Group) -> Group:
+        if any(item.output in self._bounded_sums for item in group.aggregates):
+            return group
         for inlined, matches in self._list_alternatives(group, group.input):
             aggregates = tuple(filter(None, map(matches.split_aggregate, inlined.aggregates)))
             rewritten = replace(inlined, aggregates=aggregates)
