@@ -23,9 +23,13 @@ def pytest_collection_modifyitems(items):
 def open_cluster_factory(tmp_path_factory):
     from riverbend.deploy.local.cluster import LocalCluster
     from riverbend.deploy.provisioning import ClusterSettings
+    from tests.result_copies import disable_result_copies
 
-    def create_cluster(*, environment=None, edit_config=None, **fields):
-        """Return a running LocalCluster. fields are those of ClusterSettings."""
+    def create_cluster(*, environment=None, edit_config=None, keeps_results=False, **fields):
+        """Return a running LocalCluster. fields are those of ClusterSettings.
+
+        Without keeps_results, researchers store no copies, so every read of a run tests the hub.
+        """
         fields = SMALL_CLUSTER | fields
         if not fields.keys() & {"total_rows", "row_counts", "snapshot_paths", "data_files"}:
             fields["row_counts"] = [ROWS_PER_HOSPITAL] * fields["hospital_count"]
@@ -35,6 +39,8 @@ def open_cluster_factory(tmp_path_factory):
             environment=environment,
             edit_config=edit_config,
         )
+        if not keeps_results:
+            disable_result_copies(cluster)
         return stack.enter_context(cluster.run())
 
     with contextlib.ExitStack() as stack:

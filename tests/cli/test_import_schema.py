@@ -38,7 +38,8 @@ def test_import_requires_a_schema_until_a_restored_hospital_has_recovered(
 
 def test_only_a_new_dataset_gets_the_row_limit_of_the_shipped_schema(cli, create_cluster, tmp_path):
     cluster = create_cluster(hospital_count=1, total_rows=100, schema=UNLIMITED_SCHEMA)
-    records = [record | {"patient_id": "1"} for record in generate_records(16_385)]
+    patient = {"patient_id": "1", "diagnosis_code": "I21.4", "procedure_code": None}
+    records = [record | patient for record in generate_records(16_385)]
     (tmp_path / "rows.csv").write_text(format_csv(records))
     operator = cluster.get_profile_path("hospital-01-operator")
     command = ("dataset", "import", tmp_path / "rows.csv", "--profile", operator)

@@ -1,10 +1,8 @@
 """What a researcher sees of her runs after the hub has lost power or all of its disks."""
 
-import tomllib
 from decimal import Decimal
 
 import pytest
-import tomli_w
 
 import riverbend
 from tests.console.studies import (
@@ -17,6 +15,12 @@ from tests.console.studies import (
     wait_for_settlement,
 )
 from tests.deploy.waiting import wait_until
+from tests.result_copies import connect_without_copies
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    return create_module_cluster(keeps_results=True)
 
 
 @pytest.fixture
@@ -33,15 +37,6 @@ def list_charges(cluster, study):
             debits = data_owner.list_debits(f"{hospital}/visits", request_id=study.id)
         charges.append([(debit.state, debit.epsilon) for debit in debits])
     return charges
-
-
-def connect_without_copies(cluster):
-    """Connect as Rika on a machine where no result can be stored."""
-    profile_path = cluster.get_profile_path("rika")
-    other_path = profile_path.with_name("rika-without-copies.toml")
-    fields = tomllib.loads(profile_path.read_text()) | {"result_directory": "/dev/null/results"}
-    other_path.write_text(tomli_w.dumps(fields))
-    return riverbend.connect(other_path)
 
 
 def describe_result(result):
@@ -146,7 +141,7 @@ def test_no_run_from_before_an_import_is_reused(cli, cluster, study):
 
 
 def test_result_larger_than_one_message_is_repeated_and_returned(create_cluster):
-    cluster = create_cluster(hospital_count=6)
+    cluster = create_cluster(hospital_count=6, keeps_results=True)
     counts = ", ".join(f"COUNT(*) FILTER (WHERE total_cost > {n}) AS over_{n}" for n in range(10))
     sql = f"SELECT age, systolic_bp, {counts} FROM visits GROUP BY ALL"
     keys = {"age": {"min": 0, "max": 99}, "systolic_bp": {"min": 100, "max": 199}}

@@ -45,7 +45,7 @@ def test_debit_without_values_says_why(cluster, monkeypatch):
         debit = owner.list_debits(cluster.datasets[0])[-1]
     for state, label, cause in (
         ("held", "Awaiting the hub", "not yet accepted"),
-        ("voided", "Refunded", "values were erased"),
+        ("voided", "Refunded", "did not accept this answer"),
         ("settled", "Lost in a restore", "stays charged"),
     ):
 

@@ -191,6 +191,10 @@ def test_a_pasted_parameter_is_trimmed_and_a_listed_one_is_kept(cluster, open_co
     rika.goto(f"requests/{request.id}")
     rika.fill("[name='parameter:code']", "E11.9 ")
     click_button(rika, "Start run")
+    # No code of the schema equals the listed value.
+    expect(rika.locator("main")).to_contain_text("'E '")
+    rika.get_by_label("Run despite the warnings").check()
+    click_button(rika, "Start run")
     rika.wait_for_url("**/runs/*")
     with cluster.connect("rika") as client:
         (run,) = client.list_runs(request_id=request.id)

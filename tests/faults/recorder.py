@@ -14,12 +14,12 @@ from riverbend.model.statistic import decode_parameters
 from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
 from riverbend.protocol.encoding import decode
 from tests.faults import history
+from tests.result_copies import UNWRITABLE_DIRECTORY
 
 MINIMUM_AGES = range(91)
 CALL_TIMEOUT_SECONDS = 10.0
 PINNED_CALL_TIMEOUT_SECONDS = 3.0
 _LISTING_SIZE = 20
-_UNWRITABLE_DIRECTORY = "/dev/null/results"
 
 
 def build_request_source(title, datasets, epsilon, max_runs, collaborators=()):
@@ -151,7 +151,7 @@ class Recorder:
             )
             if is_hub_read or not self.keeps_results:
                 client.profile = msgspec.structs.replace(
-                    client.profile, result_directory=_UNWRITABLE_DIRECTORY
+                    client.profile, result_directory=UNWRITABLE_DIRECTORY
                 )
         return self._clients[key]
 

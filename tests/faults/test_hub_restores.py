@@ -14,6 +14,7 @@ from riverbend.deploy.authority import CertificateAuthority
 from riverbend.deploy.backup import create_backup, restore_backup
 from tests.deploy.waiting import wait_until
 from tests.faults.restore_soak import CLOSURE_FETCH_SECONDS
+from tests.result_copies import connect_with_copies
 
 HUB_NODES = ("hub-1", "hub-2", "hub-3")
 A, B = "hospital-01", "hospital-02"
@@ -39,9 +40,7 @@ class Network:
     def reboot_hub(self):
         self.restore_hub({})
 
-    def restore_hub(self, paths, keeps_results=False):
-        if not keeps_results:
-            self.delete_stored_results()
+    def restore_hub(self, paths):
         self.cluster.stop(*HUB_NODES, force=True)
         for name in HUB_NODES:
             config = self.cluster.load_node_config(name)
@@ -71,11 +70,6 @@ class Network:
             pytest.raises(UnavailableError, match=f"{hospital} has not connected since"),
         ):
             yield client
-
-    def delete_stored_results(self):
-        """Leave the hospitals as the only holders of results."""
-        for path in self.cluster.directory.rglob("rika.results"):
-            shutil.rmtree(path)
 
     def wait_until_synced(self, hospital):
         """A change of policy returns once the hub has its receipt, and so all earlier ones."""
@@ -241,18 +235,18 @@ def test_a_run_that_every_hospital_declined_is_never_charged(network, is_run_in_
         run = rika.submit_run(request_id, idempotency_key="key", deadline_seconds=3600)
         backup_paths = network.back_up_hub() if is_run_in_backup else backup_paths
     expected = {A: "request_cap", B: "request_cap"}
-    assert rika.wait_for_result(run.id).excluded == expected
+    with connect_with_copies(network.cluster) as holder:
+        assert holder.wait_for_result(run.id).excluded == expected
     for name, owner in network.owners.items():
         owner.set_policy(f"{name}/visits", request_cap="default")
     spent = network.get_spent()
     # No hospital has a debit, so only the researcher has the closure.
-    network.restore_hub(backup_paths, keeps_results=True)
+    network.restore_hub(backup_paths)
     for name in (A, B):
         network.wait_until_synced(name)
-    assert (
-        rika.submit_run(request_id, idempotency_key="key", deadline_seconds=3600).state == "failed"
-    )
-    network.delete_stored_results()
+    with connect_with_copies(network.cluster) as holder:
+        repeated_run = holder.submit_run(request_id, idempotency_key="key", deadline_seconds=3600)
+    assert repeated_run.state == "failed"
     assert rika.wait_for_result(run.id).excluded == expected
     assert network.get_spent() == spent
 

@@ -1,14 +1,11 @@
 """The blob stores and archives of a running hub. The tests share one cluster, in order."""
 
 import shutil
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from riverbend import PermissionDeniedError
-from riverbend.deploy.provisioning import get_profile_path
-from riverbend.system.configuration import Profile, load_config
 from tests.deploy.waiting import wait_until
 from tests.hub.test_skipped_work import REQUEST
 
@@ -46,14 +43,7 @@ def results(cluster):
         return results
 
 
-def delete_stored_results(cluster):
-    """Make rika's clients read from the hub, and not from their own copies."""
-    profile = load_config(get_profile_path(cluster.directory, "rika"), Profile)
-    shutil.rmtree(Path(profile.private_key).with_name("rika.results"))
-
-
 def assert_results_are_served(cluster, name, results):
-    delete_stored_results(cluster)
     address = cluster.load_node_config(name).get_own_member().address
     with cluster.connect("rika", address) as rika:
         for result in results:

@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from riverbend import ConflictError, NotFoundError, PermissionDeniedError, UnavailableError
-from riverbend.hub.state.run import build_loss_error
 from riverbend.protocol.encoding import Signed
 from riverbend.protocol.hub_calls import MAX_RUNS_MESSAGE, SubmitRun
 from tests.transport.test_group_client import identities, start_group  # noqa: F401
@@ -20,7 +19,6 @@ SUBMISSION = SubmitRun(Signed(b"", b"", b""), is_key_new=True)
         ([UNKNOWN, NOT_FOUND], UnavailableError),
         ([NOT_FOUND, UNKNOWN], UnavailableError),
         ([UNKNOWN, PermissionDeniedError("revoked")], UnavailableError),
-        ([UNKNOWN, build_loss_error("id")], UnavailableError),
         ([UNKNOWN, ConflictError(f"{MAX_RUNS_MESSAGE}, 1")], UnavailableError),
         ([NOT_FOUND, NOT_FOUND], NotFoundError),
         ([UNKNOWN, ConflictError("the request is rejected")], ConflictError),
