@@ -132,3 +132,52 @@ history had voided, beside a recovered one. Until the hub refused them again, a 
 now waits for the hub's verdicts. Below the budget, these debits still show as held until then.
 
 Seeds 0 to 100,031 at c4ce0b0 then had no failure and reached every rare path. They include the seeds of the earlier run.
+
+## Checking recovery by signed records
+
+The hub-loss campaign had its own, weaker checker. It could not use the hub's log, because a restored hub decided the same run
+again, and it had an excuse for each exception of the guarantees. With generations, an attempt is keyed by its run and generation
+and never changes afterwards. So one set of checkers now serves every network campaign. It skips the entries that a restored group
+replays, since a backup can hold entries that were never committed.
+
+Every excuse derives from the injected faults, never from what the product believes. A hospital has a double loss if it and the hub
+lose history without a completed sync in between. Otherwise, whenever it debits or sends, its ledger must have every receipted
+record and an unrefunded debit for every envelope that ever left. After a double loss that some disk shows, it must have a
+`LossEntry` first. For each partial, the checker tracks which side must hold it, and a result may be lost only if neither must.
+
+To cover migration, the simulator of 0.3 recorded the disks of twelve networks twice: early, and at a power loss just after a
+debit. The file has 250 kB. Driving the frozen state machines by hand would have tested only the states that we thought of.
+
+| Bug in the new code | Found by |
+|---|---|
+| A rejection after a veto was acknowledged without a record, and showed as pending. | 2 of the first 48 seeds |
+| A discarded debit kept its value in the database. | 3 of about 1,100 seeds |
+| A deposed leader read the old tables after another had converted them, and exited. | 1 of the first 40 upgrades |
+| Just after an upgrade no hospital has a roster, so an erased hub showed an absent hospital's revoked approval as in force. | 1 of 200 upgrades |
+| A hub that was rolled back between a hospital's conversion and its first sync never got the old results back. | 1 of 250 upgrades |
+| A partial that returned between a repeated admission and its reply made the result look lost. | 1 of 250 upgrades |
+| At a double loss the longer copy won, even if it was a discarded branch and the hub's copy was complete. | Reading the rule, and then a scripted history. One seed later reached a second form of it. |
+| A refusal became indefinite after a lost reply; replicas were healthy before they had fetched their partials; that fetch blocked a slow link. | The scripted scenarios of 0.3, once ported |
+
+The upgrade campaign found the most per seed, and every one of its bugs lies in the seconds around the conversion.
+
+### Bugs at named functions
+
+Over eighty deliberate bugs recompiled a function with changed source text, and most of those of the hub and the hospitals broke with the
+redesign. Each is now a replacement of a named function, which gets the original as an argument, or a replacement that holds only
+while a named caller runs. The product needed no change for that.
+
+These of the 70 network bugs escaped their first 50 seeds:
+
+- **Showing a closure before its commit.** By the time that the reply arrived, the signature had committed. A fault now stalls the
+  hub's disks when a run closes, reads the run and cuts the power. The bug also has to skip the gateway's wait for the signature.
+- **Spending an unconfirmed budget** was masked by the lapsed approval. The users now get a new approval and submit a run first.
+- **Showing an unsynced hospital's approval** needs an absence of two seconds. One phase now pauses a hospital across a loss.
+- **Checking revocation at the proposal** and **keeping no witness** got scripted scenarios.
+- **Keeping an unreferenced chunk** and **closing runs late** needed only further seeds.
+
+Omitting the record of a leader or an epoch overspends only after an exact sequence of restores. The checker therefore requires the
+rule itself: no envelope leaves before a reply has acknowledged that session's record.
+
+Some rare paths occur once or twice in 150 seeds, and any change of the product changes every seed. A fixed range would then fail by
+chance, so the suite runs its range and continues, up to seed 1,000, while a path is missing.

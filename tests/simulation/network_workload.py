@@ -122,7 +122,7 @@ class NetworkWorkload:
         await asyncio.gather(*map(self._set_up_owner, self._deployment.owners))
         await self._integrate_request(self._datasets)
 
-    async def _add_data_owner(self, owner):
+    async def add_data_owner(self, owner):
         certificate = create_data_owner(owner).certificate
         await make_change(
             functools.partial(self.call_group, create_operator(owner), owner),
@@ -130,7 +130,7 @@ class NetworkWorkload:
         )
 
     async def _install_dataset(self, owner):
-        await self._add_data_owner(owner)
+        await self.add_data_owner(owner)
         assert await self.import_rows(owner, SNAPSHOT_IDS[0]), "an import without faults failed"
 
     async def _set_up_owner(self, owner):
@@ -453,7 +453,7 @@ class NetworkWorkload:
             budget = await self.get_budget(owner)
         if budget.needs_confirmation:
             with contextlib.suppress(ConflictError):
-                await self._add_data_owner(owner)
+                await self.add_data_owner(owner)
                 renewal = self.decide_request(self.request_ids[0], budget.dataset, "approve")
                 self.start_operation(renewal)
                 await self.confirm_budget(budget, self._random.choice([1, 1, 2]))
@@ -491,7 +491,7 @@ class NetworkWorkload:
         budget = await self.get_budget(owner)
         self._repair_years[owner] = budget.year
         if budget.needs_confirmation:
-            await self._add_data_owner(owner)
+            await self.add_data_owner(owner)
             # A new approval alone must release nothing.
             fields = (datasets := (budget.dataset,), self.epsilon, 30_000)
             researcher, run = self.create_run(await self._integrate_request(datasets), *fields)

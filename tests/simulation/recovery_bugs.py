@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from riverbend.hub.catalog import Catalog
 from riverbend.hub.gateway.results import ResultReader
+from riverbend.hub.gateway.runs import RunApi
 from riverbend.hub.state import votes
 from riverbend.hub.state.recovery.generations import Generations
 from riverbend.hub.state.recovery.results import ResultRecovery
@@ -39,6 +40,11 @@ def _show_uncommitted_closure(prepare_status, reader, run, *arguments):
         closure = reader._credentials.sign("closure", encode(run.build_closure()))
         run = replace(run, phase=Phase.FINAL, closure=closure)
     return prepare_status(reader, run, *arguments)
+
+
+def _reply_without_signature(_, api, _caller, call, found, address=""):
+    arguments = (call.omits_partials, call.generation, address)
+    return api._results.load_status(call.run_id, found, *arguments)
 
 
 def _ignore_researchers(merge_records, results, logged, adopted_items):
@@ -106,6 +112,7 @@ RULE_BUGS = {
         "showing a closure before its commit": (
             "shown before its commit",
             Injection(ResultReader, "prepare_status", _show_uncommitted_closure),
+            Injection(RunApi, "_finish_read", _reply_without_signature),
         ),
         "ignoring the closures that researchers return": (
             "returned closure was ignored",

@@ -48,6 +48,20 @@ def test_a_longer_discarded_history_undoes_no_acknowledged_change(scenario, is_h
     assert scenario.get_budget().policy.budget == epsilon
 
 
+def test_a_backup_from_before_a_double_loss_undoes_no_later_change(scenario):
+    deployment, epsilon = scenario.deployment, scenario.workload.epsilon
+    first_backups = {group: deployment.create_backup(group) for group in (OWNER, "hub")}
+    for run_count in range(100, 110):
+        scenario.set_policy(budget=run_count * epsilon)
+    longer_backup = deployment.create_backup(OWNER)
+    for group, backup in first_backups.items():
+        deployment.restore_backup(group, backup)
+    scenario.run_task(scenario.workload.add_data_owner(OWNER))
+    scenario.set_policy(budget=epsilon)
+    deployment.restore_backup(OWNER, longer_backup)
+    assert scenario.get_budget().policy.budget == epsilon
+
+
 def test_the_refund_of_a_discarded_history_frees_no_budget(scenario):
     deployment, simulation = scenario.deployment, scenario.simulation
     scenario.is_lost = is_report
