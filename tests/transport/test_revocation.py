@@ -305,8 +305,8 @@ def test_a_revoked_key_signs_no_later_result_and_earlier_results_stay_readable(c
         assert len(rika.asynchronous.credentials.revocations.public_keys) == 4
         call_hub = rika.asynchronous.call_hub
 
-        async def forge_partial(call, *arguments):
-            status = await call_hub(call, *arguments)
+        async def forge_partial(call, *arguments, **options):
+            status = await call_hub(call, *arguments, **options)
             forged = stolen.sign("partial", decode(status.partials[0], Signed).payload)
             admitted_at = status.admitted_at if call.run_id == later_ids[0] else 0
             return msgspec.structs.replace(

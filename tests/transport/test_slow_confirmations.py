@@ -22,9 +22,9 @@ def test_the_timeout_of_a_confirmation_covers_a_transfer_from_every_address(
         client, timeouts = rika.asynchronous, []
         call_hub, call_node = client.call_hub, client._call_node
 
-        async def delay_result(call, *arguments):
+        async def delay_result(call, *arguments, **options):
             await asyncio.sleep(TRANSFER_SECONDS * isinstance(call, GetRunStatus))
-            return await call_hub(call, *arguments)
+            return await call_hub(call, *arguments, **options)
 
         async def record_timeout(call, address, group, timeout_seconds):
             timeouts.append(timeout_seconds - client._timeout_seconds)
