@@ -56,3 +56,28 @@ def test_the_report_notes_times_that_time_zone_did_not_convert(tmp_path, create_
     schema = create_value_schema(tmp_path, DAY)
     report = import_export(tmp_path, schema, create_file("2024-01-31 23:00"), mapping)
     assert any("utc_columns" in note for note in report.notes) == (mapping == BERLIN)
+
+
+@pytest.mark.parametrize("zone", [" EST", "CEST", " (MSK)", " pdt", " Asia/Tokyo", " GMT-5"])
+@pytest.mark.parametrize("mapping", ["", BERLIN])
+def test_a_zone_name_in_date_format_is_refused(tmp_path, zone, mapping):
+    mapping = f'date_format = "%Y-%m-%d %H:%M:%S{zone}"\n{mapping}'
+    with pytest.raises(InvalidRequestError, match="names a time zone"):
+        import_values(tmp_path, DAY, create_csv(f"2024-01-31 18:41:07{zone}"), mapping)
+
+
+@pytest.mark.parametrize(
+    ("time_format", "time_text", "expected"),
+    [
+        ("%H:%M%z EST", "18:41-0500 EST", "2024-02-01"),
+        ("%H:%M GMT-05:00", "18:41 GMT-05:00", "2024-02-01"),
+        ("%H:%M UTC", "23:41 UTC", "2024-02-01"),
+        ("at %H:%M Uhr", "at 23:41 Uhr", "2024-01-31"),
+    ],
+)
+def test_other_literals_in_date_format_are_read(tmp_path, time_format, time_text, expected):
+    content, mapping = (
+        create_csv(f"2024-01-31 {time_text}"),
+        f'date_format = "%Y-%m-%d {time_format}"\n',
+    )
+    assert import_values(tmp_path, DAY, content, mapping + BERLIN) == [expected]

@@ -11,6 +11,11 @@ from riverbend.model.expressions import EPOCH
 from riverbend.model.schema import Column
 
 _ADJACENT_NUMBERS_PATTERN = r"(?:%[HIMS])*%[Yymd](?:%[YymdHIMS])+"
+# A zone without a known offset: an abbreviation, a region, or UTC+1, whose sign POSIX inverts.
+_UNKNOWN_ZONE_PATTERN = re.compile(
+    r"(?<![A-Za-z])(?!(?:[AP]M|AT|UTC|GMT)\b)[A-Z]{2,5}\b"
+    r"|(?i:\b(?:[a-z]{1,3}[sd]t|[cemw]et|mes?z)\b|[a-z]{2,}/[a-z_]+|(?:UTC|GMT) ?[+-]\d(?!\d))"
+)
 
 
 class DateFormat:
@@ -23,6 +28,7 @@ class DateFormat:
         self._first_year = first_year
         self._compact_formats = re.findall(_ADJACENT_NUMBERS_PATTERN, date_format)
         self.has_time = "%H" in date_format or "%I" in date_format
+        self._unknown_zone = _UNKNOWN_ZONE_PATTERN.search(re.sub("%.", " ", date_format))
 
     def applies_to_type(self, source_type: pa.DataType) -> bool:
         """Return whether source_type is text, or a number while the format has only digits."""
@@ -49,6 +55,12 @@ class DateFormat:
         if not self.has_time:
             return parsed.date().isoformat()
         # strptime ignores %Z, and a zone that the format has as a literal.
+        has_local_name = "%Z" in self._format and not re.search("(?i)UTC|GMT", text)
+        if not parsed.tzinfo and (self._unknown_zone or has_local_name):
+            raise AmbiguousValueError(
+                "names a time zone without an unambiguous offset; export it with an offset such as "
+                "-05:00, or in the hospital's local time without a zone"
+            )
         if not parsed.tzinfo and (offset := re.search(r"[+-]\d\d(:?\d\d)?$", self._format)):
             return parsed.isoformat() + offset[0]
         if not parsed.tzinfo and re.search(r"(?i)UTC|GMT|[\d ]Z$", text):

@@ -167,14 +167,6 @@ def _is_open_end_marker(match: re.Match[str]) -> bool:
 
 
 @functools.lru_cache(maxsize=1 << 16)
-def _is_in_other_season(utc_minute: int, date: str | None, time_zone: str) -> bool:
-    """Return whether date is valid, and utc_minute is no midnight on any reading of it."""
-    instants = np.array(list(_list_days(date or "")), np.int64) * SECONDS_PER_DAY + 60 * utc_minute
-    local_times = convert_to_local_seconds(instants, time_zone) % SECONDS_PER_DAY
-    return bool(len(local_times) and local_times.all())
-
-
-@functools.lru_cache(maxsize=1 << 16)
 def _normalize_date(text: str) -> str:
     """Return text in ISO 8601 if it has exactly one reading as a date, and otherwise unchanged."""
     days = _list_days(text)
