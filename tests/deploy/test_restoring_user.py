@@ -26,3 +26,24 @@ def test_only_the_user_of_a_node_restores_it(create_cluster, tmp_path, monkeypat
         assert set(Path(config.data_directory).rglob("*")) == expected_paths
     restore_backup(config, tmp_path / "backup")
     assert config.consensus_directory.exists()
+
+
+@pytest.mark.parametrize("root_field", ["data_directory", "private_key"])
+def test_root_does_not_restore_onto_a_new_disk(create_cluster, tmp_path, monkeypatch, root_field):
+    cluster = create_cluster(hospital_count=1)
+    config, read_status = cluster.load_node_config("hub-1"), Path.stat
+    create_backup(config, tmp_path / "backup")
+    cluster.stop("hub-1")
+    shutil.rmtree(config.data_directory)
+    Path(config.data_directory).mkdir()
+
+    def replace_user(path, **options):
+        status = read_status(path, **options)
+        user_id = 0 if path == Path(getattr(config, root_field)) else 999
+        return os.stat_result((*status[:4], user_id, *status[5:]))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "stat", replace_user)
+        patch.setattr(os, "geteuid", lambda: 0)
+        with pytest.raises(PermissionDeniedError, match="sudo -u '#999'"):
+            restore_backup(config, tmp_path / "backup")

@@ -160,9 +160,11 @@ def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescrip
 
 def _check_node_user(config: NodeConfig) -> None:
     """Refuse any other user, such as root, since the node could not open the restored files."""
-    # The node creates the first. On a new disk, only its key shows its user.
-    paths = (config.lock_path, Path(config.data_directory), Path(config.private_key))
-    path = next(filter(Path.exists, paths), None)
+    # The node creates its lock. Root also owns a new mount point, or a key that a group can read.
+    paths = filter(Path.exists, (Path(config.data_directory), Path(config.private_key)))
+    path = min(paths, key=lambda item: item.stat().st_uid == 0, default=None)
+    if config.lock_path.exists():
+        path = config.lock_path
     if path and (user_id := path.stat().st_uid) != os.geteuid():
         raise PermissionDeniedError(
             f"{path} belongs to user {user_id}, and this command runs as user {os.geteuid()}; "
