@@ -1,12 +1,14 @@
 """The guard against a shrinking import, and the list of each replica's snapshots."""
 
 import datetime
+import shutil
 
 import pytest
 
 import riverbend
 from riverbend.client.row_loss import check_row_loss
 from riverbend.importing.importer import import_files
+from tests.cli.concurrent_imports import import_before_publication
 from tests.data.samples import SCHEMA, format_csv, generate_records
 
 DATASET, OPERATOR = "hospital-01/visits", "hospital-01-operator"
@@ -71,3 +73,30 @@ def test_a_shrinking_import_needs_allow_shrink_and_its_predecessor_is_listed(
     assert "unreachable" in cli.run("dataset", "snapshots", *profile).stdout
     with cluster.connect("rika") as rika, pytest.raises(riverbend.PermissionDeniedError):
         rika.list_snapshots()
+
+
+def test_an_import_needs_allow_shrink_if_no_replica_has_the_current_rows(
+    cli, create_cluster, tmp_path
+):
+    cluster = create_cluster(hospital_count=1, total_rows=100)
+    names = cluster.get_node_names("hospital-01")
+    command = ("dataset", "import", "--profile", cluster.get_profile_path(OPERATOR))
+    for row_count in (1, 150):
+        (tmp_path / f"{row_count}.csv").write_text(format_csv(generate_records(row_count)))
+    expected_id = cli.read_json(*command, tmp_path / "150.csv")["snapshot_id"]
+    cluster.stop(*names)
+    for name in names:
+        shutil.rmtree(cluster.load_node_config(name).snapshot_directory)
+        cluster.start(name)
+    cluster.find_leader("hospital-01")
+    assert "--allow-shrink" in cli.read_error(3, *command, tmp_path / "1.csv")
+    assert cli.read_json(*command, tmp_path / "150.csv")["snapshot_id"] == expected_id
+
+
+def test_an_import_does_not_shrink_a_concurrent_one(create_cluster, tmp_path):
+    cluster = create_cluster(hospital_count=1, total_rows=100)
+    first_id = cluster.get_snapshot_path("hospital-01").name
+    with cluster.connect(OPERATOR) as operator:
+        import_before_publication(cluster, operator, 1000, tmp_path)
+        with pytest.raises(riverbend.InvalidRequestError, match="from 1,000 to 100"):
+            operator.publish_dataset(DATASET, first_id)

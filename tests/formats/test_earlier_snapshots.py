@@ -5,21 +5,26 @@ import tarfile
 import pytest
 
 from riverbend.deploy.local.cluster import LocalCluster
+from tests.cli.concurrent_imports import import_before_publication
 from tests.formats import fixture
 from tests.formats.test_stored_releases import ARCHIVE_DIRECTORY, replace_addresses
 
 DATASET, DATA_OWNER = "hospital-01/visits", "hospital-01-owner-1"
 
 
+def extract_cluster(version, directory):
+    with tarfile.open(ARCHIVE_DIRECTORY / f"{version}.tar.xz") as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(directory)
+    replace_addresses(directory)
+    return LocalCluster(directory)
+
+
 @pytest.mark.parametrize(
     ("version", "needs_confirmation"), [("0.1.0", True), ("0.2.0", True), ("0.3.0", False)]
 )
 def test_only_a_snapshot_before_0_3_needs_confirmation(tmp_path, version, needs_confirmation):
-    with tarfile.open(ARCHIVE_DIRECTORY / f"{version}.tar.xz") as archive:
-        archive.extraction_filter = getattr(tarfile, "data_filter", None)
-        archive.extractall(tmp_path)
-    replace_addresses(tmp_path)
-    cluster = LocalCluster(tmp_path)
+    cluster = extract_cluster(version, tmp_path)
     with (
         cluster.run(),
         cluster.connect("rika") as rika,
@@ -43,3 +48,13 @@ def test_only_a_snapshot_before_0_3_needs_confirmation(tmp_path, version, needs_
         cluster.start_cluster()
         assert sum(row["visit_count"] for row in execute_run().rows) == fixture.ROW_COUNT
         assert "dataset confirm" not in str(operator.get_group_status())
+
+
+def test_a_confirmation_does_not_undo_a_concurrent_import(tmp_path):
+    cluster = extract_cluster("0.2.0", tmp_path)
+    with cluster.run(), cluster.connect("hospital-01-operator") as operator:
+        outputs = import_before_publication(cluster, operator, fixture.ROW_COUNT, tmp_path)
+        assert not operator.confirm_dataset(DATASET)
+        copies = operator.list_snapshots()
+    [current_id] = {item.snapshot_id for item in copies if item.state == "current"}
+    assert current_id in outputs[0]

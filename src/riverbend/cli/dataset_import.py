@@ -169,9 +169,10 @@ def import_dataset(
         )
         # Files without any row need --allow-empty instead. A refusal precedes the upload, so that
         # it leaves no rows on the replicas.
-        if client and _is_hospital_operator(client) and report.row_count and not allow_shrink:
+        allow_shrink = allow_shrink or not report.row_count
+        if client and _is_hospital_operator(client) and not allow_shrink:
             name = dataset or f"{client.group}/{schema.table}"
-            client.check_row_counts(name, report.table_row_counts)
+            client.check_row_counts(name, report.table_row_counts, report.snapshot_id)
         if client and dataset and report.snapshot_id:
             if not report.row_count and not allow_empty:
                 raise InvalidRequestError(
@@ -180,7 +181,7 @@ def import_dataset(
             on_upload = functools.partial(on_progress, "Uploading bytes")
             client.upload_snapshot(Path(directory, report.snapshot_id), on_upload)
             previous = _get_schema(client, dataset)
-            client.publish_dataset(dataset, report.snapshot_id, budget, allow_shrink=True)
+            client.publish_dataset(dataset, report.snapshot_id, budget, allow_shrink=allow_shrink)
             if not previous and not client.get_budget(dataset).limit:
                 report.notes.append(
                     f"{dataset} has a budget of 0 until a data owner sets one with "

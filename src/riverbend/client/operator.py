@@ -11,7 +11,7 @@ import msgspec
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from riverbend.client.base import BaseClient
-from riverbend.client.changes import make_change
+from riverbend.client.changes import CONCURRENT_CHANGES_MESSAGE, MAX_ATTEMPT_COUNT, make_change
 from riverbend.client.membership import change_membership
 from riverbend.client.researcher import Epsilon
 from riverbend.client.row_loss import check_row_loss
@@ -187,11 +187,20 @@ class OperatorClient(BaseClient):
         finally:
             installation.cancel()
 
-    async def check_row_counts(self, dataset: str, table_row_counts: Mapping[str, int]) -> None:
-        """Raise InvalidRequestError if an import with table_row_counts would need allow_shrink."""
-        if publication := await self.call_hospital(GetPublication(dataset)):
+    async def check_row_counts(
+        self, dataset: str, table_row_counts: Mapping[str, int], snapshot_id: str | None = None
+    ) -> None:
+        """Raise InvalidRequestError if a snapshot with table_row_counts would need allow_shrink."""
+        publication = await self.call_hospital(GetPublication(dataset))
+        if publication and publication.snapshot_id != snapshot_id:
             current_counts = await self.call_hospital(GetRowCounts(publication.snapshot_id))
-            check_row_loss(dataset, current_counts or {}, table_row_counts)
+            if current_counts is None:
+                raise InvalidRequestError(
+                    f"no reachable replica has the current rows of {dataset}, so this import may "
+                    "shrink it; start a replica that has them, or check the export's row count and "
+                    "pass --allow-shrink (in Python, allow_shrink=True)"
+                )
+            check_row_loss(dataset, current_counts, table_row_counts)
 
     async def publish_dataset(
         self, dataset: str, snapshot_id: str, budget: Epsilon = 10, *, allow_shrink: bool = False
@@ -203,14 +212,17 @@ class OperatorClient(BaseClient):
         check_dataset_name(dataset)
         units = parse_epsilon(budget, "budget", allow_zero=True)
         self._require_role("publish datasets", "operator")
-        if not allow_shrink:
+
+        async def check_shrinkage() -> None:
             row_counts = await self.call_hospital(GetRowCounts(snapshot_id))
             if row_counts is None:
                 raise UnavailableError(f"no reachable replica has snapshot {snapshot_id}")
-            await self.check_row_counts(dataset, row_counts)
+            await self.check_row_counts(dataset, row_counts, snapshot_id)
+
         await make_change(
             self.call_hospital,
             lambda nonce: owner_calls.PublishDataset(nonce, dataset, snapshot_id, units),
+            None if allow_shrink else check_shrinkage,
         )
 
     async def confirm_dataset(self, dataset: str) -> bool:
@@ -222,12 +234,16 @@ class OperatorClient(BaseClient):
         self._require_role("confirm datasets", "operator")
         has_confirmed = False
         # A first publication directly after an upgrade from 0.1 can count as the upgrade's own.
-        while publication := await self.call_hospital(GetPublication(dataset)):
+        for _ in range(MAX_ATTEMPT_COUNT):
+            # The nonce precedes the read, so an import that the read misses invalidates it.
+            nonce = await self.call_hospital(owner_calls.StartChange())
+            if not (publication := await self.call_hospital(GetPublication(dataset))):
+                raise NotFoundError(f"{self.group} has no rows of {dataset}; import them")
             if not publication.needs_confirmation:
                 return has_confirmed
-            await self.publish_dataset(dataset, publication.snapshot_id)
-            has_confirmed = True
-        raise NotFoundError(f"{self.group} has no rows of {dataset}; import them")
+            call = owner_calls.PublishDataset(nonce, dataset, publication.snapshot_id, budget=0)
+            has_confirmed |= bool(await self.call_hospital(call))
+        raise ConflictError(CONCURRENT_CHANGES_MESSAGE)
 
     async def list_snapshots(self) -> list[SnapshotCopy]:
         """Return the snapshots on each replica's disk, with the time of each scheduled deletion."""
