@@ -7,7 +7,21 @@ patient stayed on all replicas for 15 minutes, and no command showed that.
 judgment, not a measurement: it passes erasures and a rolling window of five years, and refuses a missing quarter of the files. The first
 design had the hospital refuse the publication. The command would then have uploaded rows that no replica ever deletes. So the
 client asks for the row counts, which only operators may read, and the command checks before its upload. An operator may
-override the check anyway, so the hospital gains nothing by repeating it.
+override the check anyway, so the hospital gains nothing by repeating it. The client does repeat it after it has drawn the
+publication's nonce. A check before the nonce missed a concurrent import, which `dataset confirm` then undid. If no replica can count
+the current rows, the import is refused unless it has the same snapshot.
+
+**The same patients in another dataset.** An operator can import one dataset's patients into another that has a budget, and both
+budgets are then spent on them. The hospital cannot detect that.
+
+| Option | Why not |
+|---|---|
+| Refuse a snapshot id that another dataset has had | One changed row gives another id, so even the next night's export passes. |
+| Compare the datasets' patients | Snapshots store no identifiers, and the operator supplies them, so she can renumber them. Datasets may also overlap on purpose. |
+| A data owner confirms each import | She cannot read the rows, so she would confirm what she cannot check, and no nightly import could run unattended. |
+
+The operator can read and copy every row anyway, so this gives a dishonest one nothing new. For a mistaken `--dataset`, the schema
+and the shrink guard are the only checks. What holds for each patient is the sum of the hospital's budgets, which only data owners raise.
 
 **Retention.** Deletion ran every 10 minutes and took what two passes had seen, so its time was anywhere from 10 to 20 minutes.
 Each snapshot now has its own deadline, which `dataset snapshots` shows. Unpublished snapshots are listed but never deleted:

@@ -169,7 +169,6 @@ def test_a_restored_authority_revokes_a_key_that_it_signed_after_its_backup(
     certificate = lost.sign_request(create_request(tmp_path / "new"), allow_new_key=True)
     published = lost.revocation_list_path.read_bytes()
     assert not merge_lists(authority, published).is_revoked(read_identity(certificate))
-    authority.recover_revocations(published)
     authority.revoke_certificates("rika")
     with pytest.raises(ConflictError, match="is revoked"):
         authority.renew_certificate(certificate)
@@ -341,7 +340,6 @@ def test_a_rotation_works_after_the_authority_has_lost_others(
     authority.sign_request(create_request(tmp_path / "first"))
     lost, certificates = copy_authority(authority, tmp_path / "lost"), []
     for index, signer in enumerate([lost] * lost_rotation_count + [authority]):
-        recover_list(signer, lost)
         request = create_request(tmp_path / str(index))
         certificates.append(signer.sign_request(request, allow_new_key=True))
         signer.revoke_certificates("rika", keep_newest_key=True)

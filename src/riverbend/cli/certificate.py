@@ -181,7 +181,8 @@ def recover_revocations(path: Path, directory: Path) -> None:
     count = CertificateAuthority(directory).recover_revocations(read_file(path))
     print_text(
         f"The list lacked {count} published entries. Renew each certificate in use that was signed "
-        "after the backup, so that the authority has its record."
+        "after the backup, so that the authority has its record. If you have revoked a member "
+        "since the restore, publish the list again, and check her key with `certificate list`."
     )
 
 

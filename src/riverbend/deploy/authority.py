@@ -293,7 +293,7 @@ class CertificateAuthority:
             if not (member_names := [item.name for item in members if item.group == group]):
                 raise NotFoundError(f"no certificate was issued to a member of {group!r}")
             names, subjects = (*names, *member_names), [*subjects, f"O={group}"]
-        additions, issue_limit = [], revocations.get_counter() + 1
+        additions, issue_limit = [], revocations.compute_next_limit()
         issue_limits = {} if keep_newest_key else dict.fromkeys(subjects, issue_limit)
         has_replaced_key = False
         for name in dict.fromkeys(names):

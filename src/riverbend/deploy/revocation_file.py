@@ -22,6 +22,7 @@ from riverbend.transport.identity import (
     ISSUE_LIMITS_OID,
     RevocationList,
     Verifier,
+    read_revocations,
     split_revocation_lists,
 )
 
@@ -80,8 +81,9 @@ class RevocationFile:
         """Merge the lists in pem into the file, and return how many entries it lacked."""
         published = self._verifier.load_revocation_list(pem)
         own = self.read_revocations()
+        additions = _reissue_limits(own, published)
         # The published entries stay a prefix, which is how a run names the list that it knew.
-        self._write_list(split_revocation_lists(published.encoded + own.encoded), [])
+        self._write_list(split_revocation_lists(published.encoded + own.encoded), additions)
         return len(published.serial_numbers - own.serial_numbers)
 
     def create_empty_list(self) -> None:
@@ -121,6 +123,27 @@ class RevocationFile:
 
     def _record_write(self, change_time: int | None) -> None:
         replace_file(self._last_write_path, msgspec.json.encode(_LastWrite(change_time)))
+
+
+def _reissue_limits(
+    own: RevocationList, published: RevocationList
+) -> list[x509.RevokedCertificate]:
+    """Return an entry that puts own's revocations since a restore above those that it had lost.
+
+    Otherwise they would spare a key that was signed after a lost revocation.
+    """
+    merged, issue_limits = published.merge(own), {}
+    for block in split_revocation_lists(published.encoded):
+        lost = read_revocations(block.public_bytes(_PEM))
+        recent = read_revocations(own.encoded, own.serial_numbers - lost.serial_numbers)
+        limits = {subject: limit for subject, limit in recent.issue_limits.items() if limit}
+        is_lost = not lost.serial_numbers <= own.serial_numbers
+        if is_lost and any(limit <= lost.get_counter() for limit in limits.values()):
+            issue_limits.update(limits)
+    # The order decides which of a member's rotations is the latest.
+    subjects = sorted(issue_limits, key=issue_limits.__getitem__)
+    new_limits = dict(zip(subjects, itertools.count(merged.compute_next_limit())))
+    return [build_limit_entry(new_limits)] if new_limits else []
 
 
 def build_key_entry(serial_number: int, public_key: bytes) -> x509.RevokedCertificate:

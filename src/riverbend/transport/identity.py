@@ -153,8 +153,13 @@ class RevocationList(msgspec.Struct, frozen=True):
         return max([limit, *(value for value in rotation_limits if value > own_limit)])
 
     def get_counter(self) -> int:
-        """Return the issue number of a key that is signed now. Each revocation increments it."""
+        """Return the issue number of a key that is signed now. Each revocation increases it."""
         return max([_FIRST_COUNTER_VALUE, *self.issue_limits.values()])
+
+    def compute_next_limit(self) -> int:
+        """Return a new revocation's issue limit. The clock orders it after those of a lost list."""
+        # The bound on the clock keeps issue numbers within 64 bits.
+        return max(self.get_counter() + 1, _FIRST_COUNTER_VALUE + min(time.time_ns(), 2**62))
 
     def has_diverged_from(self, other: "RevocationList") -> bool:
         """Return whether the authority signed none of the lists knowing all of their entries."""
