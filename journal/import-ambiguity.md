@@ -42,4 +42,5 @@ report has a note whenever `time_zone` meets a time without a zone.
 **Not detectable.** A cut that leaves a valid row, leading zeros that every code has lost, and one unquoted delimiter
 in every row before an empty last column each give the bytes of a valid export. Refusing a missing final line break
 or codes of only digits would catch two of them, but RFC 4180 allows the first, and CPT and SNOMED codes are the second.
-`--expected-rows` and a column's `pattern` supply the missing information, and the import guide lists the rest.
+`--expected-rows` detects a cut between rows, and a column's `pattern` detects lost zeros. Neither detects a cut within
+the last value, so the import guide lists what to check.
