@@ -34,7 +34,7 @@ def build_test_chart(keys, values, margins=None):
 
 def test_chart_says_which_categories_it_leaves_out():
     chart = build_test_chart([{"code": f"c{i}"} for i in range(5000)], range(5000))
-    assert chart.x_labels == [f"c{i}" for i in range(4999, 4969, -1)]
+    assert chart.x_labels == [f"c{i}" for i in range(4970, 5000)]
     assert chart.notes == ["The largest 30 of 5,000 values of code."]
 
 

@@ -117,7 +117,7 @@ def show_release(
     if output_format == "table":
         del fields["partial"]
         print_record(fields, output_format)
-    for index, rows in enumerate(release.tables):
+    for index, rows in enumerate(release.sent_tables if output_format == "csv" else release.tables):
         if index or output_format == "table":
             print_text()
         (print_csv if output_format == "csv" else print_table)(rows, list(rows[0]))

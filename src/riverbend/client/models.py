@@ -210,6 +210,8 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     remaining: Decimal
     # The escrow window: the most epsilon in envelopes that are on their way.
     escrow_allowance: Decimal
+    # Whether escrow_allowance follows limit, because the policy sets none.
+    has_default_allowance: bool = False
     # held plus reserved.
     escrow_used: Decimal
     # reserved is at least a twentieth of limit.
@@ -284,7 +286,7 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     def get_displayed_fields(self) -> dict[str, object]:
         """Return the fields that commands and notebooks show."""
         fields = msgspec.structs.asdict(self)
-        del fields["policy_version"]
+        del fields["policy_version"], fields["has_default_allowance"]
         return fields
 
     def _repr_html_(self) -> str:
@@ -313,6 +315,7 @@ def build_budget(status: BudgetStatus) -> Budget:
         reserved=reserved,
         remaining=max(limit - spent - reserved, Decimal(0)),
         escrow_allowance=to_decimal(policy.get_escrow_window()),
+        has_default_allowance=policy.escrow_allowance is None,
         escrow_used=to_decimal(status.held + status.reserved),
         is_escrow_low=charges.is_reserve_high(status),
         request_cap=None if policy.request_cap is None else to_decimal(policy.request_cap),

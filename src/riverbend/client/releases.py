@@ -48,6 +48,12 @@ class Release:
         tables = label_tables(self.request, self._schema)
         return [rows for table in tables for rows in _label_values(table, values)]
 
+    @property
+    def sent_tables(self) -> list[list[dict[str, Any]]]:
+        """Every value that left: tables, and then debit.noised_omitted_count if there is one."""
+        count = self.debit.noised_omitted_count
+        return self.tables + ([] if count is None else [[{"patients omitted by errors": count}]])
+
     @functools.cached_property
     def estimates(self) -> CombinedTable | None:
         """The result that the researcher can derive from this hospital's values alone."""

@@ -46,6 +46,7 @@ async def show_budget(request: web.Request) -> web.Response:
         budgets=budgets,
         budget=budget,
         policy_fields=_get_shown_values(budget) | {"nonce": secrets.token_hex(16)},
+        typed_fields=page.console.refused_forms.get(request.query.get("form", "")) or {},
         comparison=await _compare_accountants(page, spending),
         has_debits=spending.debit_count > 0,
         forecast=forecasts.describe_forecast(spending, today),
@@ -85,23 +86,53 @@ async def change_policy(request: web.Request) -> web.Response:
     path = f"budget?{urlencode({'dataset': dataset})}"
     if not changes:
         return page.build_redirect(path, Notice("warning", "You changed nothing."))
-    # A form that is sent again must not undo what changed after its first attempt.
-    versions, key = page.console.policy_versions, encode(form)
-    if not (version := versions.find_value(key)):
-        budget = await page.client.get_budget(dataset)
-        _check_shown_values(form, budget, [*changes, f"cap:{researcher}"])
-        version = versions.store_value(key, budget.policy_version)
     try:
-        await page.client.set_policy(dataset, **changes, expected_version=version)
-    except UnavailableError:
-        # This raises unless the hospital answers, which leaves the hub as the cause.
-        await page.client.get_budget(dataset)
+        is_confirmed = await _send_changes(page, form, changes)
+    except ConflictError as error:
+        names = [*changes, "researcher", "cap"] if "cap" in form else changes
+        key = page.console.refused_forms.add_value({n: form[n] for n in names if n in form})
+        notice = Notice("failure", "The policy stays as it is now.", [str(error)])
+        return page.build_redirect(f"{path}&form={key}", notice)
+    if not is_confirmed:
         return page.redirect_to_outcome("policy_unconfirmed", fields=form.items(), path=path)
-    notice = Notice("success", "The new policy is in force.")
+    # The page has several forms, and what she typed in another was not sent.
+    labels = {"named_caps": f"cap of {researcher}", "request_cap": "cap per request"}
+    labels |= {"researcher_cap": "cap per researcher", "escrow_allowance": "escrow allowance"}
+    subjects = " and the ".join(labels.get(name, name) for name in changes)
+    notice = Notice("success", f"The new policy is in force. You changed only the {subjects}.")
     if "cap" in form and not await page.client.list_debits(dataset, researcher=researcher, limit=1):
         remark = f"{researcher} has never used this dataset, so check the spelling of the name."
         notice = Notice("warning", notice.text, [remark])
     return page.build_redirect(path, notice)
+
+
+async def _send_changes(page: Page, form: dict[str, str], changes: dict[str, Any]) -> bool:
+    """Make the changes of form, and return whether the hub has their receipt.
+
+    A form that is sent again must not undo what changed after its first attempt.
+    """
+    attempts, key, dataset = page.console.policy_attempts, encode(form), form.get("dataset", "")
+    if not (attempt := attempts.find_value(key)):
+        budget = await page.client.get_budget(dataset)
+        _check_shown_values(form, budget, [*changes, f"cap:{form.get('researcher', '').lower()}"])
+        attempt = attempts.store_value(key, (budget.policy_version, False))
+    version, has_applied = attempt
+    try:
+        await page.client.set_policy(dataset, **changes, expected_version=version)
+    except ConflictError:
+        if not has_applied:
+            raise
+        raise ConflictError(
+            "your change applied when you first sent it. The policy has changed since, and "
+            "sending yours again does not undo that"
+        ) from None
+    except UnavailableError:
+        # This raises unless the hospital answers, which leaves the hub as the cause.
+        budget = await page.client.get_budget(dataset)
+        attempts.store_value(key, (version, budget.policy_version != version))
+        return False
+    attempts.store_value(key, (version, True))
+    return True
 
 
 def _get_shown_values(budget: Budget) -> dict[str, str]:
@@ -109,6 +140,8 @@ def _get_shown_values(budget: Budget) -> dict[str, str]:
     values = {name: getattr(budget, name.replace("budget", "limit")) for name in _AMOUNT_FIELDS}
     values |= {f"cap:{name}": cap for name, cap in budget.named_caps.items()}
     values["accountant"] = budget.accountant
+    if budget.has_default_allowance:
+        values["escrow_allowance"] = None
     return {f"shown:{name}": format_value(value) for name, value in values.items()}
 
 
@@ -121,5 +154,5 @@ def _check_shown_values(form: dict[str, str], budget: Budget, names: list[str]) 
             raise ConflictError(
                 f"the {name.replace('_', ' ').replace(':', ' of ')} has changed since this page "
                 f"was shown, from {shown or 'none'} to {current or 'none'}. Nothing was saved: "
-                "open the Budget page again"
+                "check the policy below, and save your change again if it still applies"
             )

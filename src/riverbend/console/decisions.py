@@ -115,7 +115,12 @@ async def decide_requests(request: web.Request) -> web.Response:
     }
     if any(outcome.remark for outcome in outcomes.values()):
         # Any other page needs the network, whose failure would hide what was decided.
-        values = {"outcomes": outcomes, "titles": titles, "state": STATES_BY_KIND[action]}
+        values: dict[str, object] = {
+            "outcomes": outcomes,
+            "titles": titles,
+            "state": STATES_BY_KIND[action],
+        }
+        values["is_confirmed"] = "confirmed" in form
         return page.redirect_to_outcome("outcome", action=action, reason=reason, **values)
     subject = f"“{titles[request_ids[0]]}”" if len(titles) == 1 else f"{len(titles)} requests"
     notice = Notice("success", f"You {STATES_BY_KIND[action]} {subject}.")
@@ -123,7 +128,9 @@ async def decide_requests(request: web.Request) -> web.Response:
 
 
 async def _is_costly(page: Page, request_ids: Sequence[str]) -> bool:
-    """The budget may have shrunk since the form was shown."""
+    """The budget may have shrunk since the form was shown. A repeated approval adds no cost."""
     requests = await asyncio.gather(*map(page.client.get_request, request_ids))
-    previews = await page.client.preview_approval([r for r in requests if r.state == "pending"])
+    datasets = [budget.dataset for budget in await page.client.list_budgets()]
+    undecided = [item for item in requests if not _find_obstacle(item, "approve", datasets)]
+    previews = await page.client.preview_approval(undecided)
     return any(preview.needs_confirmation for preview in previews)

@@ -74,7 +74,8 @@ async def show_release(request: web.Request) -> web.Response:
     release = await page.client.label_debit(debit) if document else None
     tables = await asyncio.to_thread(lambda: release.tables) if release else []
     if page.get_text("format") == "csv":
-        text = "\n".join(format_csv(rows, list(rows[0])) for rows in tables)
+        sent_tables = release.sent_tables if release else []
+        text = "\n".join(format_csv(rows, list(rows[0])) for rows in sent_tables)
         headers = get_download_headers(f"release-{debit.position}.csv", "text/csv")
         return web.Response(body=text.encode(), headers=headers)
     table = await asyncio.to_thread(lambda: release.estimates) if release else None

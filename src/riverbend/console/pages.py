@@ -74,9 +74,9 @@ class Console:
         self.navigation = _NAVIGATION.get(client.role, [("replicas", "Replicas"), *_COMMON_LINKS])
         self.notices = ValueStore[Notice]()
         self.drafts = ValueStore[dict[str, Any]]()
-        self.run_forms = ValueStore[dict[str, str]]()
-        # The policy version that each encoded policy form was first applied to.
-        self.policy_versions = LruCache[bytes, str](_MAX_STORED_VALUE_COUNT)
+        self.refused_forms = ValueStore[dict[str, str]]()
+        # By encoded form: the policy version at its first attempt, and whether it has applied.
+        self.policy_attempts = LruCache[bytes, tuple[str, bool]](_MAX_STORED_VALUE_COUNT)
         # The arguments of render_template.
         self.outcomes = ValueStore[dict[str, Any]]()
         self.templates = jinja2.Environment(

@@ -63,7 +63,7 @@ async def show_request(http_request: web.Request) -> web.Response:
     runs = []
     if client.role == "researcher" and request.run_count:
         runs = await client.list_runs(request_id=request.id, limit=_RECENT_RUN_COUNT)
-    form = page.console.run_forms.get(http_request.query.get("form", ""), {})
+    form = page.console.refused_forms.get(http_request.query.get("form", ""), {})
     return page.render_template(
         "request",
         request=request,

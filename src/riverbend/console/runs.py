@@ -71,7 +71,9 @@ async def submit_run(request: web.Request) -> web.Response:
     except RiverbendError as error:
         notice = Notice("failure", "No run was started.", [str(error)])
         path = f"requests/{quote(request.match_info['id'], safe='')}"
-        return page.build_redirect(f"{path}?form={page.console.run_forms.add_value(form)}", notice)
+        return page.build_redirect(
+            f"{path}?form={page.console.refused_forms.add_value(form)}", notice
+        )
 
 
 async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> web.Response:
@@ -99,7 +101,7 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
     statistic = (await page.client.get_request(request_id)).document.draft.statistic
     needs_check = "ignore_warnings" not in form and has_unlisted_texts(statistic)
     if needs_check and (warnings := await page.client.check_run(request_id, parameters)):
-        form_id = page.console.run_forms.add_value({**form, "has_warnings": "true"})
+        form_id = page.console.refused_forms.add_value({**form, "has_warnings": "true"})
         remedy = "Correct the value, or tick “Run despite the warnings”."
         notice = Notice("warning", "No run was started.", [*warnings, remedy])
         return page.build_redirect(f"requests/{request_id}?form={form_id}", notice)

@@ -6,6 +6,7 @@ One key runs along the x axis, a key with few values gives the series, and the o
 import datetime
 import itertools
 import math
+import re
 import statistics
 from collections.abc import Sequence
 from decimal import Decimal
@@ -20,6 +21,8 @@ MAX_PANEL_COUNT = 12
 MAX_CATEGORY_COUNT = 30
 _MAX_ORDERED_CATEGORY_COUNT = 16
 _MAX_LABEL_LENGTH = 24
+# A month, week, quarter or day as text that sorts by time, such as 2024-03 or 2024-W09.
+_PERIOD_PATTERN = re.compile(r"(19|20)\d\d[-/](Q\d|W?\d\d|\d\d[-/]\d\d)")
 # Keys that are this many typical distances apart are not neighbors.
 _GAP_RATIO = 1.5
 # As a fraction of the x axis.
@@ -90,7 +93,9 @@ def build_chart(column: str, rows: Rows, intervals: Rows, is_stepped: bool = Fal
     elif len(x_values) > MAX_CATEGORY_COUNT:
         notes.append(f"The largest {MAX_CATEGORY_COUNT} of {len(x_values):,} values of {x_name}.")
         ranking = (keys[x_name] for keys, _, _ in sorted(cells, key=lambda cell: -cell[1]))
-        x_values = list(dict.fromkeys(ranking))[:MAX_CATEGORY_COUNT]
+        largest_values = set(itertools.islice(dict.fromkeys(ranking), MAX_CATEGORY_COUNT))
+        # Sorted by size, they would look like a trend.
+        x_values = [value for value in x_values if value in largest_values]
     x_indexes = {value: index for index, value in enumerate(x_values)}
     series_values = domains.get(series_name, [None])
     groups: dict[tuple[Any, ...], list[Point]] = {}
@@ -193,6 +198,7 @@ def _list_point_shapes(chart: Chart, point: Point) -> list[Shape]:
 
 def _scale_positions(values: Sequence[Any]) -> list[float]:
     """Return the positions of ascending values, with half of their mean distance as a margin."""
+    values = range(len(values)) if isinstance(values[0], str) else values
     numbers = [value.toordinal() if type(value) is datetime.date else value for value in values]
     span, margin = float(numbers[-1] - numbers[0]) or 1.0, 0.5 / len(numbers)
     return [margin + (1 - 2 * margin) * float(number - numbers[0]) / span for number in numbers]
@@ -253,6 +259,8 @@ def _is_finite(value: object) -> bool:
 
 
 def _is_ordered(values: Sequence[object]) -> bool:
+    if all(isinstance(value, str) and _PERIOD_PATTERN.fullmatch(value) for value in values):
+        return True
     return all(type(v) in (int, float, Decimal, datetime.date) for v in values)
 
 

@@ -58,28 +58,39 @@ const editor = document.getElementById("source");
 const getDraftKey = () => `draft:${editor.form.elements.origin.value}`;
 
 function saveDraft() {
-  const { origin, assignments } = editor.form.elements;
+  const { assignments } = editor.form.elements;
   sessionStorage.setItem(getDraftKey(), JSON.stringify([editor.value, assignments.value]));
-  sessionStorage.setItem("latest-origin", origin.value);
   updateEditor();
 }
 
 function restoreDraft() {
-  const { origin, assignments } = editor.form.elements;
-  if (!location.search) origin.value = sessionStorage.getItem("latest-origin") ?? "";
+  const { assignments } = editor.form.elements;
   const draft = sessionStorage.getItem(getDraftKey());
   if (draft) [editor.value, assignments.value] = JSON.parse(draft);
   if (location.search) saveDraft();
   else updateEditor();
 }
 
+// A discarded draft is kept until the next one is discarded.
+const getDiscardedKey = () => `discarded-${getDraftKey()}`;
+
 function discardDraft() {
+  const draft = sessionStorage.getItem(getDraftKey());
+  if (draft) sessionStorage.setItem(getDiscardedKey(), draft);
   sessionStorage.removeItem(getDraftKey());
-  sessionStorage.removeItem("latest-origin");
+}
+
+function undoDiscard() {
+  const draft = sessionStorage.getItem(getDiscardedKey());
+  sessionStorage.removeItem(getDiscardedKey());
+  discardDraft();
+  sessionStorage.setItem(getDraftKey(), draft);
+  restoreDraft();
 }
 
 // Number the lines, and hide the outcome of a check once the text differs from the checked one.
 function updateEditor() {
+  document.getElementById("discarded-draft").hidden = !sessionStorage.getItem(getDiscardedKey());
   const numbers = document.getElementById("line-numbers");
   numbers.textContent = editor.value.split("\n").map((_, index) => index + 1).join("\n");
   numbers.scrollTop = editor.scrollTop;
@@ -94,6 +105,7 @@ async function loadFile(input) {
   const message = document.getElementById("file-error");
   try {
     const text = new TextDecoder("utf-8", { fatal: true }).decode(await input.files[0].arrayBuffer());
+    discardDraft();
     document.getElementById(input.dataset.loadInto).value = text;
     saveDraft();
     message.hidden = true;
@@ -138,6 +150,7 @@ document.addEventListener("click", ({ target }) => {
   if (target.matches("[data-reload]")) location.reload();
   if (target.matches("[data-back]")) history.back();
   if (target.matches("[data-discard-draft]")) discardDraft();
+  if (target.matches("[data-undo-discard]")) undoDiscard();
 });
 
 document.addEventListener("submit", ({ submitter }) => submitter?.setAttribute("aria-busy", "true"));
