@@ -24,6 +24,7 @@ def list_violations(f):
     removal = ledger.DataOwnerEntry("operator", f.approval.data_owner, b"", ())
     settlement = ledger.VerdictEntry(run_ids)
     unsigned = replace(f.approval, decision=replace(f.approval.decision, signature=bytes(64)))
+    listing = next(item for item in start if getattr(item, "name", "") == f.approval.data_owner)
     loss = ledger.LossEntry(debit.year)
     confirmation = ledger.BudgetConfirmationEntry(
         f.approval.data_owner, debit.dataset, debit.charge
@@ -60,10 +61,25 @@ def list_violations(f):
         "researcher cap": [*start, f.build_policy(researcher_cap=debit.charge), debit, second],
         "the researcher cap": [*start, f.build_policy(named_caps={debit.researcher: 0}), debit],
         "has no reserved debit": [*start, debit, settlement, ledger.VerdictEntry(refunded=run_ids)],
-        "not approved again": [*start, loss, confirmation, debit],
-        "budget was not confirmed": [*start, loss, f.approval, debit],
-        "the debit exceeds the budget": [*start, loss, f.approval, confirmation, debit, second],
-        "operator was not a listed": [*start, loss, replace(confirmation, author="operator")],
+        "not listed again": [*start, loss, confirmation],
+        "listed again after": [*start, loss, f.approval],
+        "not approved again": [*start, loss, listing, confirmation, debit],
+        "budget was not confirmed": [*start, loss, listing, f.approval, debit],
+        "the debit exceeds the budget": [
+            *start,
+            loss,
+            listing,
+            f.approval,
+            confirmation,
+            debit,
+            second,
+        ],
+        "operator was not a listed": [
+            *start,
+            loss,
+            listing,
+            replace(confirmation, author="operator"),
+        ],
         "already has a vote": [
             *start,
             ledger.VetoEntry(debit.request_id, debit.dataset, "withdrawn"),

@@ -31,6 +31,8 @@ def test_a_loss_of_both_copies_stops_runs_until_a_data_owner_acts(create_cluster
     assert run_study(cluster, request).excluded == {HOSPITAL: "budget_unconfirmed"}
     operator_path = cluster.get_profile_path("hospital-01-operator")
     assert "confirm-budget" in str(cli.read_json("group", "status", "--profile", operator_path))
+    certificate_path = cluster.directory / "keys" / f"{DATA_OWNER}.pem"
+    cli.run("data-owner", "add", certificate_path, "--profile", operator_path)
     budget = cli.read_json("dataset", "confirm-budget", *profile, "--remaining", 8)
     assert (Decimal(budget["reserved"]), budget["needs_confirmation"]) == (1, False)
     assert run_study(cluster, request).excluded == {HOSPITAL: "needs_approval"}

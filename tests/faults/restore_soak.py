@@ -7,7 +7,7 @@ import random
 import time
 from typing import NamedTuple
 
-from riverbend import ConflictError, UnavailableError
+from riverbend import ConflictError, PermissionDeniedError, UnavailableError
 from riverbend.model.epsilon import to_decimal
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults.scenario import run_scenario
@@ -117,7 +117,12 @@ async def _confirm_budget(scenario, request_id, dataset):
     client = scenario.recorder.get_client(scenario.recorder.get_data_owner(dataset))
     with contextlib.suppress(UnavailableError):
         if (budget := await client.get_budget(dataset)).needs_confirmation:
-            with contextlib.suppress(ConflictError, UnavailableError):
+            operator = scenario.recorder.get_client(f"{client.group}-operator")
+            for name in scenario.recorder.data_owners[client.group]:
+                with contextlib.suppress(ConflictError):
+                    await operator.add_data_owner(scenario.cluster.directory / f"keys/{name}.pem")
+            # A further loss can undo the listing.
+            with contextlib.suppress(ConflictError, PermissionDeniedError, UnavailableError):
                 await client.confirm_budget(dataset, budget.remaining)
             await scenario.workload.decide_request(request_id, "approve", dataset)
 

@@ -65,6 +65,8 @@ def test_a_restored_hospital_repeats_its_partial_or_declines(create_cluster, tmp
             shutil.rmtree(path)
         with cluster.connect("rika") as rika, cluster.connect(DATA_OWNER) as data_owner:
             if is_confirmed:
+                with cluster.connect(f"{HOSPITAL}-operator") as operator:
+                    operator.add_data_owner(cluster.directory / "keys" / f"{DATA_OWNER}.pem")
                 data_owner.confirm_budget(DATASET, data_owner.get_budget(DATASET).remaining)
                 data_owner.approve_request(request_id)
             result = rika.wait_for_result(rika.resume_run(run_id).id, timeout_seconds=120)

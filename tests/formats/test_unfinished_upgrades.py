@@ -151,6 +151,8 @@ class OldNetwork:
         for hospital in self.list_unconfirmed_hospitals():
             dataset = f"{hospital}/visits"
             remaining = self.call_data_owner(hospital, "get_budget", dataset).remaining
+            with self.cluster.connect(f"{hospital}-operator") as operator:
+                operator.add_data_owner(self.directory / "keys" / f"{hospital}-owner-1.pem")
             self.call_data_owner(hospital, "confirm_budget", dataset, remaining)
         with self.connect_researcher() as rika:
             request = rika.submit_request(REQUEST | {"title": "New", "datasets": DATASETS[:4]})

@@ -65,11 +65,15 @@ class RestoreHarness:
         with mock.patch("riverbend.owner.leader.recovery.get_utc_year", lambda _: self.year):
             position = asyncio.run(sync.start_session(session, session_id))
         self._builder = ReceiptBuilder(state, lambda _, data: Signed(data, b"", b""), position)
-        self.send_receipts()
+        asyncio.run(sync.return_records(self._allow_receipts))
         self.copy_state = "confirmed"
         asyncio.run(
             self.propose(encode(commands.ConfirmLedger(session_id, self._builder.position)))
         )
+
+    def _allow_receipts(self, position):
+        self._builder.max_position = position
+        self.send_receipts()
 
     def send_receipts(self):
         """Send the records that the current session has not sent."""

@@ -20,12 +20,13 @@ def harness():
 
 
 def lose_both_copies(harness, is_history_lost=True, copy_state="lost"):
-    """Release UNIT, and then restore both sides to the time before."""
+    """Release UNIT, restore both sides to the time before, and list DATA_OWNER again."""
     backup, hub_backup = harness.owner.copy(), list(harness.receipts)
     harness.release_partial("released", UNIT)
     harness.restore_hub(hub_backup, copy_state)
     harness.restore_hospital(backup, is_history_lost)
     harness.run_session()
+    harness.owner.set_data_owner(*DATA_OWNER)
 
 
 @pytest.mark.parametrize(
@@ -59,6 +60,22 @@ def test_restores_of_both_groups_at_once_free_no_budget(harness, is_history_lost
     check_audit(owner)
 
 
+def test_a_data_owner_whose_removal_both_copies_lost_grants_nothing(harness):
+    deputy = ("deputy", b"deputy-key")
+    harness.owner.set_data_owner(*deputy)
+    lose_both_copies(harness)
+    owner = harness.owner
+    for result in (
+        owner.confirm_budget(UNIT, deputy),
+        owner.set_policy(data_owner=deputy, budget=99 * UNIT),
+        owner.decide(owner.request_id, "approve", deputy),
+    ):
+        assert isinstance(result, PermissionDeniedError)
+    owner.decide(owner.request_id, "revoke", deputy)
+    assert owner.hold("run") == "revoked"
+    check_audit(owner)
+
+
 def test_a_power_loss_of_both_groups_stops_nothing(harness):
     harness.owner.hold("run")
     harness.restore_hub(harness.receipts, "rebooted")
@@ -86,6 +103,7 @@ def test_the_debits_and_blocks_of_both_copies_are_kept(harness, own_debit_count,
     backup = harness.owner.copy()
     for index in range(own_debit_count):
         backup.hold(f"own-{index}")
+    backup.settle(receipted_position=backup.state.ledger.position)
     for index in range(3):
         harness.release_partial(f"other-{index}")
     (backup if revoking_side == "hospital" else harness.owner).decide("revoked", "revoke")

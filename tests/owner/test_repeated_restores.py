@@ -150,6 +150,8 @@ def test_a_fork_keeps_the_values_and_envelopes_of_the_common_debits(harness):
     backup.hold("uncommitted")
     check_restore(harness, backup)
     assert harness.owner.list_envelopes() == {"held": b"p"}
+    stored_ids = harness.owner.database.execute("SELECT run_id FROM partials ORDER BY 1")
+    assert list(stored_ids) == [("held",), ("settled",)]
     assert harness.owner.list_debits()[1:] == [("settled", "settled", b"plaintext-p")]
 
 
@@ -193,6 +195,24 @@ def test_no_amount_is_left_from_the_accountant_of_the_backup(
         assert backup.hold(backup_run_id) == "held"
     harness.release_partial("released")
     check_restore(harness, backup)
+
+
+def test_an_interrupted_return_of_runs_continues_where_the_receipts_end(harness, monkeypatch):
+    monkeypatch.setattr("riverbend.owner.leader.hub_link._BATCH_BYTES", 1)
+    for index in range(20):
+        harness.release_partial(str(index))
+    harness.restore_hub([])
+    harness.returned_records = []
+
+    def interrupt():
+        if len(harness.returned_records) == 12:
+            raise UnavailableError("the leader crashed")
+
+    with mock.patch.object(harness, "interrupt", interrupt), pytest.raises(UnavailableError):
+        harness.run_session()
+    harness.run_session()
+    runs = [item.run for call in harness.returned_records for item in call.runs]
+    assert len(set(runs)) == 20 and len(runs) <= 22
 
 
 def test_a_delayed_adoption_cuts_no_confirmed_ledger(harness):

@@ -21,12 +21,11 @@ def test_a_rejection_after_an_approval_needs_the_veto_of_an_undecided_hospital(c
     with cluster.connect("hospital-01-owner-1") as data_owner:
         assert data_owner.reject_request(first.id).state == "rejected"
         with cluster.connect("hospital-02-owner-1") as other:
-            assert other.decide_request(first.id, "reject")[1:] == (
-                "The request was already rejected.",
-                None,
-            )
             with pytest.raises(riverbend.ConflictError, match="has no effect"):
                 other.approve_request(first.id)
+            assert (
+                other.reject_request(first.id).decisions["hospital-02/visits"].state == "rejected"
+            )
         cluster.stop(*cluster.get_node_names("hospital-02"))
         with pytest.raises(riverbend.UnavailableError, match="stays pending"):
             data_owner.reject_request(second.id)

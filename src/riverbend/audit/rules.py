@@ -128,6 +128,8 @@ class LedgerRules:
         # The year for which each dataset's budget was confirmed, since the last loss.
         self._confirmed_years: dict[str, int] = {}
         self._data_owners: dict[str, ledger.DataOwnerEntry] = {}
+        # The data owners who have not been listed again since the last loss.
+        self._doubtful_names: set[str] = set()
         self._publications: set[tuple[str, str]] = set()
         self._request_states = collections.defaultdict[tuple[str, str], _RequestState](
             _RequestState
@@ -150,6 +152,7 @@ class LedgerRules:
         match entry:
             case ledger.DataOwnerEntry():
                 self._data_owners[entry.name] = entry
+                self._doubtful_names.discard(entry.name)
             case ledger.PublicationEntry():
                 self._publications.add((entry.dataset, entry.publication_id))
             case ledger.YearEntry():
@@ -175,6 +178,7 @@ class LedgerRules:
                         self._check_verdict(run_id, name)
             case ledger.LossEntry():
                 self._loss_position, self._confirmed_years = record.position, {}
+                self._doubtful_names = set(self._data_owners)
                 self._loss_year = max(self._loss_year, entry.year, self._year)
                 self._notes.append(
                     f"Before position {record.position}, both the hospital and the hub may have "
@@ -233,7 +237,9 @@ class LedgerRules:
             return budget
         raise ViolationError(f"{dataset} had no budget in {year}")
 
-    def _get_listed_key(self, name: str, dataset: str) -> bytes:
+    def _get_listed_key(self, name: str, dataset: str, is_grant: bool = True) -> bytes:
+        is_doubtful = is_grant and name in self._doubtful_names
+        require_condition(not is_doubtful, f"{name} was not listed again after the loss")
         entry = self._data_owners.get(name)
         if entry and entry.public_key and dataset in (entry.datasets or [dataset]):
             return entry.public_key
@@ -294,7 +300,8 @@ class LedgerRules:
         # The listing that a repeated decision had may have been replaced since.
         if not record.is_recovered:
             require_condition(
-                self._get_listed_key(signer.name, decision.dataset) == signer.public_key,
+                self._get_listed_key(signer.name, decision.dataset, decision.kind == "approve")
+                == signer.public_key,
                 f"the decision is not signed with the listed key of {signer.name}",
             )
         state = self._request_states[decision.request_id, decision.dataset]

@@ -63,9 +63,6 @@ def assess_block(
             "hospital answers."
         )
         return DecisionOutcome(request, remark, UnavailableError if is_rejection else None)
-    # The hospital has vetoed the request, and so records no decision on it.
-    if standing.state == "pending":
-        return DecisionOutcome(request, f"The request was already {request.state}.", error_type)
     if (standing.data_owner, standing.reason) != (data_owner, decision.reason):
         return DecisionOutcome(request, _describe_earlier(standing, decision.reason), error_type)
     remark = ""

@@ -197,7 +197,8 @@ class OwnerNode(Node):
         budgets, names = self.state.budgets, self.state.governance.list_dataset_names()
         warnings += [
             f"the hospital and the hub may both have lost debits of {name}, so its runs are "
-            "declined until a data owner runs `riverbend dataset confirm-budget`"
+            "declined until an operator adds a data owner again, who then runs "
+            "`riverbend dataset confirm-budget`"
             for name in filter(budgets.needs_confirmation, names)
         ]
         if self._leader_tasks and (year := self._session.blocked_year) > budgets.year:

@@ -313,6 +313,8 @@ class ExchangeNetworkRecords(Call[NetworkRecords], frozen=True):
     records: NetworkRecords
     # True if the hub's copy of the ledger lacks a position that the hub has acknowledged.
     is_history_lost: bool = False
+    # True if the ledger is unconfirmed, and continues only because the hub shows no loss.
+    assumes_no_loss: bool = False
 
 
 class ListReceipts(Call[list[tuple[Count, Signed]]], frozen=True):

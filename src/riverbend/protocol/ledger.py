@@ -146,7 +146,7 @@ class VerdictEntry(_Entry, frozen=True):
 class LossEntry(_Entry, frozen=True):
     """Both copies of the ledger may have lost records, which can be of any year up to year.
 
-    Every approval so far must be renewed, and the budgets of those years must be confirmed.
+    Every listing and approval so far must be renewed, and the budgets of those years confirmed.
     """
 
     year: Count

@@ -139,7 +139,14 @@ class ReturnApi:
         await self._link.check_caller(caller)
         revocations = self._credentials.revocations.merge(returned_list)
         command = commands.MergeNetworkRecords(
-            caller.group, call.session, call.is_history_lost, returned_list, records.roster, [], []
+            caller.group,
+            call.session,
+            call.is_history_lost,
+            returned_list,
+            records.roster,
+            [],
+            [],
+            call.assumes_no_loss,
         )
         for signed in records.memberships:
             with _skip_invalid_record(caller):

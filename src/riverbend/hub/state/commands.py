@@ -241,6 +241,7 @@ class MergeNetworkRecords(Command, frozen=True):
     memberships: list[Signed]
     # Those from before state format 4, which have no signature, and revoked admins' removals.
     unverified_memberships: list[Signed]
+    assumes_no_loss: bool = False
 
 
 class ReopenRun(FencedCommand, frozen=True):

@@ -30,6 +30,8 @@ class OwnerRecord(msgspec.Struct, array_like=True):
     # stored since.
     has_returned_records: bool = False
     records_version: int = 0
+    # As in ExchangeNetworkRecords, until no member is left that could show a loss.
+    assumes_no_loss: bool = False
 
 
 def rank_membership(membership: MembershipDocument) -> tuple[int, bool]:

@@ -12,6 +12,7 @@ from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import Cancellation, Report
 from riverbend.transport.identity import DocumentKind
 
+NO_POSITION_LIMIT = 2**62
 _MAX_RECORDS = 1024
 _MAX_RECORD_BYTES = 2 * 2**20
 _MAX_DATASET_BYTES = 2**19
@@ -32,6 +33,8 @@ class ReceiptBuilder:
     _sign: Callable[[DocumentKind, bytes], Signed]
     # The last record of the latest receipt. At first, the last that both copies have.
     position: int
+    # No receipt carries a later record yet; see LedgerSync.return_records.
+    max_position: int = NO_POSITION_LIMIT
     # What the hub has been told, by dataset.
     _publication_ids: dict[str, str] = field(default_factory=dict)
     _budget_summaries: dict[str, object] = field(default_factory=dict)
@@ -48,10 +51,11 @@ class ReceiptBuilder:
         if self._state.budgets.year:
             self._add_dataset_changes(report)
         chain = self._state.ledger
-        if not self.is_behind():
-            return report
-        records = chain.list_records(self.position, _MAX_RECORDS, _MAX_RECORD_BYTES)
         first_position = max(self.position + 1, chain.start_position)
+        max_count = min(self.max_position + 1 - first_position, _MAX_RECORDS)
+        if max_count <= 0 or not self.is_behind():
+            return report
+        records = chain.list_records(self.position, max_count, _MAX_RECORD_BYTES)
         entries = {
             position: decode(record, ledger.LedgerRecord).get_content()
             for position, record in enumerate(records, first_position)

@@ -3,20 +3,24 @@
 owner/state/recovery.py has the rules.
 """
 
+import heapq
 import logging
+import operator
 import os
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
 
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import commit_command, record_command
 from riverbend.node.store import StoreRevocations
 from riverbend.owner.leader.hub_link import HubLink, split_into_batches
+from riverbend.owner.leader.receipts import NO_POSITION_LIMIT
 from riverbend.owner.leader.years import get_utc_year
 from riverbend.owner.state import commands, recovery
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import hub_calls
+from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.ledger import LedgerRecord, LossEntry, ReceiptDocument, compute_record_hash
 from riverbend.protocol.network_records import NetworkRecords
@@ -41,12 +45,15 @@ class LedgerSync:
     _replica: Replica
     _link: HubLink
     _credentials: Credentials
+    # The hub may lack the requests and runs that changed from here on. None if it is current.
+    _return_position: int | None = None
 
     async def start_session(self, session: hub_calls.Session, session_id: bytes) -> int:
-        """Give each side what it lacks, except receipts. Return the position that those follow."""
+        """Give the ledger what it lacks, and return the position that receipts follow."""
         copies, hub_records = await self._compare_copies(session)
         records = self._state.read_network_records()
-        call = hub_calls.ExchangeNetworkRecords(session.number, records, copies.lacks_receipts())
+        flags = (copies.lacks_receipts(), recovery.assumes_no_loss(copies))
+        call = hub_calls.ExchangeNetworkRecords(session.number, records, *flags)
         # The revocation list comes first, since it decides whose blocks are repeated.
         await self.store_network_records(await self._link.call_hub(call))
         position = await self._merge_copies(copies, hub_records)
@@ -61,7 +68,7 @@ class LedgerSync:
             # A hub that was upgraded with this ledger has all that the checkpoint restates.
             is_whole = copies.hub_state == "rebooted" and not copies.lacks_receipts()
             restated_position = self._state.ledger.values.get("restated_position", 0)
-            await self._return_records(max(position, restated_position * is_whole))
+            self._return_position = max(position, restated_position * is_whole)
         return position
 
     async def store_network_records(self, records: NetworkRecords) -> None:
@@ -142,12 +149,27 @@ class LedgerSync:
             _logger.warning("recovered the ledger", extra={"record_count": len(hub_records)})
         return copies.hub_position if should_adopt else copies.common_position
 
-    async def _return_records(self, position: int) -> None:
-        """These precede the receipts after position, so any later copy shows what it may lack."""
-        state = self._state
-        for requests in split_into_batches(state.kept_requests.iterate_requests(position)):
-            await self._link.call_hub(hub_calls.ReturnRecords(requests=requests))
-        positions = state.debits.run_records.list_changed_positions(position)
-        records = map(state.release.build_run_record, map(state.debits.read_debit, positions))
-        for runs in split_into_batches(filter(None, records)):
-            await self._link.call_hub(hub_calls.ReturnRecords(runs=runs))
+    async def return_records(self, allow_receipts: Callable[[int], None]) -> None:
+        """Send the requests and runs that the hub may lack, in the order of their last change.
+
+        Receipts follow only up to the position that allow_receipts gets. So any later copy at the
+        hub shows what it may lack, and the next session continues from there.
+        """
+        if (position := self._return_position) is not None:
+            requests = self._state.kept_requests.iterate_changes(position)
+            items = heapq.merge(requests, self._iterate_runs(position), key=operator.itemgetter(0))
+            for batch in split_into_batches(items):
+                call = hub_calls.ReturnRecords(
+                    [item for _, item in batch if isinstance(item, hub_calls.ReturnedRequest)],
+                    [item for _, item in batch if isinstance(item, RunRecord)],
+                )
+                await self._link.call_hub(call)
+                # The last record waits, since its receipt ends the sync.
+                allow_receipts(min(batch[-1][0], self._state.ledger.position - 1))
+        allow_receipts(NO_POSITION_LIMIT)
+
+    def _iterate_runs(self, ledger_position: int) -> Iterator[tuple[int, RunRecord]]:
+        debits = self._state.debits
+        for change_position, position in debits.run_records.list_changes(ledger_position):
+            if record := self._state.release.build_run_record(debits.read_debit(position)):
+                yield change_position, record

@@ -70,6 +70,11 @@ class ReportStream:
         # The hub has every record up to this position.
         self.receipted_position = self._receipts.position
 
+    def allow_receipts(self, position: int) -> None:
+        """Let receipts carry the records up to position."""
+        self._receipts.max_position = position
+        self._queue.needs_report.set()
+
     def add_decline(self, run_id: str, reason: str) -> None:
         """Tell the hub in the next report that a run gets no partial."""
         self._declines.append(Answer(run_id, reason))
@@ -95,10 +100,10 @@ class ReportStream:
         receipts, now = self._receipts, self._link.get_time()
         may_defer = self._has_sent_ledger and now + TIMER_RESOLUTION_SECONDS < self._receipt_time
         report = receipts.build_report(self._session, self._number + 1, may_defer)
-        if receipts.is_behind():
+        if receipts.is_behind() and self._has_sent_ledger:
             self._receipt_time = min(self._receipt_time, now + _RECEIPT_DELAY_SECONDS)
             self._receipt_timer.schedule_at(max(self._receipt_time, now))
-        else:
+        elif not receipts.is_behind():
             self._receipt_time = math.inf
             if not self._has_sent_ledger:
                 self._has_sent_ledger = True

@@ -95,11 +95,12 @@ class HubSession:
         self._runs = RunServer(
             credentials, state, link, self._compute, self._integrator, queue, self._finish_run
         )
-        receipts = ReceiptBuilder(state, credentials.sign, position)
+        receipts = ReceiptBuilder(state, credentials.sign, position, max_position=position)
         version = state.read_network_records().version
         self._reports = ReportStream(state, link, session.number, queue, receipts, version)
         PullStream(link, session.number, version, self._handle_work).start_pulls()
         link.tasks.create_task(self._reports.send_reports())
+        await self._sync.return_records(self._reports.allow_receipts)
         await self._reports.is_complete.wait()
         if not state.ledger.is_confirmed:
             command = commands.ConfirmLedger(self._session_id, self._reports.receipted_position)

@@ -158,15 +158,15 @@ class Changes:
                 governance.add_first_policy(command.publication, command.budget)
                 return encrypt_publication(command.publication, governance.read_noise_secret())
             case commands.SetPolicy():
-                governance.check_data_owner(caller.name, caller.public_key, command.dataset)
+                governance.check_grantor(caller.name, caller.public_key, command.dataset)
                 self._check_policy_version(command)
                 return budgets.build_policy_entry(caller.name, command.dataset, command.changes)
             case commands.ConfirmBudget():
-                governance.check_data_owner(caller.name, caller.public_key, command.dataset)
+                governance.check_grantor(caller.name, caller.public_key, command.dataset)
                 return budgets.build_confirmation(caller.name, command.dataset, command.remaining)
         # A year renews the budget of every dataset.
         for dataset in [None, *governance.list_dataset_names()]:
-            governance.check_data_owner(caller.name, caller.public_key, dataset)
+            governance.check_grantor(caller.name, caller.public_key, dataset)
         if (
             not get_year_start(command.year)
             <= command.recorded_at

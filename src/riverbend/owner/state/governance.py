@@ -54,6 +54,7 @@ class Governance:
         match entry:
             case DataOwnerEntry():
                 self.data_owners[entry.name] = entry
+                self._ledger.values[f"listed_at/{entry.name}"] = record.position
             case entries.PublicationEntry():
                 self.retire_snapshot(entry.dataset)
                 self.publications[entry.dataset] = entry
@@ -109,6 +110,16 @@ class Governance:
             raise PermissionDeniedError(f"{name} is not a data owner of {dataset}")
         return entry
 
+    def check_grantor(self, name: str, public_key: bytes, dataset: str | None) -> None:
+        """Do as check_data_owner, for a grant. Lost records may have removed her."""
+        self.check_data_owner(name, public_key, dataset)
+        values = self._ledger.values
+        if values.get(f"listed_at/{name}", 0) < values.get("loss_position", 0):
+            raise PermissionDeniedError(
+                f"the hospital and the hub may both have lost the removal of {name}; an operator "
+                "must first repeat `riverbend data-owner add` for her"
+            )
+
     def add_first_policy(self, publication: Publication, budget: int) -> None:
         """Give a new dataset its policy. An existing budget stays as it is."""
         dataset, year = publication.dataset, self._budgets.year
@@ -144,6 +155,7 @@ class Governance:
         record = self.requests[decision.request_id, decision.dataset]
         if decision.kind != "approve":
             return record.block_position if self.has_own_block(record) else 0
+        self.check_grantor(entry.data_owner, public_key, decision.dataset)
         return record.block_position or record.approval_position * (not self.needs_approval(record))
 
     def has_own_block(self, request: RequestRecord) -> bool:

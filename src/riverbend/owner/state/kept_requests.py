@@ -35,17 +35,21 @@ class KeptRequests:
         )
         return [request_id for (request_id,) in rows]
 
-    def iterate_requests(self, ledger_position: int) -> Iterator[ReturnedRequest]:
-        """Yield each request that was decided or integrated from a position on."""
-        store = self._store
-        query = "SELECT id FROM decided_requests WHERE position >= ? ORDER BY rowid"
-        for (request_id,) in store.execute(query, (ledger_position,)).fetchall():
-            query = "SELECT request FROM decided_requests WHERE id = ?"
-            yield decode(store.fetch_value(query, request_id), ReturnedRequest)
-        store.flush_tables()
-        query = "SELECT integration_position FROM requests WHERE integration_position > ?"
-        for (position,) in store.execute(f"{query} ORDER BY 1", (ledger_position,)).fetchall():
+    def iterate_changes(self, ledger_position: int) -> Iterator[tuple[int, ReturnedRequest]]:
+        """Yield, in order, each decision or integration from a position on, with its request."""
+        self._store.flush_tables()
+        rows = self._store.execute(
+            "SELECT position, id FROM decided_requests WHERE position >= ?1 UNION ALL"
+            " SELECT integration_position, NULL FROM requests"
+            " WHERE integration_position >= max(?1, 1) ORDER BY 1, 2",
+            (ledger_position,),
+        )
+        for position, request_id in rows.fetchall():
+            if request_id:
+                query = "SELECT request FROM decided_requests WHERE id = ?"
+                yield position, decode(self._store.fetch_value(query, request_id), ReturnedRequest)
+                continue
             record = self._ledger.read_record(position)
             entry = record.entry
             assert isinstance(entry, IntegrationEntry)
-            yield ReturnedRequest(entry.request, record.recorded_at, entry.endorsements)
+            yield position, ReturnedRequest(entry.request, record.recorded_at, entry.endorsements)

@@ -72,10 +72,17 @@ def is_double_loss(copies: Copies) -> bool:
     return knows_of_loss or not is_prefix
 
 
+def assumes_no_loss(copies: Copies) -> bool:
+    """Tell whether another hospital's proof that the hub was rolled back makes a double loss."""
+    return copies.hub_state == copies.own_state == "rebooted" and not is_double_loss(copies)
+
+
 def should_adopt(copies: Copies) -> bool:
     """Tell whether the hub's copy replaces the ledger after common_position."""
     if is_double_loss(copies):
-        return copies.hub_position > copies.own_position
+        # A branch without a receipt has nothing that was acknowledged, however long it is.
+        own_position = copies.own_position if copies.lacks_receipts() else copies.common_position
+        return copies.hub_position > own_position
     # Otherwise a copy that is not current can have only uncommitted receipts beyond the ledger.
     return is_hub_current(copies) and copies.hub_position > copies.common_position
 
@@ -145,6 +152,9 @@ class Recovery:
                 # Only the blocks that were made since RepeatRecords are left.
                 while self.has_discarded_records():
                     self._repeat_records()
+                if self._store.get_setting("has_discarded_values"):
+                    self._store.set_setting("has_discarded_values", False)
+                    self._debits.run_records.erase_values_without_debit()
                 self._ledger.advance_receipted_position(command.position)
                 self._ledger.set_copy_state("confirmed")
 
@@ -197,6 +207,7 @@ class Recovery:
         store.execute(query, (position - 1,))
         store.set_setting("receipted_position", min(self._ledger.receipted_position, position - 1))
         store.set_setting("replay_position", 1)
+        store.set_setting("has_discarded_values", True)
         for dataset in sorted(self._governance.datasets):
             self._governance.retire_snapshot(dataset)
         for table in _REBUILT_TABLES:

@@ -29,6 +29,13 @@ class RunRecords:
         query = "UPDATE partials SET plaintext = x'', partial = x'' WHERE run_id = ?"
         self._store.execute(query, (run_id,))
 
+    def erase_values_without_debit(self) -> None:
+        """Delete what is stored for the debits that an adoption has discarded."""
+        self._store.execute(
+            "DELETE FROM partials WHERE NOT EXISTS (SELECT 1 FROM debits JOIN ledger"
+            " USING (position) WHERE debits.run_id = partials.run_id AND instr(record, commitment))"
+        )
+
     def _find_column(self, debit: DebitEntry, column: str) -> bytes:
         query = f"SELECT {column} FROM partials WHERE run_id = ? AND commitment = ?"
         return self._store.fetch_value(query, debit.run_id, debit.commitment) or b""
@@ -63,14 +70,15 @@ class RunRecords:
             RunRecord(decode(run, Signed), closure, partials, debit.publication_id) if run else None
         )
 
-    def list_changed_positions(self, ledger_position: int) -> list[int]:
-        """Return the debits that were made, or got a verdict or closure, from a position on."""
+    def list_changes(self, ledger_position: int) -> list[tuple[int, int]]:
+        """Return, in order, the last change and the position of each debit that changed since."""
         rows = self._store.execute(
-            "SELECT debits.position FROM debits LEFT JOIN closures USING (run_id)"
-            " WHERE max(debits.position, verdict_position, ifnull(closures.position, 0)) >= ?",
+            "SELECT max(debits.position, verdict_position, ifnull(closures.position, 0))"
+            " AS changed, debits.position FROM debits LEFT JOIN closures USING (run_id)"
+            " WHERE changed >= ? ORDER BY 1, 2",
             (ledger_position,),
         )
-        return [position for (position,) in rows]
+        return list(rows)
 
     def mark_incomplete(self, run_id: str, verdict_position: int) -> None:
         """Note that the hub's record of a run is to be fetched."""

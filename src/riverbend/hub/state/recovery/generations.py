@@ -65,7 +65,9 @@ class Generations:
         self._store.set_setting("is_list_republished", False)
         self._votes.tentative_outcomes.clear()
         self._results.interrupt_runs()
+        is_in_doubt = bool(self.find_absence_error(self._owners.records)) and not is_history_lost
         for name, record in sorted(self._owners.records.items()):
+            record.assumes_no_loss &= is_in_doubt
             record.has_returned_records, record.records_version = False, 0
             # A loss stays known through later reboots.
             if record.copy_state != "lost":
@@ -78,6 +80,20 @@ class Generations:
         self._results.forbid_automatic_resumption()
         for name in sorted(self._owners.unsynced_names):
             self.lose_copy(name, keeps_session=name == reporter)
+
+    def report_double_losses(self, reporter: str) -> None:
+        """Make each hospital that took this rollback for a power loss append a LossEntry.
+
+        It may have been rolled back too. An origin that is not its own stands for that history.
+        """
+        for name, record in sorted(self._owners.records.items()):
+            if record.assumes_no_loss:
+                record.assumes_no_loss = False
+                self._owners.add_origins(name, [self.current.to_bytes(8)])
+                self._owners.unsaved_names.add(name)
+                if name != reporter:
+                    self._owners.end_session(name)
+                    self._on_owner_change(name)
 
     def lose_copy(self, owner: str, keeps_session: bool = False) -> None:
         """Note that the hub's copy of owner's ledger may lack records that it has acknowledged."""
@@ -96,6 +112,7 @@ class Generations:
         """Add the roster and the memberships that a hospital has stored."""
         owners, holder = self._owners, command.owner
         record = owners.get_session(holder, command.session)
+        record.assumes_no_loss |= command.assumes_no_loss
         known_names = owners.get_network_records().roster
         lost_names = {name for name in command.roster if name not in known_names}
         if command.is_history_lost and record.copy_state != "lost":
@@ -103,6 +120,7 @@ class Generations:
         # A synced hospital has told all that it knew. Its own restore can bring back other records.
         if lost_names and not owners.is_synced(holder):
             self._record_loss(holder)
+            self.report_double_losses(holder)
             for name in sorted(lost_names):
                 self.lose_copy(name, keeps_session=name == holder)
         for name in sorted(command.roster.keys() & owners.records.keys()):
