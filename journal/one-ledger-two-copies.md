@@ -14,7 +14,7 @@ because a recovery made its nonce stale.
 |---|---|
 | Go on merging | The state is not a function of the ledger, so every table needs its own recovery. |
 | Keep an undo log of the records without a receipt | It avoids a full replay, but needs an inverse of every record, and cannot reach a fork before the last receipt. Not built. |
-| **Adopt the hub's chain, and replay it** | Chosen. One `apply_record` serves new and adopted records. `owner/state/` has about 2,080 lines. |
+| **Adopt the hub's chain, and replay it** | Chosen. One `apply_record` serves new and adopted records. `owner/state/` has about 2,100 lines. |
 
 Adopting 21,006 records with 20,000 debits took 0.62 to 0.69 s of CPU time in three trials, and no command took over 45 ms. A debit
 with its verdict is 292 bytes. A fork replays the whole chain, which at that rate is a minute for 1.8 million debits. It needs a
@@ -32,9 +32,17 @@ table: appending it would make a fork of every restore that someone reacts to.
 - **An adoption first marks the ledger as lost.** Otherwise a crash between the adoption and the `LossEntry` leaves two equal copies
   that look like a power loss.
 - **A double loss keeps the debits and blocks of both copies.** Always taking the hub's would be simpler, but an old branch there
-  would erase months of imports and policies, so the longer copy wins.
+  would erase months of imports and policies. Taking the longer copy was wrong too: the simulator restored a long branch without
+  receipts while the hub rebooted, and lost an acknowledged policy. So length decides only if the hospital's branch has a receipt.
+- **A double loss also voids the list of data owners.** At first one whose removal was lost could confirm the budget herself.
+- **A rollback can be proved late.** A hospital and the hub returned to images, and synced as after a power loss before an intact
+  hospital showed the hub's loss. That released epsilon 16 from a budget of 10. The hub now remembers who continued on that
+  assumption, and adds an origin to its roster entry, which makes it record a loss.
 - **A `LossEntry` names the wall clock's year.** A backup from last year would otherwise get last year's budget confirmed, and
   then open this year's afresh.
+
+Runs return to an erased hub in the order of their last change, and receipts follow them. Sending all runs first meant that each
+new leader started again: with three leaders killed, 4.1 MB of records cost 12.7 MB.
 
 A restored hospital fetches its partials and closures back, and is unhealthy until it has. At first that covered only the debits
 with a verdict. But a settlement reaches the hub up to a second late, so the last debit came back as held. A test that erased the

@@ -225,7 +225,7 @@ RULE_BUGS = {
         ),
         "returning no decided request": (
             "decided request was lost",
-            replace_result(KeptRequests, "iterate_requests", ()),
+            replace_result(KeptRequests, "iterate_changes", ()),
         ),
         "showing an approval that an unsynced hospital may have revoked": (
             "omits an acknowledged rejection",

@@ -81,3 +81,21 @@ def test_the_refund_of_a_discarded_history_frees_no_budget(scenario):
     scenario.outlast_deadline()
     assert scenario.finish() == ("deadline", True)
     assert simulation.path_counts["ledger cut at a fork"]
+
+
+def test_a_hospital_that_proves_a_rollback_late_stops_one_that_was_rolled_back_too(scenario):
+    deployment, simulation = scenario.deployment, scenario.simulation
+    images = {group: deployment.create_backup(group) for group in (OWNER, "hub")}
+    scenario.submit_run(owner_count=2)
+    simulation.run_for(6)
+    intact_replicas = scenario.list_replicas(deployment.owners[1])
+    for replica in intact_replicas:
+        replica.pause()
+    for group, image in images.items():
+        deployment.restore_backup(group, image, is_marked=False)
+    simulation.run_for(15)
+    assert not scenario.get_budget().needs_confirmation
+    for replica in intact_replicas:
+        replica.resume()
+    simulation.run_for(15)
+    assert scenario.get_budget().needs_confirmation

@@ -162,7 +162,7 @@ def test_no_replica_is_healthy_before_the_fetch_has_ended(scenario, fault):
     def has_copies(state):
         debit = state.debits.find_debit(run_id)
         record = debit and state.release.build_run_record(debit)
-        requests = (item.request for item in state.kept_requests.iterate_requests(0))
+        requests = (item.request for _, item in state.kept_requests.iterate_changes(0))
         has_result = record and record.closure and record.partials
         return has_result and workload.requests[request_id] in requests
 
