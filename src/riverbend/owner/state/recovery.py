@@ -80,8 +80,12 @@ def assumes_no_loss(copies: Copies) -> bool:
 def should_adopt(copies: Copies) -> bool:
     """Tell whether the hub's copy replaces the ledger after common_position."""
     if is_double_loss(copies):
-        # A branch without a receipt has nothing that was acknowledged, however long it is.
-        own_position = copies.own_position if copies.lacks_receipts() else copies.common_position
+        # A branch without a receipt has nothing that was acknowledged, however long it is. One
+        # with a receipt that a confirmed copy lacks was given up at an earlier double loss.
+        may_be_current = copies.lacks_receipts() and (
+            copies.hub_state != "confirmed" or copies.own_state == "confirmed"
+        )
+        own_position = copies.own_position if may_be_current else copies.common_position
         return copies.hub_position > own_position
     # Otherwise a copy that is not current can have only uncommitted receipts beyond the ledger.
     return is_hub_current(copies) and copies.hub_position > copies.common_position
