@@ -70,7 +70,7 @@ def _convert_tables(old: OldOwnerState, database: apsw.Connection, epoch: int) -
     old.apply_command(UpgradeRules(recorded_at))
     old.governance.republish_datasets()
     old.flush()
-    publications = _list_publications(old)
+    publications, reported_position = _list_publications(old), old.reported_position
     database.execute("ALTER TABLE ledger DROP COLUMN is_reported")
     with replace_tables(database, owner_schema.TABLES, _KEPT_TABLES, _KEPT_SETTINGS):
         new = OwnerState()
@@ -83,6 +83,7 @@ def _convert_tables(old: OldOwnerState, database: apsw.Connection, epoch: int) -
         _restate_requests(old, new)
         _restate_debits(old, new, recorded_at)
         _restate_totals(old, new, recorded_at)
+        new.store.set_setting("earlier_receipted_position", reported_position)
         new.ledger.set_copy_state("confirmed" if old.is_confirmed(epoch) else "lost")
         new.flush()
 

@@ -65,11 +65,17 @@ class LedgerSync:
         while self._state.recovery.has_discarded_records():
             await commit_command(self._replica, commands.RepeatRecords(session_id))
         if not recovery.is_hub_current(copies):
-            # A hub that was upgraded with this ledger has all that the checkpoint restates.
-            is_whole = copies.hub_state == "rebooted" and not copies.lacks_receipts()
+            is_whole = self._has_restated_records(session, copies)
             restated_position = self._state.ledger.values.get("restated_position", 0)
             self._return_position = max(position, restated_position * is_whole)
         return position
+
+    def _has_restated_records(self, session: hub_calls.Session, copies: recovery.Copies) -> bool:
+        """A hub that was upgraded with this ledger has all that the checkpoint restates."""
+        head = session.receipt and read_receipt(self._credentials, session.receipt)
+        earlier_position = self._state.store.get_setting("earlier_receipted_position")
+        has_receipts = (head.position if head else 0) >= earlier_position
+        return copies.hub_state == "rebooted" and has_receipts and not copies.lacks_receipts()
 
     async def store_network_records(self, records: NetworkRecords) -> None:
         """Commit the hub's records, and put their revocation list in force."""
