@@ -21,6 +21,8 @@ class LedgerChecker:
     def __init__(self, deployment, checker):
         self.models = {owner: LedgerModel() for owner in deployment.owners}
         self.receipted_session_ids = set()
+        # Whether any history of any ledger has had a LossEntry.
+        self.has_loss_entry = False
         self._deployment, self._checker, self._losses = deployment, checker, checker.losses
         self._simulation = deployment.simulation
         self._path_counts = deployment.simulation.path_counts
@@ -134,6 +136,7 @@ class LedgerChecker:
                 verb = "repeated" if is_new else "recovered"
                 self._path_counts[f"{verb} {type(record.get_content()).__name__}"] += 1
                 self._checker.on_transition(owner)
+        self.has_loss_entry |= bool(model.loss_hash)
         self._votes.update((owner, *vote) for vote in model.votes.items())
 
     def _check_new_record(self, owner, record):

@@ -14,8 +14,9 @@ from tests.simulation.connection import SimulatedConnection
 from tests.simulation.deployment import Deployment, Shape
 from tests.simulation.fakes import install_fakes
 from tests.simulation.network_campaign import check_convergence, run_task, wait_until
-from tests.simulation.network_workload import NetworkWorkload, create_data_owner, create_operator
+from tests.simulation.network_workload import NetworkWorkload
 from tests.simulation.scheduler import Simulation
+from tests.simulation.staff_workload import create_data_owner, create_operator
 
 OWNER, DATASET = "hospital-1", "hospital-1/visits"
 DATA_OWNER, OPERATOR = create_data_owner(OWNER), create_operator(OWNER)
