@@ -109,6 +109,20 @@ def list_version_notices(statistic: Statistic) -> list[str]:
     return [VERSION_2_NOTICE] if statistic.is_before_version_3 else []
 
 
+def list_text_notices(
+    rows: Sequence[Mapping[str, object]], intervals: Sequence[Mapping[str, object]]
+) -> list[str]:
+    """Return a notice if a result has text that derives from noised values and has no interval."""
+    names = dict.fromkeys(
+        name
+        for row, row_intervals in zip(rows, intervals, strict=True)
+        for name, interval in row_intervals.items()
+        if interval is None and isinstance(row[name], str)
+    )
+    notice = "text made from noised numbers, without an interval. Select those numbers too."
+    return [f"{', '.join(names)}: {notice}"] if names else []
+
+
 def list_omission_notices(
     release: ReleaseSpec, omitted_counts: Mapping[str, int | None], epsilon: int
 ) -> list[str]:

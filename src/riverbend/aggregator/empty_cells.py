@@ -13,14 +13,12 @@ import numpy as np
 
 from riverbend.aggregator.bounds import Bounds, concatenate_bounds, create_bounds
 from riverbend.aggregator.evaluator import ZERO_SUFFIX, Evaluator, Presence, Table
-from riverbend.aggregator.ranges import Flags, Indexes, count_ranges
-from riverbend.model.expressions import INTEGER, Constant, Expression
-from riverbend.model.relations import Aggregate, Frame, WindowFunction
+from riverbend.aggregator.ranges import Flags, Floats, Indexes, count_ranges
+from riverbend.model.expressions import Expression
+from riverbend.model.relations import Aggregate, WindowFunction
 
 # The argument that does not change an aggregate, apart from NULL.
 _IDENTITIES = {"sum": 0.0, "product": 1.0}
-# These frames have every earlier or later row, however many of them are absent.
-_ALL_OTHER_ROWS = Frame("rows", None, Constant(-1, INTEGER)), Frame("rows", Constant(1, INTEGER))
 
 
 def create_presences(mask: Flags, functions: Mapping[str, str]) -> tuple[Presence, ...]:
@@ -48,6 +46,16 @@ def allow_null_sum(
         name: replace(total, may_be_null=may_be_null),
         name + ZERO_SUFFIX: replace(filled, may_be_null=np.zeros_like(may_be_null)),
     }
+
+
+def nullify_sum(
+    name: str, columns: dict[str, Floats], bounds: dict[str, Bounds], has_values: Flags
+) -> None:
+    """Make a sum NULL, in columns and bounds, where the presence mask has_values says so."""
+    columns[name] = np.where(has_values[:, :1], columns[name], math.nan)
+    if item := bounds.get(name):
+        item = replace(item, may_be_null=item.may_be_null | ~has_values[:, :1])
+        bounds[name] = item.replace_ranges(~has_values[:, 2:], math.nan, math.nan)
 
 
 def compute_presence_mask(table: Table) -> Flags:
@@ -145,11 +153,7 @@ def mask_empty_cells(
     evaluator: Evaluator, item: Aggregate | WindowFunction, function: str, table: Table, mask: Flags
 ) -> Flags:
     """Return mask without the empty cells that would change function over item's inputs."""
-    is_positional = (
-        isinstance(item, WindowFunction)
-        and item.is_positional
-        and item.frame not in _ALL_OTHER_ROWS
-    )
+    is_positional = isinstance(item, WindowFunction) and item.counts_absent_rows
     for presence in table.presences:
         empty_table = _assume_empty(table, presence)
         is_neutral = ~mask.any(axis=1, keepdims=True)

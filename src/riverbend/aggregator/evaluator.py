@@ -39,6 +39,7 @@ from riverbend.model.expressions import (
     get_column_names,
 )
 from riverbend.model.relations import SortKey
+from riverbend.model.release import ReleaseSpec
 from riverbend.model.statistic import ParameterValue
 
 # Limits the memory of the intermediate bounds of an expression.
@@ -222,7 +223,14 @@ def _bound_numeric(name: str, node: Operation | Call, arguments: list[Bounds]) -
 class Evaluator:
     """Evaluates expressions for one run's parameters."""
 
-    def __init__(self, parameters: Mapping[str, ParameterValue], enclosure_factor: float) -> None:
+    def __init__(
+        self,
+        release: ReleaseSpec,
+        parameters: Mapping[str, ParameterValue],
+        enclosure_factor: float,
+    ) -> None:
+        self.value_count_indexes = dict(release.value_count_indexes or ())
+        self.term_limits = {item.column: item.limits for item in release.term_ranges or ()}
         self.enclosure_factor = enclosure_factor
         self._parameters = parameters
         self._string_indexes: dict[str, int] = {}

@@ -79,8 +79,13 @@ def bound_totals(totals: Totals, span: slice, scale: float, width: int) -> Bound
     return create_bounds(lows, np.hstack([values + margin, lows[:, 1:]]))
 
 
-def mask_present_cells(totals: Totals, table_index: int) -> Flags:
-    """Return whether each cell has patients: by the estimates, certainly, and possibly."""
+def mask_present_cells(
+    totals: Totals, table_index: int, indexes: tuple[int, int] | None = None
+) -> Flags:
+    """Return whether each cell has patients: by the estimates, certainly, and possibly.
+
+    With the component indexes of a count and a sum, only the rows that enter them are considered.
+    """
     release, scales = totals.release, totals.scales[table_index]
     table, sums, margins = release.tables[table_index], [], []
     for item, span, scale in zip(table.components, totals.spans[table_index], scales, strict=True):
@@ -88,8 +93,11 @@ def mask_present_cells(totals: Totals, table_index: int) -> Flags:
         draw_count = totals.owner_count * item.bin_count
         margins.append(_compute_enclosure_margin(totals, scale, draw_count))
     mask = np.ones((table.cell_count, 3), np.bool_)
-    mask[:, 1] = is_certain = (margins < np.abs(sums).T).any(axis=1)
+    exceeds_noise = margins < np.abs(sums).T
     index = release.row_count_indexes[table_index] if release.row_count_indexes else None
+    if indexes:
+        index, exceeds_noise = indexes[0], exceeds_noise[:, indexes]
+    mask[:, 1] = is_certain = exceeds_noise.any(axis=1)
     if index is None:
         return mask
     mask[:, 0] = mask[:, 2] = is_certain | (sums[index] + margins[index] > 0)

@@ -3,12 +3,14 @@
 The estimates decide which rows exist and their order; the bounds follow their rows.
 """
 
+import copy
 import math
 import sys
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 
 from riverbend.aggregator import empty_cells
@@ -38,6 +40,7 @@ from riverbend.aggregator.measures import (
 )
 from riverbend.aggregator.order_bounds import OrderBounds, list_certain_keys
 from riverbend.aggregator.ranges import Flags, Floats, Indexes, sort_rows
+from riverbend.aggregator.text_intervals import add_number_columns
 from riverbend.aggregator.totals import ResultColumn, Totals
 from riverbend.aggregator.unidentified_rows import find_identifying_names, widen_unidentified_rows
 from riverbend.aggregator.windows import (
@@ -71,7 +74,7 @@ from riverbend.model.release import Measure
 from riverbend.model.statistic import ParameterValue
 from riverbend.query.limits import MAX_OUTPUT_ROWS, RECURSION_LIMIT
 
-_TYPE_LIMITS = {"boolean": (0, 1), "date": (MIN_DATE, MAX_DATE)}
+_TYPE_LIMITS: dict[str, tuple[float, float]] = {"boolean": (0, 1), "date": (MIN_DATE, MAX_DATE)}
 # In choosing the width of bounds, this many pairs of a join count as one released value.
 _PAIRS_PER_VALUE = 20
 
@@ -82,7 +85,9 @@ def execute_output_plan(
     """Return the result's columns."""
     # This process may have compiled nothing, and executing a plan recurses as deeply.
     sys.setrecursionlimit(max(sys.getrecursionlimit(), RECURSION_LIMIT))
-    release = totals.release
+    output, numbers = add_number_columns(totals.release.output)
+    totals = copy.copy(totals)
+    release = totals.release = msgspec.structs.replace(totals.release, output=output)
     has_join = any(isinstance(node, Join) for node in walk_relation(release.output))
     # Only execution gives the size of a join, so the first pass assumes the largest.
     executor = _Executor(totals, parameters, MAX_OUTPUT_ROWS if has_join else 0)
@@ -93,14 +98,21 @@ def execute_output_plan(
             executor, table = final_executor, final_executor.execute_relation(release.output)
         sort_columns = executor.evaluator.compute_sort_columns(release.order_by, table)
         order = sort_rows(sort_columns, table.row_count)
-        return [executor.summarize_column(item.source, table, order) for item in release.columns]
+        columns = []
+        for item in release.columns:
+            column = executor.summarize_column(item.source, table, order)
+            if number := numbers.get(item.source):
+                _, lows, highs = executor.summarize_column(number, table, order)
+                column = ResultColumn(column.values, lows, highs)
+            columns.append(column)
+        return columns
 
 
 class _Executor:
     def __init__(
         self, totals: Totals, parameters: Mapping[str, ParameterValue], expected_pair_count: int
     ) -> None:
-        self.evaluator = Evaluator(parameters, compute_enclosure_factor(totals))
+        self.evaluator = Evaluator(totals.release, parameters, compute_enclosure_factor(totals))
         self._totals = totals
         # The table index and measure of each column that is an unchanged measure.
         self._measures: dict[str, tuple[int, Measure]] = {}
@@ -116,11 +128,14 @@ class _Executor:
     def summarize_column(self, column: Column, table: Table, order: Indexes) -> ResultColumn:
         """Return the estimates of column in order and, if they depend on noise, their intervals."""
         values, bounds = table.columns[column.name], table.bounds.get(column.name)
+        limits = _TYPE_LIMITS.get(column.type.kind, (-math.inf, math.inf))
+        for item in self._totals.release.column_ranges or ():
+            if item.column == column:
+                limits, values = item.limits, np.clip(values, *item.limits) + 0
         arrays = [values]
         is_noised_rank = column.name in self._rank_names - self._key_rank_names
         if bounds and column.type.kind != "text" and not is_noised_rank:
             lows, highs = self._compute_intervals(column, values, bounds, table.selected_share)
-            limits = _TYPE_LIMITS.get(column.type.kind, (-math.inf, math.inf))
             # Adding 0 turns -0.0 into 0.0.
             arrays += [
                 np.clip(ends, *limits) + 0
@@ -230,7 +245,12 @@ class _Executor:
                 columns[name] = self.evaluator.encode_values(totals.expand_key(table_index, source))
                 continue
             columns[name], bounds[name] = estimate_measure(totals, table_index, measure, components)
-            if column in (totals.release.nullable_sums or ()):
+            if (count_index := self.evaluator.value_count_indexes.get(column)) is not None:
+                indexes = count_index, measure.component_indexes[0]
+                has_values = mask_present_cells(totals, table_index, indexes)
+                bounds |= empty_cells.allow_null_sum(name, bounds[name], ~has_values[:, 1:2])
+                empty_cells.nullify_sum(name, columns, bounds, has_values)
+            elif column in (totals.release.nullable_sums or ()):
                 bounds |= empty_cells.allow_null_sum(name, bounds[name])
             self._measures[name] = table_index, measure
             functions[name] = measure.function

@@ -24,8 +24,10 @@ from riverbend.aggregator.empty_cells import (
     create_presences,
     mask_empty_cells,
     mask_empty_groups,
+    nullify_sum,
 )
 from riverbend.aggregator.evaluator import Evaluator, Table
+from riverbend.aggregator.implied_ranges import clip_enclosures, restrict_running_values
 from riverbend.aggregator.order_bounds import OrderBounds, list_certain_keys
 from riverbend.aggregator.ranges import (
     REDUCTIONS,
@@ -65,6 +67,9 @@ def _aggregate_ranges(
         ranks = reduce_ranges("min" if item.function == "first" else "max", ranks, starts, ends)
         return take_or_null(values[order], np.nan_to_num(ranks[:, 0], nan=-1).astype(np.intp))
     values = np.where(mask, evaluator.convert_to_ordered(values, item.argument.type), math.nan)
+    if item.function == "product" and item.output in evaluator.term_limits:
+        # Factors above their range stay, since they cancel the noise of those below their value.
+        values = np.maximum(values, 0)
     if item.function in REDUCTIONS:
         results = reduce_ranges(item.function, values, starts, ends)
         results[np.isinf(results)] = math.nan
@@ -112,6 +117,8 @@ def _bound_ranges(
     if function == "sum":
         table = table.fill_empty_matches(item.argument)
     values = evaluator.evaluate_bounds(item.argument, table)
+    if limits := evaluator.term_limits.get(item.output):
+        values = clip_enclosures(values, limits)
     if item.function in ("first", "last", "shift"):
         order_by = item.order_by if isinstance(item, Aggregate) else ()
         positions = OrderBounds(evaluator, order_by, table, breaks_ties=True).bound_positions()
@@ -148,12 +155,18 @@ def _find_ranges_without_values(
     return np.asarray(~(has_certain_value | (has_only_values & has_own_row)))
 
 
-def _has_current_row(frame: Frame) -> bool:
-    for offset, sign in ((frame.start, -1), (frame.end, 1)):
-        distance = offset.value if isinstance(offset, Constant) else None
-        if offset is not None and not (isinstance(distance, int) and sign * distance >= 0):
-            return False
-    return True
+def _mask_ranges_with_values(
+    evaluator: Evaluator,
+    item: Aggregate | WindowFunction,
+    table: Table,
+    order: Indexes,
+    ranges: tuple[Indexes, Indexes],
+    mask: Flags,
+) -> Flags:
+    """Return the presence mask of the rows that item reads in each range."""
+    if item.condition is not None:
+        mask = mask & evaluator.evaluate_mask(item.condition, table)
+    return mask_empty_groups(table, mask, order, ranges)
 
 
 def _list_conjuncts(condition: Expression | None) -> set[Expression]:
@@ -257,6 +270,9 @@ def execute_group(
                         has_own_row=bool(keys) and not is_subquery,
                     )
                     bounds |= allow_null_sum(name, bounds[name], flags)
+        if item.output in evaluator.value_count_indexes:
+            has_values = _mask_ranges_with_values(evaluator, item, table, order, ranges, mask)
+            nullify_sum(item.output.name, columns, bounds, has_values)
     result = Table(len(starts), columns, bounds, selected_share=table.selected_share)
     if not keys:
         return result
@@ -303,7 +319,10 @@ class _SortedWindow:
                 return take_or_null(values, indexes)
             case _:
                 starts, ends = self.find_frames(item)
-                return _aggregate_ranges(self._evaluator, item, self._table, starts, ends, mask)
+                values = _aggregate_ranges(self._evaluator, item, self._table, starts, ends, mask)
+                if limits := self._evaluator.term_limits.get(item.output):
+                    return restrict_running_values(item, values, limits, partition_starts)
+                return values
         return np.asarray(ranks + 1, np.longdouble)[:, None]
 
     def find_frames(self, item: WindowFunction) -> tuple[Indexes, Indexes]:
@@ -388,9 +407,15 @@ class _MaskedWindow:
             order,
             frames,
             self._mask,
-            has_own_row=_has_current_row(item.frame),
+            has_own_row=item.frame.has_current_row,
         )
         return flags[np.argsort(order)]
+
+    def mask_frames_with_values(self, item: WindowFunction) -> Flags:
+        """Return the presence mask of the rows that item reads in each row's frame."""
+        order, frames = self._all_rows.order, self._all_rows.find_frames(item)
+        arguments = self._evaluator, item, self._table, order, frames, self._mask
+        return _mask_ranges_with_values(*arguments)[np.argsort(order)]
 
     def _find_stable_frames(
         self, item: WindowFunction, order_bounds: OrderBounds
@@ -452,6 +477,10 @@ def execute_window(evaluator: Evaluator, window: Window, table: Table, mask: Fla
                 if function == "sum":
                     flags = masked_window.find_frames_without_values(item)
                     bounds |= allow_null_sum(name, bounds[name], flags)
+        # A frame that counts positions has already skipped the empty cells.
+        if item.output in evaluator.value_count_indexes and not item.counts_absent_rows:
+            has_values = _MaskedWindow(evaluator, window, table, mask).mask_frames_with_values(item)
+            nullify_sum(item.output.name, columns, bounds, has_values)
     return replace(table, columns=columns, bounds=bounds)
 
 

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from riverbend.aggregator.combine import CombinedTable, combine_partials
+from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
 from riverbend.aggregator.cutoffs import (
     CutoffCount,
     combine_cutoff_counts,
@@ -16,7 +17,6 @@ from riverbend.aggregator.cutoffs import (
 )
 from riverbend.aggregator.verification import verify_partial
 from riverbend.audit.lines import (
-    FORMAT_VERSION,
     MALFORMED_ERRORS,
     Codec,
     Line,
@@ -32,8 +32,6 @@ from riverbend.audit.lines import (
 from riverbend.audit.reports import ResultReport
 from riverbend.client.result import Result
 from riverbend.model.epsilon import to_decimal
-from riverbend.model.relations import Project, Scan
-from riverbend.model.release import ReleaseSpec
 from riverbend.protocol.documents import (
     RequestDocument,
     RunDocument,
@@ -102,24 +100,10 @@ def _is_close(value: Any, expected: Any) -> bool:
     return bool(value == expected)
 
 
-def _list_total_columns(release: ReleaseSpec) -> list[str]:
-    """Return the unfiltered counts and sums, whose intervals are the same in every release."""
-    scan = release.output
-    while isinstance(scan, Project):
-        scan = scan.input
-    if not isinstance(scan, Scan):
-        return []
-    measures = release.tables[scan.table_index].measures
-    totals = {measure.name for measure in measures if measure.function in ("count", "sum")}
-    sources = {column.name: name for column, name in zip(scan.columns, scan.sources, strict=True)}
-    return [column.name for column in release.columns if sources.get(column.source.name) in totals]
-
-
 class ResultVerification:
     """One pass over the lines after the header."""
 
-    def __init__(self, codec: Codec, lines: Iterator[tuple[int, str]], version: int) -> None:
-        self._version = version
+    def __init__(self, codec: Codec, lines: Iterator[tuple[int, str]]) -> None:
         self._codec = codec
         self._lines = lines
         self._line_number = 1
@@ -169,7 +153,9 @@ class ResultVerification:
         counts = combine_cutoff_counts(request.release, values, run.epsilon)
         for count in counts:
             check_rendering(self._read_line("a cut-off count", "cutoff"), _write_cutoff(count))
-        interval_notes = self._verify_rows(table, request)
+        intervals = widen_biased_intervals(request.release, counts, table.intervals)
+        interval_notes = self._verify_rows(table, intervals)
+        table = msgspec.structs.replace(table, intervals=intervals)
         notices = list_version_notices(request.draft.statistic) + list_cutoff_notices(counts)
         omissions = list_omission_notices(request.release, self._omitted_counts, run.epsilon)
         notices = [*omissions, *notices, *interval_notes]
@@ -208,27 +194,29 @@ class ResultVerification:
             check_rendering(line, _write_partial(self._codec, signed, plaintext))
         return partials, excluded
 
-    def _verify_rows(self, table: CombinedTable, request: RequestDocument) -> list[str]:
-        """Return a note if the export has intervals that an earlier release computed otherwise."""
-        outdated_count = 0
-        stable_names = _list_total_columns(request.release)
-        for number, expected in enumerate(map(_write_row, table.rows, table.intervals), 1):
+    def _verify_rows(self, table: CombinedTable, intervals: list[dict[str, Any]]) -> list[str]:
+        """Return a note if the export has the noise intervals of table instead of `intervals`."""
+        unwidened_count = 0
+        rows = zip(table.rows, table.intervals, intervals, strict=True)
+        for number, (row, noise_intervals, widened_intervals) in enumerate(rows, 1):
             line = self._read_line(f"row {number}", "row")
-            # The header is not signed, but the request is.
-            if request.draft.statistic.is_before_version_3 and self._version < FORMAT_VERSION:
-                outdated_count += not _is_close(line["intervals"], expected["intervals"])
-                stable_intervals = {name: line["intervals"][name] for name in stable_names}
-                line["intervals"] = expected["intervals"] | stable_intervals
+            expected = _write_row(row, widened_intervals)
             require_condition(
-                _is_close(line, expected),
+                _is_close(line | {"intervals": expected["intervals"]}, expected),
                 f"row {number} is not what the signed partials combine to",
             )
+            if not _is_close(line, expected):
+                unwidened_count += 1
+                require_condition(
+                    _is_close(line, _write_row(row, noise_intervals)),
+                    f"row {number} is not what the signed partials combine to: an interval was "
+                    "edited, or an earlier release computed it. Export the result again",
+                )
         if extra_line := next(self._lines, None):
             self._line_number = extra_line[0]
             raise ViolationError("the line was added after the result's last row")
         note = (
-            f"The values are verified, but the intervals of {format_count(outdated_count, 'row')} "
-            f"are not: they were edited, or computed as in version {self._version}. Use the "
-            "intervals of this report."
+            f"In the export, the intervals of {format_count(unwidened_count, 'row')} cover the "
+            "noise but not the detected cut-off. Use the intervals of this report."
         )
-        return [note] if outdated_count else []
+        return [note] if unwidened_count else []

@@ -10,6 +10,7 @@ from typing import Any, Literal
 import msgspec
 
 from riverbend.aggregator.combine import combine_partials
+from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
 from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
 from riverbend.aggregator.description import ErrorEstimate, estimate_errors
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
@@ -202,7 +203,7 @@ def dry_run_draft(
         parameters=encoded,
         columns=table.columns,
         rows=table.rows,
-        intervals=table.intervals,
+        intervals=widen_biased_intervals(plan.release, cutoff_counts, table.intervals),
         cutoffs=cutoffs,
         cutoff_counts=cutoff_counts,
         cutoff_notices=list_cutoff_notices(cutoff_counts),

@@ -7,10 +7,12 @@ from typing import TYPE_CHECKING, Any
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from riverbend.aggregator.combiner import Combination, Combiner
+from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
 from riverbend.aggregator.cutoffs import (
     combine_cutoff_counts,
     list_cutoff_notices,
     list_omission_notices,
+    list_text_notices,
 )
 from riverbend.aggregator.verification import verify_partial
 from riverbend.client.models import Run
@@ -49,6 +51,9 @@ class Result:
     cutoff_counts estimates how many patients each limit of the request affected, and
     cutoff_notices says so in sentences. Both are empty if no limit can affect any patient.
     cutoff_notices also says if the request keeps SQL rules that a later release corrected.
+
+    noise_intervals cover only the noise. intervals equals it, except that an end is infinite if a
+    detected cut-off can pass it.
     """
 
     def __init__(
@@ -92,17 +97,21 @@ class Result:
         self.contributors = list(self.partials)
         self.columns = [column.name for column in request.release.columns]
         self.rows: list[dict[str, Any]] = []
-        self.intervals: list[dict[str, Any]] = []
+        self.noise_intervals: list[dict[str, Any]] = []
         self._epsilon = decode(status.run.payload, RunDocument).epsilon
         if partials := list(self.partials.values()):
             table = combiner.combine_partials(self._build_combination(partials))
-            self.rows, self.intervals = table.rows, table.intervals
+            self.rows, self.noise_intervals = table.rows, table.intervals
         self.cutoff_counts = combine_cutoff_counts(request.release, partials, self._epsilon)
+        self.intervals = widen_biased_intervals(
+            request.release, self.cutoff_counts, self.noise_intervals
+        )
         self._version_notices = list(version_notices) if partials else []
         counts = {name: read_omitted_count(text) for name, (_, text) in self.openings.items()}
         self._omission_notices = list_omission_notices(request.release, counts, self._epsilon)
         notices = self._omission_notices + self._version_notices
         self.cutoff_notices = notices + list_cutoff_notices(self.cutoff_counts)
+        self.cutoff_notices += list_text_notices(self.rows, self.intervals)
 
     def _build_combination(self, partials: list[list[int]]) -> Combination:
         release, domains = self.request.release, self.request.draft.statistic.parameters

@@ -87,6 +87,15 @@ class Frame(msgspec.Struct, frozen=True, omit_defaults=True):
     start: Expression | None = None
     end: Expression | None = None
 
+    @property
+    def has_current_row(self) -> bool:
+        """Whether every row is in its own frame, whatever the parameters."""
+        for offset, sign in ((self.start, -1), (self.end, 1)):
+            distance = offset.value if isinstance(offset, Constant) else None
+            if offset is not None and not (isinstance(distance, int) and sign * distance >= 0):
+                return False
+        return True
+
 
 class WindowFunction(msgspec.Struct, frozen=True, omit_defaults=True):
     """One value for each row of a sorted partition.
@@ -125,6 +134,12 @@ class WindowFunction(msgspec.Struct, frozen=True, omit_defaults=True):
             return True
         offsets = {self.frame.start, self.frame.end} - {None, Constant(0, INTEGER)}
         return self.frame.unit == "rows" and bool(offsets)
+
+    @property
+    def counts_absent_rows(self) -> bool:
+        """Whether it is positional, unless its frame has all earlier or all later rows."""
+        earlier, later = Frame(end=Constant(-1, INTEGER)), Frame(start=Constant(1, INTEGER))
+        return self.is_positional and self.frame not in (earlier, later)
 
 
 class Definition(msgspec.Struct, frozen=True):

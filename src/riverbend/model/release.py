@@ -177,6 +177,20 @@ class OutputColumn(msgspec.Struct, frozen=True):
     is_noised: bool
 
 
+class ColumnRange(msgspec.Struct, frozen=True):
+    """Limits that hold on any data, in the representation of `column`. None is unbounded."""
+
+    column: Column
+    low: float | None
+    high: float | None
+
+    @property
+    def limits(self) -> tuple[float, float]:
+        """The two ends, of which an unbounded one is infinite."""
+        low, high = self.low, self.high
+        return -math.inf if low is None else low, math.inf if high is None else high
+
+
 class ReleaseSpec(msgspec.Struct, frozen=True):
     """All that noise and the aggregator need to know about a statistic.
 
@@ -201,6 +215,14 @@ class ReleaseSpec(msgspec.Struct, frozen=True):
     nullable_sums: tuple[Column, ...] | msgspec.UnsetType = msgspec.UNSET
     # A column of each union of `output` that is a full join. Versions 1 and 2 never have it.
     full_join_columns: tuple[Column, ...] | msgspec.UnsetType = msgspec.UNSET
+    # Versions 1 to 3 have none of the remaining fields.
+    # The sums whose estimate is NULL without values. A scanned sum has the index of the component
+    # that counts its values. A sum or product over cells has None, and follows those cells.
+    value_count_indexes: tuple[tuple[Column, int | None], ...] | msgspec.UnsetType = msgspec.UNSET
+    # For a sum or product of noised quotients in `output`, the range of its terms.
+    term_ranges: tuple[ColumnRange, ...] | msgspec.UnsetType = msgspec.UNSET
+    # The ranges of those `columns` that derive from a noised quotient.
+    column_ranges: tuple[ColumnRange, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def value_count(self) -> int:

@@ -1,5 +1,6 @@
 """Compiles a statistic's SQL to a checked plan."""
 
+import dataclasses
 import functools
 from collections.abc import Iterable, Sequence
 
@@ -39,6 +40,7 @@ from riverbend.query.analysis.costs import CostAnalysis
 from riverbend.query.analysis.kernel_memory import KernelMemory, bound_duckdb_bytes
 from riverbend.query.analysis.noise_flow import NoiseFlow
 from riverbend.query.analysis.noised_selection import SelectionAnalysis
+from riverbend.query.analysis.output_ranges import OutputRanges
 from riverbend.query.analysis.patient_time import estimate_covered_seconds, estimate_patient_seconds
 from riverbend.query.analysis.plan_depth import check_plan_depth
 from riverbend.query.analysis.row_limits import add_row_limits
@@ -57,6 +59,7 @@ from riverbend.query.optimizer.pair_rewrites import PairRewriter
 from riverbend.query.optimizer.shared_expressions import project_shared_expressions
 from riverbend.query.optimizer.wide_numbers import WideNumberRewriter
 from riverbend.query.plan import Aggregation, Plan
+from riverbend.query.presence_counts import add_presence_counts, check_full_join_keys
 from riverbend.query.ratio_samples import share_ratio_samples
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.release_equality import renumber_columns
@@ -87,6 +90,10 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
             root,
         )
     compilation.declarations.check_usage(root)
+    _check_size(compilation, query.relation)
+    output = _optimize_output(query, compilation)
+    check_full_join_keys(compilation, query.relation, [item.expression for item in query.fields])
+    add_presence_counts(compilation, output.relation, list_expressions(query.order_by))
     _check_size(compilation, query.relation)
     flow = NoiseFlow(query.relation, compilation.noised_names, separates_branches=True)
     parts = [*(item.expression for item in query.fields), *list_expressions(query.order_by)]
@@ -130,7 +137,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     if row_count < limits.MAX_PATIENT_ROW_COUNT:
         patient_bytes = min(patient_bytes, measure_memory(row_count).patient_bytes)
     patient_bytes += memory.table_bytes
-    release = _build_release(query, aggregations, compilation)
+    release = _build_release(output, aggregations, compilation)
     row_limit = max(table.get_patient_row_limit() for table in schema.list_tables())
     max_relation_rows = max(
         limits.MAX_PATIENT_RELATION_ROWS if item.limits_stored_rows else item.max_row_product
@@ -210,9 +217,8 @@ def _apply_exact_forms(aggregation: Aggregation, compilation: Compilation) -> Ag
     return replace(substitute_part(aggregation, forms), input=rewrite_relation(aggregation.input))
 
 
-def _build_release(
-    query: BoundQuery, aggregations: Sequence[Aggregation], compilation: Compilation
-) -> ReleaseSpec:
+def _optimize_output(query: BoundQuery, compilation: Compilation) -> BoundQuery:
+    """Return `query` with a column for each field, and without the columns that nothing reads."""
     block = open_block(query, Environment(compilation))
     fields = block.project_fields(query.fields, keeps_constants=False)
     relation = optimizer.push_filters(block.relation, [])
@@ -220,9 +226,16 @@ def _build_release(
         *(item.expression for item in fields), *list_expressions(query.order_by)
     )
     relation = optimizer.prune_columns(relation, names)
-    cell_counts = [item.table.cell_count for item in aggregations]
+    cell_counts = [item.table.cell_count for _, item in compilation.aggregations.values()]
     compilation.cardinalities.check_output_work(relation, cell_counts)
     compilation.cardinalities.check_output_subqueries(relation)
+    return dataclasses.replace(query, relation=relation, fields=tuple(fields))
+
+
+def _build_release(
+    query: BoundQuery, aggregations: Sequence[Aggregation], compilation: Compilation
+) -> ReleaseSpec:
+    relation, fields = query.relation, query.fields
     flow = NoiseFlow(relation, compilation.noised_names, traces_filters=True)
     selection, column_measures = SelectionAnalysis(flow), {}
     selection.check_relation(relation)
@@ -243,6 +256,9 @@ def _build_release(
     )
     if cutoff_components:
         tables += (CellTable((), cutoff_components, ()),)
+    sources = [column.source for column in columns.values()]
+    names = get_column_names(*sources, *list_expressions(query.order_by))
+    ranges = OutputRanges(relation, [item for _, item in compilation.aggregations.values()])
     output = optimizer.prune_columns(lower_output_joins(relation, compilation), names)
     return ReleaseSpec(
         tables,
@@ -253,6 +269,9 @@ def _build_release(
         row_count_indexes=_list_row_count_indexes(output, compilation) or UNSET,
         nullable_sums=_list_nullable_sums(output, compilation) or UNSET,
         full_join_columns=_list_full_join_columns(output, compilation) or UNSET,
+        value_count_indexes=tuple(compilation.value_count_indexes.items()) or UNSET,
+        term_ranges=tuple(ranges.term_ranges) or UNSET,
+        column_ranges=ranges.list_column_ranges(sources) or UNSET,
     )
 
 

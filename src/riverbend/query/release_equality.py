@@ -17,7 +17,11 @@ from riverbend.system.errors import InvalidRequestError, NeedsRevisionError
 def has_same_release(plan: Plan, release: ReleaseSpec, columns_read: Iterable[str]) -> bool:
     """Return whether `plan` reads `columns_read`, in any order, and releases `release`."""
     has_same_columns = _reads_columns(plan, set(columns_read))
-    return has_same_columns and renumber_columns(plan.release) == renumber_columns(release)
+    # Without column_ranges, as before version 4, a result only keeps noise that is out of range.
+    expected = plan.release
+    if release.column_ranges is msgspec.UNSET:
+        expected = msgspec.structs.replace(expected, column_ranges=msgspec.UNSET)
+    return has_same_columns and renumber_columns(expected) == renumber_columns(release)
 
 
 def compile_approved_plan(

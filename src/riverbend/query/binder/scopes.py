@@ -130,6 +130,8 @@ class Compilation:
         self.row_count_indexes: dict[int, int | None] = {}
         # The columns of the sums that can have no value in a cell that plain SQL has.
         self.nullable_sums: set[Column] = set()
+        # The items of ReleaseSpec.value_count_indexes.
+        self.value_count_indexes: dict[Column, int | None] = {}
         # The columns of the unions that stand for full joins.
         self.full_join_columns: set[Column] = set()
         self.checks = ExpressionChecks(self.inference)

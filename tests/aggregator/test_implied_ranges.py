@@ -1,0 +1,112 @@
+"""Estimates and intervals stay within the ranges that their SQL implies."""
+
+import math
+
+import numpy as np
+import pytest
+
+from riverbend.aggregator.combine import combine_partials
+from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
+from riverbend.aggregator.cutoffs import combine_cutoff_counts, list_text_notices
+from tests.aggregator.coverage import is_covered
+from tests.aggregator.simulation import assert_coverage, simulate_partials
+from tests.aggregator.test_noised_selection import EPSILON
+from tests.query.harness import NOISELESS_EPSILON, compile_sql
+
+LIFE_TABLE = """SELECT k, {} AS x FROM (SELECT age AS k, count_if(sex = 'F') AS d,
+    sum(count(*)) OVER (ORDER BY age DESC) AS n FROM visits GROUP BY age) ORDER BY k"""
+CURVES = [
+    "product(1 - d / n) OVER (ORDER BY k)",
+    "round(product((n - d) * 1.0 / nullif(n, 0)) OVER (ORDER BY k), 8)",
+    "exp(sum(ln(1 - d::DOUBLE / n)) OVER (ORDER BY k ROWS UNBOUNDED PRECEDING))",
+    "exp(-sum(d / greatest(n, 1)) OVER (ORDER BY k))",
+]
+
+
+def simulate_curves(release, first_exit_count, death_share, trial_count):
+    """Yield the exact curve with the estimates and intervals of each trial."""
+    exits = [int(first_exit_count * 0.8**index) + 1 for index in range(21)]
+    totals = [int(count * death_share) for count in exits] + exits
+    totals += [0] * len(release.cutoff_components)
+    expected = [row["x"] for row in combine_partials(release, [totals], NOISELESS_EPSILON, {}).rows]
+    generator = np.random.default_rng(0)
+    for _ in range(trial_count):
+        partials = simulate_partials(release, totals, 5 * EPSILON, 3, generator)
+        table = combine_partials(release, partials, 5 * EPSILON, {})
+        yield expected, [row["x"] for row in table.rows], [row["x"] for row in table.intervals]
+
+
+@pytest.mark.parametrize("curve", CURVES)
+@pytest.mark.parametrize(("first_exit_count", "death_share"), [(10, 0.3), (300, 0), (2_000, 0.2)])
+def test_a_survival_curve_falls_within_0_and_1(curve, first_exit_count, death_share):
+    release = compile_sql(LIFE_TABLE.format(curve), 1, keys={"k": list(range(21))}).release
+    assert len(release.tables[0].components) == 2
+    hits = []
+    for expected, values, intervals in simulate_curves(release, first_exit_count, death_share, 63):
+        points = [1, *(value for value in values if value is not None), 0]
+        assert points == sorted(points, reverse=True)
+        for value, (low, high) in zip(values, intervals, strict=True):
+            assert 0 <= low <= (low if value is None else value) <= high <= 1
+        if first_exit_count == 2_000:
+            assert intervals[8][1] - intervals[8][0] < 0.05
+        index = len(hits) % len(values)
+        hits.append(is_covered(intervals[index], expected[index]))
+    assert_coverage(hits, curve, may_overcover=True)
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("count_if(age > 9) / count(*)", (0, 1)),
+        ("round(100.0 * count_if(age > 9) / nullif(count(*), 0), 1)", (0, 100)),
+        ("1 - sum(CASE WHEN age > 9 THEN 1 ELSE 0 END) / count(*)", (0, 1)),
+        ("count_if(age > 9 AND sex = 'F') / count_if(sex = 'F')", (0, 1)),
+        ("count_if(age > 9) / count_if(sex = 'F')", (0, math.inf)),
+        ("count(*) / count_if(age > 9)", (0, math.inf)),
+        ("count(*) / count(DISTINCT patient_id)", (0, math.inf)),
+        ("sum(age) / count(*)", (0, math.inf)),
+        ("sum(age - 50) / count(*)", None),
+        ("count(*) / 2", None),
+    ],
+)
+def test_only_a_proven_range_of_a_quotient_is_applied(expression, expected):
+    release = compile_sql(f"SELECT {expression} FROM visits", 3).release
+    assert [item.limits for item in release.column_ranges or ()] == [expected] * bool(expected)
+
+
+@pytest.mark.parametrize(
+    ("expression", "totals", "expected"),
+    [
+        ("count(*)", [1, 1], (1, math.inf)),
+        ("count(*)", [1, 0], (1, 1)),
+        ("2 * sum(age)", [40, 1], (80, math.inf)),
+        ("10 - count(*)", [1, 1], (-math.inf, math.inf)),
+        ("sum(age - 50)", [1, 1], (-math.inf, math.inf)),
+        ("count_if(age > 9) / count(*)", [1, 2, 1], (0, 1)),
+    ],
+)
+def test_a_detected_cutoff_opens_the_ends_that_it_can_pass(expression, totals, expected):
+    release = compile_sql(f"SELECT {expression} AS x FROM visits", 1).release
+    counts = combine_cutoff_counts(release, [totals], NOISELESS_EPSILON)
+    table = combine_partials(release, [totals], NOISELESS_EPSILON, {})
+    assert widen_biased_intervals(release, counts, table.intervals) == [{"x": expected}]
+
+
+@pytest.mark.parametrize("value", ["count(*)", "sum(hba1c)", "count(*) / 7"])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT {} AS x FROM visits",
+        "WITH t AS (SELECT {} AS y FROM visits) SELECT y AS x FROM t UNION ALL SELECT y FROM t",
+    ],
+)
+def test_a_number_that_is_cast_to_text_keeps_its_interval(sql, value):
+    def combine(expression):
+        release = compile_sql(sql.format(expression), 1).release
+        return combine_partials(release, [[154, 0]], EPSILON, {})
+
+    number, text, sentence = map(combine, (value, f"({value})::VARCHAR", f"({value}) || ' rows'"))
+    assert isinstance(text.rows[0]["x"], str)
+    assert text.intervals[0]["x"] == pytest.approx(number.intervals[0]["x"], rel=0.1)
+    assert not list_text_notices(text.rows, text.intervals)
+    assert list_text_notices(sentence.rows, sentence.intervals)[0].startswith("x: text made from")
