@@ -136,6 +136,9 @@ class EnvelopeChecker:
         session = _Session(call.nonce, reply.generation, loss_count)
         session.settled_ids = self._checker.ledgers.models[owner].list_run_ids("settled")
         self._sessions[owner, reply.number] = session
+        if reply.receipt:
+            head = decode(reply.receipt.payload, ledger.ReceiptDocument)
+            self._checker.ledgers.mark_receipted(head.record_hash)
         self._path_counts[f"session with a {reply.copy_state} copy"] += 1
 
     def _observe_outcomes(self, owner, session, report, outcomes):

@@ -58,7 +58,10 @@ class LedgerChecker:
 
     def observe_receipt(self, owner, receipt):
         """The hub's reply to receipt has told owner that it has the chain up to that record."""
-        self._durable_hashes[owner].add(record_hash := receipt.record_hash)
+        self._durable_hashes[owner].add(receipt.record_hash)
+        self.mark_receipted(receipt.record_hash)
+
+    def mark_receipted(self, record_hash):
         while record_hash in self._records and not self.is_receipted(record_hash):
             self._receipted_hashes.add(record_hash)
             record = self._records[record_hash]

@@ -133,7 +133,10 @@ class LedgerModel:
                 assert request_id in self._approved_ids, "an integration lacks the own approval"
             case ledger.PolicyEntry():
                 self._check_accountant(entry)
-                spent = self.list_entries(entry.year, SPENT_STATES)
+                is_lower = entry.policy.budget < (self.find_policy() or entry.policy).budget
+                spent = self.list_entries(
+                    entry.year, _UNREFUNDED_STATES if is_lower else SPENT_STATES
+                )
                 assert are_covered(spent, entry.policy.budget), "a budget is below what is spent"
             case ledger.VetoEntry():
                 assert entry.request_id not in self.votes, "a veto follows a vote"

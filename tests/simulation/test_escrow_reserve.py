@@ -5,8 +5,12 @@ import functools
 
 import pytest
 
+from riverbend import ConflictError
 from riverbend.protocol.hub_calls import Report
+from riverbend.protocol.owner_calls import SetPolicy, StartChange
 from tests.simulation.network_scenario import (
+    DATA_OWNER,
+    DATASET,
     DEADLINE_SECONDS,
     OWNER,
     has_envelope,
@@ -163,6 +167,22 @@ def test_an_overloaded_hospital_keeps_delivering(scenario):
     scenario.simulation.run_for(10)
     answers = scenario.checker.hub.answers
     assert [answers[key][OWNER] for key in run_ids[25:]].count("delivered") >= 4
+
+
+def test_a_resumed_run_cannot_pass_a_budget_that_was_lowered_meanwhile(scenario):
+    scenario.is_lost = has_envelope
+    scenario.start_run()
+    scenario.deployment.restore_backup("hub", scenario.deployment.create_backup("hub"))
+    scenario.simulation.run_for(15)
+    assert scenario.get_debit_state(scenario.run_id) == "reserved"
+    nonce = scenario.call_group(DATA_OWNER, StartChange())
+    call = SetPolicy(nonce, DATASET, {"budget": scenario.workload.epsilon - 1})
+    assert scenario.call_group(DATA_OWNER, call) is ConflictError
+    set_budget(scenario, 1)
+    scenario.stop_losing_calls()
+    assert scenario.resume_run(scenario.run_id).state == "complete"
+    scenario.simulation.run_for(1)
+    assert scenario.get_budget().spent == scenario.workload.epsilon
 
 
 @mark_known_issue("a refused envelope that may have left reserves its epsilon for the year")

@@ -158,6 +158,13 @@ class Budgets:
                 f"budget {format_epsilon(policy.budget)} is below what is already spent, "
                 f"{format_epsilon(spent)} of {format_epsilon(budget.policy.budget)}{remark}"
             )
+        # A reserved debit is spent if its run is resumed, or if a closure that lists it returns.
+        total = charges.add_reserve(replace(budget, policy=policy))
+        if policy.budget < budget.policy.budget and not charges.is_within_budget(total):
+            raise ConflictError(
+                f"budget {format_epsilon(policy.budget)} does not cover what is already spent or "
+                f"reserved, {format_epsilon(total.spent)} of {format_epsilon(budget.policy.budget)}"
+            )
         return entries.PolicyEntry(author, dataset, self.year, policy, tuple(sorted(changes)))
 
     def build_confirmation(
