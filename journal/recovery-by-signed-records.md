@@ -64,6 +64,17 @@ from 8,195 to about 7,450 lines.
   restore from a discarded history would have done that. Only an unsynced one can now.
 - The first histories checked reads by id, and missed two bugs in lists: a resumed run was omitted,
   and a request showed as pending between its recount and the confirmation. They now check lists too.
+- A removal ended the refusal of a chosen idempotency key, so repeating a paid run replaced its
+  result by one without that hospital. The refusal now lasts until the hospital syncs, which may be
+  never. Runs with generated keys go on, and the console now declares its keys as generated.
+- Admissions waited for the same condition as users. A revoked admin could meet it herself, with an
+  old list or by removals. They now need half of the members, counting those removed since the loss.
+  If most hospitals never return, no removed one can be admitted again. Refusing removals too would
+  then block every list for good, so a removal applies, and is undone if her revocation returns. If
+  that half is never reached, a later loss can also undo the removals of an admin who was revoked
+  afterwards, and her successor must repeat them.
+- An image can hold an admission that was never committed. It could be resumed although the returned
+  runs had used up `max_runs`. A run without a partial is no longer resumed past that limit.
 
 ## Cost
 
@@ -95,6 +106,10 @@ others. So, until a holder returns:
 - A run that its researcher resumes can get other contributors. It gets no second debit or noise,
   and both closures stay readable.
 - A removal that only absent hospitals have stored is not in force.
+- A revoked admin can publish an old list, which lets revoked members in. Her list has the same bytes
+  as the current list of a history without those revocations.
+- A request cannot be withdrawn while all its undecided hospitals are absent, even if they are
+  removed. Each may have committed its approval.
 - The hub's count of `max_runs` lacks the runs on absent hospitals alone. Each hospital still
   enforces the limit on its own dataset.
 - If the admin removes the hospital that holds a withdrawal's veto, a request that also has a

@@ -71,3 +71,25 @@ def test_a_read_after_a_rollback_finds_a_result_although_no_hospital_returns(net
     network.restore("before the run", "machine image")
     with contextlib.suppress(UnavailableError):
         network.read_run(run)
+
+
+@mark_limit(ABSENT_HOLDER, UnavailableError)
+def test_a_request_whose_hospitals_were_absent_at_their_removal_can_be_withdrawn(pending_network):
+    pending_network.a.session = pending_network.b.session = None
+    for name in "ab":
+        pending_network.set_membership(name, is_removed=True)
+    pending_network.withdraw_request()
+    assert pending_network.get_request_state() == "withdrawn"
+
+
+def test_an_uncommitted_admission_in_an_image_is_not_resumed_past_max_runs(network):
+    uncommitted_run = network.start_run("uncommitted", names="a")
+    image = network.hub.create_backup()
+    network.hub.restore(network.backups["before the run"], begins_epoch=False)
+    for key in ("first", "second"):
+        network.b.claim(network.start_run(key, names="b"))
+    network.b.fetch_closures()
+    network.restore(image, "machine image")
+    network.sync("abc")
+    with pytest.raises(ConflictError, match="max_runs"):
+        network.resume_run(uncommitted_run)

@@ -77,6 +77,7 @@ class Console:
         self.refused_forms = ValueStore[dict[str, str]]()
         # By encoded form: the policy version at its first attempt, and whether it has applied.
         self.policy_attempts = LruCache[bytes, tuple[str, bool]](_MAX_STORED_VALUE_COUNT)
+        self.sent_run_keys: set[str] = set()
         # The arguments of render_template.
         self.outcomes = ValueStore[dict[str, Any]]()
         self.templates = jinja2.Environment(

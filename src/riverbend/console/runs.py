@@ -105,7 +105,10 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
         remedy = "Correct the value, or tick “Run despite the warnings”."
         notice = Notice("warning", "No run was started.", [*warnings, remedy])
         return page.build_redirect(f"requests/{request_id}?form={form_id}", notice)
-    run = await page.client.submit_run(*question, float(deadline), key)
+    # Only this process accepts its forms, so a key that it has not sent can have no result.
+    is_key_new = key not in page.console.sent_run_keys
+    page.console.sent_run_keys.add(key)
+    run = await page.client.submit_run(*question, float(deadline), key, _is_key_new=is_key_new)
     return page.build_redirect(f"runs/{run.id}")
 
 

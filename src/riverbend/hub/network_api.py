@@ -12,7 +12,7 @@ from riverbend.consensus.replica import Replica
 from riverbend.hub.link import MAX_FEED_AGE_SECONDS
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.sync_window import wait_for_access, wait_for_sync
+from riverbend.hub.sync_window import wait_for_sync
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.node.service import Service
 from riverbend.node.store import Command
@@ -113,10 +113,7 @@ class NetworkApi:
         membership, state = decode(call.membership.payload, MembershipDocument), self._state
         owner = membership.owner
         await self._check_change(caller, owner)
-        if not membership.is_removed:
-            # The hub may have lost the revocation of this admin. A removal grants nothing.
-            await wait_for_access(state)
-        await self._commit_command(commands.StoreMembership(call.membership))
+        await self._commit_command(commands.StoreMembership(call.membership, caller))
         is_durable = await self._wait_until_stored(
             lambda version: is_membership_durable(state, version, owner)
         )

@@ -224,6 +224,8 @@ class StoreMembership(Command, frozen=True):
     """Apply the admin's signed MembershipDocument."""
 
     membership: Signed
+    # Its signer. Without one, the change is never provisional.
+    admin: Identity | None = None
 
 
 class EndSyncWindow(FencedCommand, frozen=True):

@@ -21,7 +21,7 @@ from riverbend.hub.state.votes import DecisionRecord, VoteTable
 from riverbend.node.store import Store, StoreRevocations
 from riverbend.protocol.closures import PENDING
 from riverbend.protocol.documents import RequestDocument, compute_request_id, get_owner
-from riverbend.protocol.encoding import Signed, decode, decode_union
+from riverbend.protocol.encoding import decode, decode_union
 from riverbend.protocol.hub_calls import STALE_MEMBERSHIP_MESSAGE, Outcome, Report, Session
 from riverbend.protocol.network_records import MembershipDocument
 from riverbend.system.errors import (
@@ -153,7 +153,7 @@ class HubState:
             case commands.DrawChangeNumber():
                 return self.owners.draw_membership_number(command.started_at)
             case commands.StoreMembership():
-                self._store_membership(command.membership)
+                self._store_membership(command)
             case StoreRevocations():
                 self._store_revocations(command.revocations)
                 self.store.set_setting("is_list_republished", True)
@@ -253,11 +253,14 @@ class HubState:
         generation = self.generations.current
         return Session(record.session, generation, record.copy_state, open_run_ids=run_ids)
 
-    def _store_membership(self, signed: Signed) -> None:
-        number = decode(signed.payload, MembershipDocument).number
+    def _store_membership(self, command: commands.StoreMembership) -> None:
+        number = decode(command.membership.payload, MembershipDocument).number
         if number > self.store.get_setting("last_change_number"):
             raise ConflictError(STALE_MEMBERSHIP_MESSAGE)
-        self.generations.merge_membership(signed)
+        # The revocation can return between the replica's check and this entry.
+        if command.admin and self.store.revocations.is_revoked(command.admin):
+            raise PermissionDeniedError(f"the certificate of {command.admin.name} is revoked")
+        self.generations.merge_membership(command.membership, command.admin)
 
     def _store_revocations(self, revocations: RevocationList) -> None:
         previous_number = self.store.revocations.number

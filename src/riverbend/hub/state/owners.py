@@ -32,6 +32,11 @@ class OwnerRecord(msgspec.Struct, array_like=True):
     records_version: int = 0
     # As in ExchangeNetworkRecords, until no member is left that could show a loss.
     assumes_no_loss: bool = False
+    # Whether it has stayed removed since it was last synced, and so can have answered no lost run.
+    is_removed_since_sync: bool = False
+    # Empty unless one of its removals is provisional. Then it has every competing
+    # MembershipDocument, each with its admin if it is provisional.
+    membership_candidates: list[tuple[Signed, Identity | None]] = []
 
 
 def rank_membership(membership: MembershipDocument) -> tuple[int, bool]:
@@ -122,13 +127,24 @@ class OwnerTable:
         self._store.set_setting("last_change_number", number)
         return number
 
+    def find_membership(self, owner: str) -> Signed | None:
+        """Return the MembershipDocument in force for owner, if it has one."""
+        encoded = self._store.fetch_value("SELECT document FROM memberships WHERE owner = ?", owner)
+        return decode(encoded, Signed) if encoded else None
+
+    def delete_membership(self, owner: str) -> None:
+        """Treat owner as if it had never been removed or admitted."""
+        self._store.execute("DELETE FROM memberships WHERE owner = ?", (owner,))
+        self._store.execute("DELETE FROM removed_owners WHERE name = ?", (owner,))
+        self.removed_names.discard(owner)
+        self.advance_records_version()
+
     def merge_membership(self, signed: Signed) -> MembershipDocument:
         """Put a MembershipDocument in force unless a higher one is, and return the one in force."""
         membership = decode(signed.payload, MembershipDocument)
         owner, execute = membership.owner, self._store.execute
-        query = "SELECT document FROM memberships WHERE owner = ?"
-        if encoded := self._store.fetch_value(query, owner):
-            previous = decode(decode(encoded, Signed).payload, MembershipDocument)
+        if in_force := self.find_membership(owner):
+            previous = decode(in_force.payload, MembershipDocument)
             if rank_membership(previous) >= rank_membership(membership):
                 return previous
         execute("INSERT OR REPLACE INTO memberships VALUES (?, ?)", (owner, encode(signed)))

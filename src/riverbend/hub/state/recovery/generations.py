@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 
 from riverbend.hub.state.commands import Admission, MergeNetworkRecords
 from riverbend.hub.state.owners import OwnerTable
+from riverbend.hub.state.recovery.memberships import MembershipRecovery
 from riverbend.hub.state.recovery.results import ResultRecovery
 from riverbend.hub.state.verdicts import VerdictRule
 from riverbend.hub.state.votes import VoteTable
@@ -11,6 +12,7 @@ from riverbend.node.store import Store
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.network_records import MembershipDocument
 from riverbend.system.errors import UnavailableError
+from riverbend.transport.identity import Identity, RevocationList
 
 # Far above any time in Unix milliseconds, and far below the largest Count.
 _MAX_UNVERIFIED_NUMBER = 2**53
@@ -30,6 +32,7 @@ class Generations:
     ) -> None:
         self._store = store
         self._owners = owners
+        self._memberships = MembershipRecovery(owners)
         self._votes = votes
         self._verdicts = verdicts
         self._results = results
@@ -69,6 +72,8 @@ class Generations:
         for name, record in sorted(self._owners.records.items()):
             record.assumes_no_loss &= is_in_doubt
             record.has_returned_records, record.records_version = False, 0
+            if self._owners.is_synced(name):
+                record.is_removed_since_sync = name in self._owners.removed_names
             # A loss stays known through later reboots.
             if record.copy_state != "lost":
                 self._owners.set_copy_state(name, "rebooted")
@@ -133,11 +138,14 @@ class Generations:
         for signed in (*command.memberships, *unverified):
             self.merge_membership(signed)
         record.has_returned_records = True
+        # Any other hospital's list has no revocation that the hub had lost.
+        is_lost = record.copy_state == "lost"
+        self._memberships.resolve_removals(command.revocations if is_lost else RevocationList())
         owners.unsaved_names.add(holder)
 
-    def merge_membership(self, signed: Signed) -> None:
+    def merge_membership(self, signed: Signed, admin: Identity | None = None) -> None:
         """Apply a MembershipDocument, and stop waiting for its hospital if that is then removed."""
-        if (membership := self._owners.merge_membership(signed)).is_removed:
+        if (membership := self._memberships.merge_membership(signed, admin)).is_removed:
             self._verdicts.exclude_removed_owner(membership.owner)
             self._votes.recount_votes(membership.owner)
 
@@ -155,12 +163,15 @@ class Generations:
         if not names:
             return None
         name = min(names)
-        is_lost = self._owners.records[name].copy_state == "lost"
-        event = "the hub lost part of its history" if is_lost else "the whole hub restarted"
         return UnavailableError(
-            f"{name} has not connected since {event}, and may hold records that the hub lacks; "
+            f"{self._describe_absence(name)}, and may hold records that the hub lacks; "
             f"if it will not return, the admin can run `riverbend hospital remove {name}`"
         )
+
+    def _describe_absence(self, owner: str) -> str:
+        is_lost = self._owners.records[owner].copy_state == "lost"
+        event = "the hub lost part of its history" if is_lost else "the whole hub restarted"
+        return f"{owner} has not connected since {event}"
 
     def list_lost_members(self) -> list[str]:
         """Return the members that have not synced since a known loss."""
@@ -205,7 +216,16 @@ class Generations:
 
     def find_key_error(self, admission: Admission) -> UnavailableError | None:
         """Return an error if an absent hospital may hold a closure for an unknown run's key."""
-        return None if admission.is_key_new else self.find_absence_error(admission.owners)
+        if admission.is_key_new:
+            return None
+        # A removal does not end this refusal, since the hospital may have charged that result.
+        for name in sorted(self._owners.unsynced_names.intersection(admission.owners)):
+            if not self._owners.records[name].is_removed_since_sync:
+                return UnavailableError(
+                    f"{self._describe_absence(name)}, and may hold a result for this "
+                    "idempotency_key; if the run is new, submit it without a key"
+                )
+        return None
 
     def find_outcome_error(self, request_id: str) -> UnavailableError | None:
         """Return the refusal to call a request pending that may have an outcome."""

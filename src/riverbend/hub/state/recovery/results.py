@@ -19,7 +19,8 @@ from riverbend.node.store import Store
 from riverbend.protocol.closures import DELIVERED, PENDING, matches_commitment
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.system.errors import UnavailableError
+from riverbend.protocol.hub_calls import MAX_RUNS_MESSAGE
+from riverbend.system.errors import ConflictError, UnavailableError
 
 
 def is_same_closure(known: FinalAttempt, returned: Run) -> bool:
@@ -104,6 +105,9 @@ class ResultRecovery:
         quota = self._requests.load_quota(request_id)
         if quota.state != "integrated":
             raise UnavailableError(f"no hospital has returned the integration of run {run.id}")
+        if quota.run_count > quota.max_runs and not any(run.partials):
+            # An image can have an admission that was never committed, and whose slot was reused.
+            raise ConflictError(f"{MAX_RUNS_MESSAGE}, {quota.max_runs}")
         reset_answers(run)
         run.generation, run.opened_at, run.waited_milliseconds = generation, command.clock, 0
         run.is_resumed = run.may_resume = True

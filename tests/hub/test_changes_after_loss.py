@@ -1,0 +1,107 @@
+"""No membership change after a loss changes a result, or lasts if its admin was revoked."""
+
+import contextlib
+
+import pytest
+
+from riverbend import PermissionDeniedError, UnavailableError
+from riverbend.protocol import hub_calls
+from tests.hub.histories import LOSSES
+from tests.hub.test_restore_limits import ABSENT_HOLDER, mark_limit
+
+
+@pytest.mark.parametrize("names", ["b", "ab"])
+@pytest.mark.parametrize("loss", LOSSES)
+@pytest.mark.parametrize("is_removal_lost", [False, True])
+def test_a_repeated_key_after_a_removal_keeps_the_paid_result(
+    network, names, loss, is_removal_lost
+):
+    network.b.claim(run := network.start_run(names=names))
+    network.pass_deadline()
+    expected = network.read_run(run)
+    network.b.fetch_closures()
+    if is_removal_lost:
+        network.set_membership("b", is_removed=True)
+    network.restore("before the run", loss)
+    network.sync("ac")
+    if not is_removal_lost:
+        network.set_membership("b", is_removed=True)
+    for _ in range(2):
+        with pytest.raises(UnavailableError, match="without a key"):
+            network.submit_run(run)
+        network.reboot()
+        network.sync("ac")
+    assert network.read_run(network.start_run("new")).answers == ["pending", "removed"]
+    network.sync("b")
+    network.submit_run(run)
+    assert network.read_run(run) == expected
+
+
+def test_a_hospital_that_was_removed_before_the_backup_blocks_no_key(network):
+    network.set_membership("b", is_removed=True)
+    network.restore(network.hub.create_backup())
+    network.reboot()
+    network.sync("ac")
+    assert network.submit_run(network.sign_run()).answers == ["pending", "removed"]
+
+
+def lose_revocation(network, *other_names):
+    """Return a revoked admin who has published an old list. Only b, which lacks hers, is synced."""
+    former_admin = network.issue_credentials("former", "admin", "consortium")
+    old_list = network.authority.revocation_list_path.read_bytes()
+    backup, network.b.session = network.hub.create_backup(), None
+    network.publish_revocations("former", *other_names)
+    network.restore(backup)
+    network.sync("b")
+    with contextlib.suppress(UnavailableError):
+        network.call(hub_calls.PublishRevocations(old_list), former_admin)
+    return former_admin
+
+
+def remove_hospitals(network, names, admin):
+    """Each removal applies, although no other hospital may be there to store it."""
+    for name in names:
+        with contextlib.suppress(UnavailableError):
+            network.set_membership(name, True, admin)
+
+
+@pytest.mark.parametrize("removed_names", ["", "ac", "abc"])
+def test_a_revoked_admin_admits_nobody_with_an_old_list(network, removed_names):
+    network.set_membership("b", is_removed=True)
+    former_admin = lose_revocation(network)
+    remove_hospitals(network, removed_names, former_admin)
+    with pytest.raises(UnavailableError, match="only 0 of 2"):
+        network.set_membership("b", False, former_admin)
+    network.sync("acb")
+    network.start_run()
+    assert (network.list_members(), network.b.pull_work()) == ("ac", [])
+
+
+@pytest.mark.parametrize("removed_names", ["a", "b", "ac", "abc"])
+def test_a_removal_by_a_revoked_admin_is_undone(network, removed_names):
+    remove_hospitals(network, removed_names, lose_revocation(network))
+    network.reboot()
+    network.sync("bac")
+    assert network.list_members() == "abc"
+    network.pull_work()
+    network.restore("empty")
+    network.sync("bac")
+    assert network.list_members() == "abc"
+
+
+@pytest.mark.parametrize("is_valid_first", [False, True])
+def test_a_valid_removal_outlasts_that_of_a_revoked_admin(network, is_valid_first):
+    admins = [lose_revocation(network), network.admin]
+    for admin in reversed(admins) if is_valid_first else admins:
+        remove_hospitals(network, "c", admin)
+    network.sync("ac")
+    assert network.list_members() == "ab"
+    network.set_membership("c", is_removed=False)
+    assert network.list_members() == "abc"
+
+
+@mark_limit(ABSENT_HOLDER, pytest.fail.Exception)
+def test_a_revoked_admin_gives_a_revoked_member_no_access(network):
+    lose_revocation(network, "rika")
+    with pytest.raises((PermissionDeniedError, UnavailableError)):
+        network.get_request_state()
