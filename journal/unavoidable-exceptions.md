@@ -3,13 +3,15 @@
 Release 0.3 listed 22 exceptions to its guarantees, and called most of them unavoidable. Many were not: they followed from
 a restored hub deciding a run again, or from strict release. So an exception now needs two histories that end in equal disks and
 messages, and that need different actions. If refusing is right in both and stops nobody else, the system must refuse.
-These seven remain. The numbers are those of `docs/guarantees.md`.
+These seven remain, and in 3 to 6 the refusal would stop a healthy network. A reviewer who wrote none of the code checked them.
+The numbers are those of `docs/guarantees.md`.
 
 1. **The reserve.** In one history a link delays an envelope past the deadline. In the other the hub gets it, gives it to the
    researcher, and answers that it was late. The hospital sees the same reply. A refund gives the second hub unlimited partials.
    Sending only after an acceptance, as strict release did, moves the doubt to the hub: it cannot tell a slow hospital from a
    stopped one, so it either passes the deadline or excludes a charged hospital. Only a third party that holds the key would help.
-   A hospital with revoked certificates is a hospital that gets no reply.
+   A hospital with revoked certificates is a hospital that gets no reply. A new leader cannot know what the old one sent, so it
+   treats every debit that it takes over as sent.
 2. **No copy is left.** No rule can derive a record from disks that never had it. A further copy before each reply would only
    change which disks must be lost, and a hospital's copy of a submission would let absent hospitals stop submissions. When the loss
    is known and concerns a ledger, the hospital refuses.
@@ -20,7 +22,8 @@ These seven remain. The numbers are those of `docs/guarantees.md`.
    knowledge that anything was lost.
 4. **Both copies are rolled back.** Images of both groups from one moment equal their disks after a power loss at that moment.
    Refusing would ask every data owner to confirm every budget after each power loss of the network. A hardware counter would tell
-   them apart. Two empty groups that nobody knows equal a new network.
+   them apart. So does any hospital that was not rolled back, which the first version of this argument overlooked: a tester released
+   epsilon 16 from a budget of 10 because that hospital reconnected two seconds late. Its report now stops the others too. Two empty groups that nobody knows equal a new network.
 5. **A grown group re-forms.** The three machines' disks equal those after a power loss before the addition, when all three must be
    able to resume. A hospital then adopts the hub's copy, and a hub gets its records back as in case 3.
 6. **An unknown revocation.** A client that has never got the list, and reaches only the stolen keys, exchanges the bytes that it

@@ -161,11 +161,15 @@ def test_commands_start_runs_at_an_erased_hub_while_a_hospital_is_absent(cli, cl
     submission = ("run", "submit", study.id, "--profile", cluster.get_profile_path("rika"))
     submission += ("--dataset", "hospital-01/visits")
     cli.run(*submission)
+    unused_study = approve_study(cluster, submit_study(cluster))
     with stop_groups(cluster, "hospital-03"), cluster.connect("admin") as admin:
         reboot_hub(cluster, is_erased=True)
         admin.publish_revocation_list(cluster.directory / "authority" / "revocations.crl")
         wait_until(lambda: len(admin.list_datasets(cluster.datasets[:2])) == 2)
         cli.run(*submission, "--idempotency-key", "second")
+        assert len(admin.list_datasets()) == 2
+        outcome = cli.run("run", "submit", unused_study.id, "--deadline", 5, *submission[3:5])
+        assert "hospital-03 (deadline)" in outcome.stdout + outcome.stderr
         request = submit_study(cluster, datasets=cluster.datasets[:2])
         with cluster.connect("hospital-01-owner-1") as data_owner:
             assert request.id in [item.id for item in data_owner.list_inbox()]

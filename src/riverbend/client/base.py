@@ -194,8 +194,9 @@ class BaseClient:
         return (await self._load_request(request_id))[1].request
 
     async def list_datasets(self, names: Sequence[str] | None = None) -> list[models.Dataset]:
-        """Return the named datasets, or all, with schemas and remaining budgets."""
-        call = hub_calls.ListDatasets(None if names is None else list(parse_dataset_names(names)))
+        """Return the named datasets, or all, as their hospitals have reported them to the hub."""
+        datasets = None if names is None else list(parse_dataset_names(names))
+        call = hub_calls.ListDatasets(datasets, allows_omissions=True)
         return models.ModelList(map(models.build_dataset, await self.call_hub(call)))
 
     async def get_request(self, request_id: str) -> models.Request:

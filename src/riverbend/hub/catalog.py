@@ -184,12 +184,14 @@ class Catalog:
             raise InvalidRequestError(f"several {call.kind} ids start {prefix}; give more digits")
         return str(rows[0][0])
 
-    def list_datasets(self, names: list[str] | None) -> list[msgspec.Raw]:
+    def list_datasets(
+        self, names: list[str] | None, allows_omissions: bool = False
+    ) -> list[msgspec.Raw]:
         """Return the encoded DatasetStatus of the named datasets, or of all."""
         self._state.flush()
         # The list may lag behind a hospital's changes, but must not omit what the hub has lost.
         query = "SELECT 1 FROM datasets WHERE ? IN (name, owner)"
-        if lost_members := self._state.generations.list_lost_members():
+        if not allows_omissions and (lost_members := self._state.generations.list_lost_members()):
             subjects = lost_members if names is None else names
             fetch_value = self._state.store.fetch_value
             self._check_list([get_owner(name) for name in subjects if not fetch_value(query, name)])

@@ -171,7 +171,7 @@ class RequestApi:
         self, caller: Identity, call: hub_calls.ListDatasets
     ) -> list[msgspec.Raw]:
         await self._prepare_read(caller)
-        return self._catalog.list_datasets(call.datasets)
+        return self._catalog.list_datasets(call.datasets, call.allows_omissions)
 
     async def _get_integration(
         self, caller: Identity, call: hub_calls.GetIntegration

@@ -264,6 +264,8 @@ class ListDatasets(Call[list[DatasetStatus]], frozen=True):
     """List the named datasets, or all of them."""
 
     datasets: list[Name] | None = None
+    # As in ListRuns.
+    allows_omissions: bool = False
 
 
 class PublishRevocations(Call[None], frozen=True):
