@@ -3,6 +3,7 @@
 import pytest
 
 import riverbend
+from riverbend.owner.leader.record_fetcher import compute_retry_seconds
 from riverbend.protocol.hub_calls import GetRunStatus
 from tests.console.studies import (
     approve_study,
@@ -49,3 +50,10 @@ def test_a_restored_hospital_fetches_a_result_and_returns_it_to_an_erased_hub(
     erase_hub(cluster)
     cluster.wait_until_ready()
     assert read_record() == expected and expected[0] == "complete"
+
+
+@pytest.mark.parametrize(
+    ("age_seconds", "expected"), [(0, 0.2), (3600, 1), (3700, 11), (10**6, 300)]
+)
+def test_the_closure_of_an_open_run_is_polled_at_least_each_second(age_seconds, expected):
+    assert compute_retry_seconds(age_seconds, deadline_seconds=3600) == expected

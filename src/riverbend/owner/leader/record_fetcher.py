@@ -17,7 +17,7 @@ from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import RunRecord
-from riverbend.protocol.documents import PartialDocument, compute_request_id
+from riverbend.protocol.documents import PartialDocument, RunDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.errors import (
     NotFoundError,
@@ -28,13 +28,20 @@ from riverbend.system.errors import (
 from riverbend.transport.identity import Credentials
 
 _POLL_SECONDS, _MAX_RETRY_SECONDS = 0.2, 300.0
-# A run without a closure is asked about again after this share of the time since the first call.
+# The delay between calls for a closure grows by this share of the time that has passed.
 _RETRY_SHARE = 0.1
+_MAX_OPEN_RETRY_SECONDS = 1.0
 _MAX_CLOSURE_COUNT = 128
 _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 2**14, 2**21
 # Pulls and reports share the connection. The window shrinks if it delays them by more than this.
 _MAX_DELAY_SECONDS = 0.1
 _REQUEST_TIMEOUT_SECONDS = 10.0
+
+
+def compute_retry_seconds(age_seconds: float, deadline_seconds: float) -> float:
+    """Only the hub has a new closure until the next call, so an open run is polled often."""
+    limit_seconds = _MAX_OPEN_RETRY_SECONDS + _RETRY_SHARE * max(age_seconds - deadline_seconds, 0)
+    return min(_POLL_SECONDS + _RETRY_SHARE * age_seconds, limit_seconds, _MAX_RETRY_SECONDS)
 
 
 @dataclass
@@ -106,7 +113,9 @@ class RecordFetcher:
                 first_times[run_id] = first_time
             for run_id in first_times.keys() - await self._fetch_runs(list(first_times)):
                 age_seconds = self._link.get_time() - first_times[run_id]
-                delay_seconds = min(_POLL_SECONDS + _RETRY_SHARE * age_seconds, _MAX_RETRY_SECONDS)
+                delay_seconds = compute_retry_seconds(
+                    age_seconds, self._get_deadline_seconds(run_id)
+                )
                 heapq.heappush(schedule, (now + delay_seconds, first_times[run_id], run_id))
 
     async def _fetch_runs(self, run_ids: list[str], is_awaited: bool = False) -> set[str]:
@@ -161,6 +170,14 @@ class RecordFetcher:
         elif len(encode(reply)) >= self._window_bytes:
             self._window_bytes = min(2 * self._window_bytes, _MAX_WINDOW_BYTES)
         return reply
+
+    def _get_deadline_seconds(self, run_id: str) -> float:
+        debit = self._state.debits.find_debit(run_id)
+        record = debit and self._state.debits.run_records.find_record(debit.entry, False)
+        with contextlib.suppress(RiverbendError):
+            if record:
+                return decode(record.run.payload, RunDocument).deadline_milliseconds / 1000
+        return 0
 
     def _lacks_partial(self, debit: Debit) -> bool:
         stored = self._state.debits.run_records
