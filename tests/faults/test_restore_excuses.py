@@ -72,3 +72,13 @@ def test_a_debit_may_be_missing_only_if_neither_backup_has_it_and_the_ledger_say
     else:
         history.additions["hospital" in change].backup_at = 17
     assert "released_partials_are_charged" in list_broken_rules(history)
+
+
+@pytest.mark.parametrize("has_loss", [False, True])
+def test_a_data_owner_must_be_listed_again_only_after_a_double_loss(has_loss):
+    history = build_history()
+    if has_loss:
+        lose_both_copies(history)
+    approval = history.first_approval
+    approval.error, approval.message = "PermissionDeniedError", "an operator must first repeat"
+    assert ("errors_are_documented" not in list_broken_rules(history)) == has_loss

@@ -230,6 +230,8 @@ def test_after_the_upgrade_either_side_returns_from_an_old_backup_or_none(open_n
         network.import_dataset_again(hospital)
     network.start_groups(*HOSPITALS)
     network.assert_ledgers_are_kept()
+    with network.cluster.connect(f"{RECOVERING}-operator") as operator:
+        operator.add_data_owner(network.directory / "keys" / f"{RECOVERING}-owner-1.pem")
     # No hospital has a debit of the failed run, so only its researcher keeps its closure.
     keys = network.expected["results"].keys() - {"failed"}
     for backup_directory in ("early-backups", None, "new-backups"):

@@ -62,12 +62,27 @@ def _is_request_lost(index, request, time):
     )
 
 
+def _may_lack_signed_run(index, log, run):
+    """No ledger has the signed run, so a restored hospital fetches it while the hub has it.
+
+    A soak that waits for that fetch then changes the budget.
+    """
+    changes = index.budget_operations.get(log.dataset, ())
+    times = [item.invoked_at for item in changes if isinstance(item, history.BudgetChange)]
+    return index.has_double_loss(log.owner, *run.get_span()) or any(
+        index.find_loss(log.owner, *run.get_span()) <= own.injected_at < hub.injected_at
+        and not any(own.injected_at < time < hub.injected_at for time in times)
+        for own in index.restores[log.owner]
+        for hub in index.restores[HUB_GROUP]
+    )
+
+
 def _is_debited(index, run):
     """Tell whether a hospital claimed the run before a restore could lose its admission."""
     return any(
         not answer.decline_reason and answer.sent_at < index.find_run_loss(run)
         for log in index.ledgers.values()
-        if run.id in log.holds and not index.has_double_loss(log.owner, *run.get_span())
+        if run.id in log.holds and not _may_lack_signed_run(index, log, run)
         for answer in index.answers.get((log.owner, run.id), [])
     )
 
@@ -120,6 +135,9 @@ def _is_lost_by_hub(index, rule, subject, evidence):
 
 
 def _is_lost_by_both(index, rule, subject, evidence):
+    if rule == "errors_are_documented":
+        log = index.ledgers.get(getattr(evidence, "dataset", ""))
+        return bool(log and log.losses) and "must first repeat" in evidence.message
     if rule in _DEBIT_RULES:
         owner = evidence[0].owner if rule.startswith("claims") else get_owner(evidence[0])
         return index.has_double_loss(owner, *index.runs[subject].get_span())
