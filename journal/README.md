@@ -5,6 +5,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 
 ## Privacy and answers
 
+- [One bound on timing evidence for each dataset](timing-evidence.md)
+- [What one patient's time includes](patient-time.md)
 - [Composition](composition.md)
 - [Bias that a result did not show](cut-off-counts.md)
 - [No fact about the dataset in one patient's evaluation](engine-neighbours.md)
@@ -25,6 +27,11 @@ entry; [performance](../docs/performance.md) has the current ones.
 
 ## Release and restores
 
+- [Recovery by signed records](recovery-by-signed-records.md)
+- [One ledger in two copies](one-ledger-two-copies.md)
+- [One release protocol](one-release-protocol.md)
+- [Which exceptions remain, and why](unavoidable-exceptions.md)
+- [Old logs replay in frozen code, up to one Migrate entry](state-migrations.md)
 - [Audit exports](audit.md)
 - [Claims in flight during a restore](claims-in-flight.md)
 - [What a possibly restored hospital may compute and show](earlier-runs.md)
@@ -41,6 +48,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 
 ## Consensus and transport
 
+- [Files that are stored while the members change](files-during-membership-changes.md)
+- [Revocation by a counter, and restored authorities](revocation-counter.md)
 - [Limits in bytes on what a server buffers](buffer-limits.md)
 - [Consensus: the fixed cost of a commit](consensus-commit-cost.md)
 - [Consensus storage: snapshots without copies](consensus-storage.md)
@@ -65,6 +74,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 
 ## SQL and the engine
 
+- [Shared identifiers, their order, and ties](identifiers.md)
+- [Patterns that no stored code can match](unmatched-patterns.md)
 - [Derived tables](derived-tables.md)
 - [The worst constructs of the dialect](engine-cliffs.md)
 - [The engine's second pass: the cost in a burst](engine-cost-in-a-burst.md)
@@ -87,6 +98,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 
 ## Import and storage
 
+- [Snapshots of importers that misread values](earlier-snapshots.md)
+- [Guarding and showing the replacement of rows](replacing-rows.md)
 - [Exports with two readings](import-ambiguity.md)
 - [An import on every core](import-speed.md)
 - [Import and the snapshot writer](import.md)
@@ -343,7 +356,6 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Runs that got a definite refusal were executed and charged](bug-refused-runs-are-charged.md)
 - [A hub restore lost the results that a removal had ended while they were `delivering`](bug-removal-during-delivery-loses-result.md)
 - [A removal just after a deadline gave an exclusion two records](bug-removal-during-expiry.md)
-- [Results that are stored during `group remove` can have too few copies (open)](bug-removal-races-write.md)
 - [After a hub restore, a removal or a power loss refunded a partial that had been read](bug-removal-refunds-released-partial.md)
 - [`group remove` could take away the only copies of a dataset](bug-removal-takes-snapshot-copies.md)
 - [A removal that preceded every answer of a run had no witness](bug-removal-without-witness.md)
