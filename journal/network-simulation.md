@@ -144,6 +144,7 @@ Every excuse derives from the injected faults, never from what the product belie
 lose history without a completed sync in between. Otherwise, whenever it debits or sends, its ledger must have every receipted
 record and an unrefunded debit for every envelope that ever left. After a double loss that some disk shows, it must have a
 `LossEntry` first. For each partial, the checker tracks which side must hold it, and a result may be lost only if neither must.
+A rollback of both sides to images is excused as a whole, although another hospital can reveal it later; only a scripted history covers that.
 
 To cover migration, the simulator of 0.3 recorded the disks of twelve networks twice: early, and at a power loss just after a
 debit. The file has 250 kB. Driving the frozen state machines by hand would have tested only the states that we thought of.
@@ -157,9 +158,10 @@ debit. The file has 250 kB. Driving the frozen state machines by hand would have
 | A hub that was rolled back between a hospital's conversion and its first sync never got the old results back. | 1 of 250 upgrades |
 | A partial that returned between a repeated admission and its reply made the result look lost. | 1 of 250 upgrades |
 | At a double loss the longer copy won, even if it was a discarded branch and the hub's copy was complete. | Reading the rule, and then a scripted history. One seed later reached a second form of it. |
+| A budget could be lowered below a reserved debit, whose resumed run then spent more than the budget. | 1 of about 1,000 seeds with losses of the hub |
 | A refusal became indefinite after a lost reply; replicas were healthy before they had fetched their partials; that fetch blocked a slow link. | The scripted scenarios of 0.3, once ported |
 
-The upgrade campaign found the most per seed, and every one of its bugs lies in the seconds around the conversion.
+The upgrade campaign found the most per seed. Three of its four bugs need a fault in the seconds around the conversion.
 
 ### Bugs at named functions
 
@@ -167,7 +169,7 @@ Over eighty deliberate bugs recompiled a function with changed source text, and 
 redesign. Each is now a replacement of a named function, which gets the original as an argument, or a replacement that holds only
 while a named caller runs. The product needed no change for that.
 
-These of the 70 network bugs escaped their first 50 seeds:
+These of the 71 network bugs escaped their first 50 seeds:
 
 - **Showing a closure before its commit.** By the time that the reply arrived, the signature had committed. A fault now stalls the
   hub's disks when a run closes, reads the run and cuts the power. The bug also has to skip the gateway's wait for the signature.

@@ -15,7 +15,6 @@ from tests.simulation.network_scenario import has_envelope
 
 _CHANGING_CALLS = (
     "AddDataOwner",
-    "ConfirmBudget",
     "Decide",
     "ExchangeNetworkRecords",
     "OpenSession",

@@ -31,7 +31,6 @@ RARE_PATHS = (
     "answer budget_unconfirmed",
     "answer needs_approval",
     "answer restored",
-    "attempt ended by a returned closure",
     "automatic resumption made",
     "automatic resumption refused",
     "blob lost on every disk",

@@ -118,6 +118,24 @@ def test_a_result_survives_a_restore_before_its_hospital_has_the_verdict(
     assert scenario.get_debit_state(run_id) == "settled"
 
 
+def test_a_returned_closure_ends_the_resumed_run_and_charges_no_one(scenario):
+    scenario.is_lost = lambda body: is_report(body) or opens_session(body)
+    scenario.start_run()
+    run_id, backup = scenario.run_id, scenario.deployment.create_backup("hub")
+    scenario.outlast_deadline()
+    expected, researcher = scenario.get_status(run_id), scenario.workload.get_researcher(run_id)
+    scenario.deployment.restore_backup("hub", backup)
+    scenario.simulation.run_for(10)
+    # She resumes the run on another machine, which lacks the closure.
+    status = scenario.run_task(researcher.call_for_run(run_id, hub_calls.ResumeRun(run_id)))
+    assert status.state == "running"
+    scenario.run_task(researcher.return_result(run_id))
+    assert scenario.finish() == ("deadline", False)
+    status = scenario.get_status(run_id)
+    assert (status.closure, status.other_generations) == (expected.closure, [])
+    assert scenario.simulation.path_counts["attempt ended by a returned closure"]
+
+
 def test_a_hub_restore_sends_no_envelope_that_an_earlier_leader_withheld(scenario):
     deployment = scenario.deployment
     backup, group = deployment.create_backup("hub"), deployment.groups[OWNER]
