@@ -61,8 +61,6 @@ def test_a_restored_hospital_repeats_its_partial_or_declines(create_cluster, tmp
 
     def read_outcome(is_confirmed):
         start_group(cluster, "hub")
-        for path in cluster.directory.rglob("rika.results"):
-            shutil.rmtree(path)
         with cluster.connect("rika") as rika, cluster.connect(DATA_OWNER) as data_owner:
             if is_confirmed:
                 with cluster.connect(f"{HOSPITAL}-operator") as operator:

@@ -25,6 +25,7 @@ from tests.fuzz.cluster_calls import ADDRESS_CALL_NAMES, CallGenerator
 from tests.fuzz.frames import generate_stream
 from tests.fuzz.mutation import INTEGERS, mutate_bytes, sign_documents
 from tests.fuzz.releases import show_request
+from tests.result_copies import disable_result_copies
 
 CALL_TIMEOUT_SECONDS = 40
 SETTINGS = ClusterSettings(hospital_count=3, researcher_count=1, budget=1000, row_counts=[2000] * 3)
@@ -178,6 +179,7 @@ class ClusterFuzzer:
 @contextlib.contextmanager
 def open_fuzzer(directory):
     cluster = LocalCluster.provision(directory / "cluster", SETTINGS)
+    disable_result_copies(cluster)
     with cluster.run(), asyncio.Runner() as runner:
         fuzzer = ClusterFuzzer(cluster, runner)
         yield fuzzer
