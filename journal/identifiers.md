@@ -18,14 +18,16 @@ A snapshot stores an identifier as its rank within the patient, and the compiler
 Let D and D plus one patient both import. If D has no shared value, the larger input has none either,
 since it would be refused. If D has one, so has the larger input. So their schemas are equal. The
 schema does reveal that at least two patients share values, and an operator who answers a refusal
-by editing the schema reveals what any widened range would.
+by editing the schema reveals what any widened range would. So does one who corrects the rows: of
+two inputs with the shared pairs (A, B) and (C, D), the one without A is refused, and then keeps the key.
 
 The check writes 16 bytes per identifier to a temporary file in 256 partitions, and sorts each. With
 8 million rows in random order on a busy machine, writing a snapshot took 2.8 to 3.0 s without it and
 3.3 to 3.7 s with it; with text identifiers, 3.7 to 4.0 s and 3.9 to 4.1 s. Texts are compared by a
 64-bit hash, so a refusal reads the values themselves first.
 
-A snapshot of 0.3 has only ranks, so its key cannot be checked until the next import.
+A snapshot of 0.3 has only ranks, so its key cannot be checked until the next import. A run that compiles
+only with the key is declined there. A notice would have left the wrong count.
 
 ## Order
 

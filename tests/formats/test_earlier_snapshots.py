@@ -6,6 +6,7 @@ import pytest
 
 from riverbend.deploy.local.cluster import LocalCluster
 from tests.cli.concurrent_imports import import_before_publication
+from tests.console.studies import submit_study
 from tests.formats import fixture
 from tests.formats.test_stored_releases import ARCHIVE_DIRECTORY, replace_addresses
 
@@ -58,3 +59,18 @@ def test_a_confirmation_does_not_undo_a_concurrent_import(tmp_path):
         copies = operator.list_snapshots()
     [current_id] = {item.snapshot_id for item in copies if item.state == "current"}
     assert current_id in outputs[0]
+
+
+def test_a_snapshot_of_0_3_declines_sql_that_relies_on_unshared_identifiers(tmp_path):
+    cluster = extract_cluster("0.3.0", tmp_path)
+    with cluster.run(), cluster.connect("rika") as rika, cluster.connect(DATA_OWNER) as data_owner:
+
+        def list_exclusions(call):
+            request = submit_study(cluster, sql=f"SELECT {call} AS visits FROM visits")
+            data_owner.approve_request(request.id)
+            return rika.wait_for_result(rika.submit_run(request.id).id).excluded
+
+        spent = data_owner.get_budget(DATASET).spent
+        assert list_exclusions("COUNT(DISTINCT visit_id)") == {"hospital-01": "needs_import"}
+        assert data_owner.get_budget(DATASET).spent == spent
+        assert list_exclusions("COUNT(visit_id)") == {}

@@ -186,3 +186,20 @@ def test_a_variance_of_close_values_keeps_its_digits(call, rows, clustered_snaps
         FROM ({rows.format(call)}) WHERE abs(x) < 0.01"""
     plan = compile_sql(sql, bounds={"total": [-100_000, 100_000]})
     assert_equals_duckdb(sql, plan, clustered_snapshot)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "stddev(b.admit_date - a.admit_date)",
+        "stddev(b.total_cost - a.total_cost)",
+        "var_pop((b.age - a.age) / 7e0)",
+        "regr_slope(b.age, b.admit_date - a.admit_date)",
+    ],
+)
+def test_a_variance_may_read_the_outer_row(call, clustered_snapshot):
+    sql = f"""SELECT sum(round(x * pi() * 100)) AS total FROM (
+        SELECT (SELECT {call} FROM visits b WHERE a.patient_id = b.patient_id
+            AND b.admit_date > a.admit_date) AS x FROM visits a WHERE a.age < 6)"""
+    plan = compile_sql(sql, bounds={"total": [-100_000, 100_000]})
+    assert_equals_duckdb(sql, plan, clustered_snapshot)

@@ -70,7 +70,7 @@ class SharedIdentifierCheck:
                 shared_names.add(name)
             elif len(values):
                 self._refuse_shared_values(name, values, read_rows)
-        return _clear_declarations(self._schema, shared_names)
+        return clear_declarations(self._schema, shared_names)
 
     def _find_values_of_one_patient(self, byte_offsets: Array, pool: ThreadPool) -> Array | None:
         """Return the shared fingerprints, or None if some stay shared without any one patient."""
@@ -144,10 +144,10 @@ def _select_pairs(table: Schema, rows: EncodedRows, name: str) -> tuple[pa.Array
     return values, patients
 
 
-def _clear_declarations(schema: Schema, names: set[str]) -> Schema:
+def clear_declarations(schema: Schema, names: set[str]) -> Schema:
     """Return schema without belongs_to_patient in the columns names."""
     if schema.tables:
-        tables = (_clear_declarations(table, names) for table in schema.tables)
+        tables = (clear_declarations(table, names) for table in schema.tables)
         return replace(schema, tables=tuple(tables))
     columns = (
         replace(column, belongs_to_patient=False) if column.name in names else column

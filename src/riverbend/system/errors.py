@@ -30,6 +30,10 @@ class NeedsRevisionError(RiverbendError):
     """A request has the SQL rules of an earlier release. Nothing was spent."""
 
 
+class NeedsImportError(RiverbendError):
+    """A statistic relies on what an earlier release's import did not verify."""
+
+
 class UnavailableError(RiverbendError):
     """The outcome is unknown. Repeating the call is safe."""
 

@@ -16,8 +16,10 @@ from riverbend.query.plan import Plan, walk_plan
 from riverbend.query.plan_files import load_plan
 from riverbend.query.release_equality import compile_approved_plan
 from riverbend.query.render.evaluation import get_memory_database
+from riverbend.storage.shared_identifiers import clear_declarations
 from riverbend.storage.snapshot import Snapshot
 from riverbend.system.caches import LruCache
+from riverbend.system.errors import InvalidRequestError, NeedsImportError, NeedsRevisionError
 
 _MAX_PLAN_COUNT = 512
 # Bounds the size of a batch's reply, and the time that its noise takes.
@@ -62,8 +64,25 @@ class PlanCache:
         """Make the next use of a statistic plan it again."""
         self._statistics.discard_value(encoded_code)
 
+    def _check_identifiers(self, encoded_code: bytes, plan: Plan) -> None:
+        """Raise NeedsImportError if plan relies on a belongs_to_patient that no import verified."""
+        schema = self.snapshot.schema
+        names = {
+            name for table in schema.list_tables() for name in table.list_patient_identifiers()
+        }
+        names &= {name.rpartition(".")[2] for name in plan.columns_read}
+        if self.snapshot.manifest.importer_version or not names:
+            return
+        try:
+            compile_code(encoded_code, clear_declarations(schema, names), self._plan_directory)
+        except (InvalidRequestError, NeedsRevisionError):
+            raise NeedsImportError(
+                f"patients may share values of {', '.join(sorted(names))}; import the dataset again"
+            ) from None
+
     def _plan_statistic(self, encoded_code: bytes, generation: int) -> PlannedStatistic:
         code, plan = compile_code(encoded_code, self.snapshot.schema, self._plan_directory)
+        self._check_identifiers(encoded_code, plan)
         if plan.duckdb_reason or any(isinstance(node, Call) for node in walk_plan(plan)):
             # Loading DuckDB takes 0.1 s, which would otherwise count toward the first scan.
             get_memory_database(os.getpid())

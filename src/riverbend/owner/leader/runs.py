@@ -27,6 +27,7 @@ from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import RESTORED_REASON, OpenRun
 from riverbend.system.errors import (
     InvalidRequestError,
+    NeedsImportError,
     NeedsRevisionError,
     RiverbendError,
     UnavailableError,
@@ -53,6 +54,7 @@ RUN_RESULTS = (
 _REASONS: dict[type, str] = {
     tasks.ExecutionError: "failed",
     DeadlineError: "deadline",
+    NeedsImportError: NEEDS_IMPORT,
     NeedsRevisionError: "needs_revision",
 }
 

@@ -10,12 +10,14 @@ from riverbend.model.expressions import (
     BOOLEAN,
     DOUBLE,
     INTEGER,
+    Call,
     Column,
     Constant,
     Expression,
     Operation,
     Operator,
     get_column_names,
+    walk_expression,
 )
 from riverbend.model.relations import Aggregate, SortKey, WindowFunction
 from riverbend.query import builders as build
@@ -300,6 +302,12 @@ class AggregateLowering:
         block = self._block
         domain = block.compilation.inference.infer_domain(value, block.relation, condition)
         magnitude = max(-domain.low, domain.high, 0)
+        # The relation lacks the outer row's columns, but the schema bounds arithmetic on them.
+        is_scanned = get_column_names(value) <= block.compilation.inference.scan_domains.keys()
+        has_call = any(isinstance(node, Call) for node in walk_expression(value))
+        if magnitude > build.MAX_INTEGER and is_scanned and not has_call:
+            overflow = block.compilation.checks.overflow
+            magnitude = min(magnitude, overflow.find_magnitude(value, block.relation))
         if value.type != DOUBLE and magnitude <= build.MAX_INTEGER:
             unit = Constant(1, value.type)
             integer = Operation("integer_divide", (value, unit), INTEGER)
