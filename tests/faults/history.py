@@ -79,6 +79,8 @@ class ResultView(msgspec.Struct):
     is_single_count: bool = True
     table_digest: str = ""
     expected_table_digest: str = ""
+    # As table_digest, with the intervals that also cover detected cut-offs.
+    widened_digest: str = ""
     generation: int = 0
     is_resumed: bool = False
 

@@ -60,8 +60,8 @@ def _convert_run(run):
     return history.RunView(run.state, run.owners)
 
 
-def _compute_table_digest(table):
-    return history.compute_digest(msgspec.json.encode([table.rows, table.intervals]))
+def _compute_table_digest(rows, intervals):
+    return history.compute_digest(msgspec.json.encode([rows, intervals]))
 
 
 def _combine_contributors(result):
@@ -88,11 +88,13 @@ def _convert_result(result):
     view = history.ResultView(result.contributors, result.excluded, partials, commitments, None)
     view.is_single_count = _is_single_count(result.request.release)
     view.generation, view.is_resumed = result.generation, result.is_resumed
-    view.table_digest = _compute_table_digest(result)
+    view.table_digest = _compute_table_digest(result.rows, result.noise_intervals)
+    view.widened_digest = _compute_table_digest(result.rows, result.intervals)
     if view.is_single_count and result.rows:
         view.total = result.rows[0][result.columns[0]]
     if result.excluded and result.contributors:
-        view.expected_table_digest = _compute_table_digest(_combine_contributors(result))
+        table = _combine_contributors(result)
+        view.expected_table_digest = _compute_table_digest(table.rows, table.intervals)
     return history.RunView(result.state, result.run.owners, view)
 
 
