@@ -144,7 +144,8 @@ Every excuse derives from the injected faults, never from what the product belie
 lose history without a completed sync in between. Otherwise, whenever it debits or sends, its ledger must have every receipted
 record and an unrefunded debit for every envelope that ever left. After a double loss that some disk shows, it must have a
 `LossEntry` first. For each partial, the checker tracks which side must hold it, and a result may be lost only if neither must.
-A rollback of both sides to images is excused as a whole, although another hospital can reveal it later; only a scripted history covers that.
+A rollback of both sides to images was at first excused as a whole. A review showed that this hid a bug, since another hospital can
+prove the rollback later. If one does so in that generation, the hospital must have a `LossEntry` by the end.
 
 To cover migration, the simulator of 0.3 recorded the disks of twelve networks twice: early, and at a power loss just after a
 debit. The file has 250 kB. Driving the frozen state machines by hand would have tested only the states that we thought of.

@@ -55,6 +55,8 @@ class HubLogChecker:
         self._submission_outcomes = {}
         # By (owner, session): the owner's loss count at its start, and its last report's number.
         self._session_loss_counts, self._report_numbers = {}, {}
+        # By owner: the copy_state of its latest session.
+        self._copy_states = {}
 
     def observe_loss(self):
         self.generation = None
@@ -112,7 +114,11 @@ class HubLogChecker:
                 owner = command.leader.group
                 loss_count = self._checker.losses.counts[owner]
                 self._session_loss_counts.setdefault((owner, result.number), loss_count)
+                self._copy_states[owner] = result.copy_state
                 self._checker.on_session_opened(owner)
+            case commands.MergeNetworkRecords(is_history_lost=True):
+                if self._copy_states[command.owner] == "rebooted":
+                    self._checker.ledgers.observe_proof_of_rollback()
             case commands.CommitArchive():
                 self._path_counts["archive"] += 1
                 self.archived_blob_ids.update(dict(command.released_counts))

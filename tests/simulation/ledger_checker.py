@@ -31,8 +31,10 @@ class LedgerChecker:
         self._votes, self._receipted_hashes = set(), set()
         # By owner: the hashes that its ledger must have, since a hospital or a user relies on them.
         self._durable_hashes = collections.defaultdict(set)
-        # By owner: the (time, DebitEntry) of each envelope that left before a known double loss.
+        # By owner: the DebitEntry of each envelope that left before a known double loss.
         self._doubtful_entries = collections.defaultdict(list)
+        # By owner: _count_faults at its silent double loss, and the envelopes that left before it.
+        self._silent_losses, self._proven_losses = {}, {}
         self._first_debit_times = {}
         # By owner and run id: the only process that may have sent the envelope of a debit.
         self._senders = collections.defaultdict(dict)
@@ -83,9 +85,22 @@ class LedgerChecker:
         sent_entries = self._checker.envelopes.sent_entries[owner]
         self._doubtful_entries[owner] += sent_entries.values()
         if not is_detectable:
-            self._doubtful_entries[owner].clear()
+            self._silent_losses[owner] = (
+                self._count_faults(owner),
+                self._doubtful_entries.pop(owner),
+            )
         sent_entries.clear()
         self._durable_hashes[owner].clear()
+
+    def _count_faults(self, owner):
+        return self._losses.count_losses(owner), self._epoch_counts[HUB_GROUP]
+
+    def observe_proof_of_rollback(self):
+        """A hospital has shown the hub that its last epoch was no mere power loss."""
+        for owner, ((loss_count, epoch_count), entries) in self._silent_losses.items():
+            is_same_rollback = self._count_faults(owner) == (loss_count, epoch_count + 1)
+            if is_same_rollback and owner not in self._losses.erased_groups:
+                self._proven_losses[owner, loss_count] = entries
 
     def observe_clocks(self):
         """Note the current clocks. Called before any of them jumps."""
@@ -301,6 +316,8 @@ class LedgerChecker:
 
     def check_final_ledger(self, owner, budgets):
         """budgets has the hospital's reply to GetBudget for each year with a debit."""
+        key = (owner, self._losses.count_losses(owner))
+        self._doubtful_entries[owner] += self._proven_losses.pop(key, [])
         self.check_continuation(owner)
         model = self.models[owner]
         for budget in budgets:

@@ -58,8 +58,10 @@ class PromiseChecker:
     def observe_epoch(self, group, index, state):
         if index > self._epoch_indexes[group]:
             self._epoch_indexes[group] = index
-            self.ledgers.observe_epoch(group)
-            if group == HUB_GROUP and not self._deployment.is_replayed(group, index):
+            if group != HUB_GROUP:
+                self.ledgers.observe_epoch(group)
+            elif not self._deployment.is_replayed(group, index):
+                self.ledgers.observe_epoch(group)
                 self.hub.observe_command(None, None, state)
 
     def observe_apply(self, group, index, encoded_command, result, state):

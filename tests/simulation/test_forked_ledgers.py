@@ -3,8 +3,10 @@
 import pytest
 
 from riverbend import UnavailableError
+from riverbend.hub.state.recovery.generations import Generations
 from riverbend.protocol import owner_calls
-from tests.simulation.network_campaign import wait_until
+from tests.simulation.injection import inject_bug, replace_result
+from tests.simulation.network_campaign import check_convergence, wait_until
 from tests.simulation.network_scenario import (
     DATA_OWNER,
     DATASET,
@@ -83,7 +85,7 @@ def test_the_refund_of_a_discarded_history_frees_no_budget(scenario):
     assert simulation.path_counts["ledger cut at a fork"]
 
 
-def test_a_hospital_that_proves_a_rollback_late_stops_one_that_was_rolled_back_too(scenario):
+def prove_rollback_late(scenario):
     deployment, simulation = scenario.deployment, scenario.simulation
     images = {group: deployment.create_backup(group) for group in (OWNER, "hub")}
     scenario.submit_run(owner_count=2)
@@ -98,4 +100,16 @@ def test_a_hospital_that_proves_a_rollback_late_stops_one_that_was_rolled_back_t
     for replica in intact_replicas:
         replica.resume()
     simulation.run_for(15)
+
+
+def test_a_hospital_that_proves_a_rollback_late_stops_one_that_was_rolled_back_too(scenario):
+    prove_rollback_late(scenario)
     assert scenario.get_budget().needs_confirmation
+    check_convergence(scenario.deployment, scenario.workload)
+
+
+def test_the_checker_catches_a_hub_that_ignores_a_late_proof(scenario):
+    with inject_bug(replace_result(Generations, "report_double_losses")):
+        prove_rollback_late(scenario)
+    with pytest.raises(AssertionError, match="continues after a double loss"):
+        check_convergence(scenario.deployment, scenario.workload)

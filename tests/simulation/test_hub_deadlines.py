@@ -11,10 +11,10 @@ from tests.simulation.network_scenario import (
 DEADLINE_SECONDS = 60
 
 
-def assert_none_closed(scenario, run_ids):
+def assert_none_closed(scenario, run_ids, is_restored=False):
     assert run_ids
     for status in map(scenario.get_status, sorted(run_ids)):
-        assert status.state in ("running", "interrupted"), "a run closed"
+        assert status.state == ("interrupted" if is_restored else "running"), "a run closed"
 
 
 @pytest.mark.parametrize("skew_seconds", [0, 600, -600])
@@ -105,7 +105,7 @@ def test_the_correction_of_one_slow_clock_during_an_outage_closes_no_run_early(i
             for replica in replicas:
                 replica.start()
         simulation.run_for(10)
-        assert_none_closed(scenario, open_ids)
+        assert_none_closed(scenario, open_ids, is_restored)
 
 
 def test_the_restart_of_a_leader_with_a_corrected_clock_closes_no_run_early():
@@ -194,4 +194,4 @@ def test_clocks_that_jump_ahead_during_an_outage_close_no_run_early(is_restored)
             for replica in replicas.values():
                 replica.start()
         simulation.run_for(10)
-        assert_none_closed(scenario, [run_id])
+        assert_none_closed(scenario, [run_id], is_restored)
