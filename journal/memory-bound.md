@@ -71,7 +71,7 @@ the vectors of the largest admitted patient before each scan, and glibc keeps th
 | Option | Why not |
 |---|---|
 | Hold each worker's whole share | 384 MiB to 8 GiB for every idle worker |
-| One allocation, not chunks | A small object that outlives a scan splits the free space, and the heap then grows by the whole bound again |
+| Chunks of 2 MiB, not one allocation | Built first, for fear that small retained objects would make the heap grow by the whole bound again. But chunks fit gaps that her vectors do not: with gaps of 4.1 MiB the reservation passed, and a patient of 1,500 rows failed. After 109 scans with retained objects, one allocation left 474 MiB resident, and chunks 475. |
 | Reserve outside the padded time | Its page faults depend on what the last scan left resident |
 | Return memory when the CPU time is low, as other processes do | The next scan's page faults would show that CPU time. A worker waits for an interval without a task. |
 

@@ -147,13 +147,17 @@ def test_padding_covers_a_pattern_that_only_her_row_causes_to_be_compiled(tmp_pa
     assert time.thread_time() - start_time < 3 * plan.patient_seconds
 
 
-def try_scans_with_little_memory(sql, directories, is_short_at_start):
+def try_scans_with_little_memory(sql, directories, is_short_at_start, is_fragmented=False):
     """Return whether each scan succeeds if the process can get only 2 MiB more."""
     plan, outcomes = compile_plan(sql), []
     statistics = [prepare_statistic(plan, open_snapshot(item)) for item in directories]
     keep_freed_memory()
     execute_with_recovery(statistics[0], [{}])
     if not is_short_at_start:
+        # Retained lookup tables leave gaps of 4.1 MiB, which a large patient's vectors do not fit.
+        sizes = (4_300_000, 300_000) * (plan.vector_bytes // (4 << 20) + 4)
+        allocations = [np.empty(size, np.uint8) for size in sizes * is_fragmented]
+        del allocations[::2]
         reserve_memory(plan)
     byte_count = int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
     resource.setrlimit(resource.RLIMIT_AS, (byte_count + (2 << 20),) * 2)
@@ -186,3 +190,10 @@ def test_lack_of_memory_does_not_reveal_a_patient(tmp_path, sql, row_count, is_s
     with multiprocessing.get_context("spawn").Pool(1) as pool:
         call = pool.apply_async(try_scans_with_little_memory, [sql, directories, is_short_at_start])
         assert call.get(120) == [not is_short_at_start] * 2
+
+
+def test_reservation_holds_a_large_patient_in_a_fragmented_heap(tmp_path):
+    directories = [write_patient(tmp_path, count) for count in (1, 1500)]
+    arguments = PAIR_SQL.format("median"), directories, False, True
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        assert pool.apply_async(try_scans_with_little_memory, arguments).get(120) == [True, True]

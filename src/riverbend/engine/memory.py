@@ -21,9 +21,8 @@ MAX_STATIC_TABLE_BYTES = 512 << 20
 FULL_MEMORY_BYTES = 2 * MAX_PATIENT_BYTES
 # The interpreter, its libraries and the plans.
 _PROCESS_BYTES = 128 << 20
-# A reservation is made in chunks, which also fit the gaps of a fragmented heap. It includes this
-# much for the other patients of a block.
-_CHUNK_BYTES, _BLOCK_BYTES = 2 << 20, 4 << 20
+# A reservation includes this much for the other patients of a block.
+_BLOCK_BYTES = 4 << 20
 # From glibc's malloc.h.
 _M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
 
@@ -55,10 +54,8 @@ def reserve_memory(plan: Plan) -> None:
     if plan.duckdb_reason:
         # DuckDB has an allocator of its own, which could not use the pages.
         return
-    chunks = []
-    for _ in range(0, plan.vector_bytes + _BLOCK_BYTES, _CHUNK_BYTES):
-        chunks.append(np.empty(_CHUNK_BYTES, np.uint8))
-        chunks[-1][:: mmap.PAGESIZE] = 0
+    # One allocation, since smaller ones would also fit heap gaps that her vectors do not fit.
+    np.empty(plan.vector_bytes + _BLOCK_BYTES, np.uint8)[:: mmap.PAGESIZE] = 0
 
 
 def limit_static_cache(statistic: object, cache: StaticCache, share: float) -> None:
