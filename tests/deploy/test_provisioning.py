@@ -10,7 +10,7 @@ from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings, plan_worker_counts
 from riverbend.engine.synthetic import create_synthetic_snapshot, split_row_counts
 from riverbend.protocol.schema import load_default_schema
-from riverbend.system.configuration import Member, Profile, load_config, split_address
+from riverbend.system.configuration import Member, NodeConfig, Profile, load_config, split_address
 from riverbend.system.errors import UnavailableError
 
 
@@ -69,6 +69,16 @@ def test_existing_snapshot_is_linked_and_environment_reaches_the_nodes(create_cl
         "node.log"
     )
     assert "import time:" in log_path.read_text()
+
+
+@pytest.mark.parametrize("is_synthetic", [True, False])
+def test_only_synthetic_data_gives_up_the_bound_on_answer_times(tmp_path, is_synthetic):
+    (path := tmp_path / "visits.csv").write_text("patient_id\n")
+    fields = {"row_counts": [10]} if is_synthetic else {"data_files": [str(path)]}
+    settings = ClusterSettings(hospital_count=1, **fields)
+    cluster = LocalCluster.provision(tmp_path / "cluster", settings)
+    config = load_config(cluster.get_config_path("hospital-01-1"), NodeConfig)
+    assert config.shares_cores == is_synthetic
 
 
 def test_node_that_cannot_start_is_reported_with_its_cause(tmp_path):
