@@ -9,7 +9,7 @@ ended at its exact time. Both rules lived in a scheduler of 763 lines, where any
 ## The bound
 
 Each overrun now spends (p / w)² from an account of its dataset, and w grows as the account's remaining share to the power -3/2. The total is 1,
-because a year of answer times then shows about as much as one count at epsilon 1. The series for each statistic stays, so no figure of
+because a year of answer times then allows a test about as accurate as one count at epsilon 1 does. Its tails are wider: by a Gaussian approximation it is (4.4, 1e-5)-DP. The series for each statistic stays, so no figure of
 the old bound got looser. The log needed no new command: the accounts are further keys of `RaiseSlot`.
 
 A cost is inherent in any padding that follows the data. Learning N durations, each to within w, gives the evidence N × (p / w)², so w must grow at least as √N.
@@ -50,7 +50,7 @@ Each row lists every burst's p99 from one start, so only large differences mean 
 | The same on elapsed time | 6.7, 4.8, 5.8, 5.9, 6.5, 6.4 | 36 to 104 | 0.31 to 0.44 |
 
 The wrong guess was that wider margins would soon cover the waits at little cost. They do cover them, but each margin holds a worker, and stays for the year.
-So `shares_cores` keeps CPU time, and only a local cluster sets it. There the bound could not hold anyway, as the next section shows.
+So `shares_cores` keeps CPU time, and only a local cluster without data files sets it. There the bound could not hold anyway, as the next section shows.
 
 With it, the commit before these changes (edb428af) and the finished version alternated three times, with four bursts each, at a load of 27 to 84.
 The median p99 was 2.3, 2.2 and 2.7 s before, and 2.5, 3.2 and 3.4 s after. The worst burst took 2.9 and 4.7 s. An earlier start at a load of 61 took 4.7 to 8.0 s, when
@@ -72,3 +72,31 @@ Trials used to halve a long estimate until one overran, with three kinds of back
 padded to its margin alone, now costs at most one overrun and finds the right value at once. A first backoff of 30 s, growing fourfold, made daily bursts late,
 since each confirmation widens the margin; it is now 10 minutes, growing sixteenfold. A margin cannot recover before the new year, since narrower noise
 would pass the bound. So a run that no longer fits its deadline is declined at once, with the deadline that it needs.
+
+## Spending less of the account
+
+The bound made every overrun widen all margins for the year, which fresh clusters never show. The figures here are from the real scheduler with 12
+modelled workers, mostly with one seed, and not from real processes. `tests/owner/test_yearly_margins.py` has shorter forms of the scenarios.
+
+| Wait in a later burst of 500 runs of 30 ms | Before | After |
+|---|--:|--:|
+| After two bursts without a fault | 5.1 s | 5.0 s |
+| After two bursts with one replica 4, 10 or 30 times slower | 10.3 s, late, 5.9 s | 5.5, 5.6, 5.3 s |
+| After 30, 90 and 365 days of 90 new statistics, with lognormal costs | 13.9 s, 29.4 s, 160 late | 5.5, 6.9, 9.2 s |
+
+**A slow replica** is found by comparing the replicas' overruns, which are already noised. A probe without patient data was not built: it needs a new task, and
+would miss a slow disk. Preferring the other replicas was enough for lone runs, but changed almost nothing for bursts (10.0 s, late, 5.3 s), which use every worker. The
+backoff fixed those. It starts at 0.125 s, so that a healthy replica loses little: of 40 bursts on fresh hospitals, one changed, by 0.2 s. Some overruns
+are needed to notice the replica, so the test of one statistic allows 2, where it had 13.
+
+**A first estimate** from the plan and the row count was the obvious design, but the row count is private. The account's remaining share is a function of noised times, survives
+failovers, and says how often the dataset's scans have outlasted their margins. An estimate that follows it is 0 on a fresh dataset. Unlike a margin, it is divided among parts, and
+is left out when workers are busy, so it costs a burst nothing. A lone run after 300 new statistics takes 103 ms, against 89.
+
+Three cases remain open, each with an expected failure:
+
+- Plans over pairs have no time to add. Over 20 seeds of a year with 328 such statistics, some runs miss the default deadline in 19. Splitting their first scans over idle workers
+  lowered that to 10, but was removed: the job that adds the parts has no padded overhead, so the test that waits outside a long scan stay hidden failed. Splitting only after
+  the account's first overrun changed nothing, since the margin is then over 4 s.
+- When every replica is overloaded, none stands out. The hospital would have to stop scanning until a probe is fast, which was not built.
+- One researcher can spend the account of plans with p over 12 ms by costly parameters. A cap on her share would have to refuse her runs, and be stored in the log.

@@ -149,7 +149,7 @@ def test_stuck_first_scan_of_an_ended_run_does_not_block_its_statistic():
     assert hospital.get_wait(work) < 0.02
 
 
-@pytest.mark.parametrize(("shares_cores", "max_overrun_count"), [(True, 0), (False, 20)])
+@pytest.mark.parametrize(("shares_cores", "max_overrun_count"), [(True, 0), (False, 2)])
 def test_slow_replica_raises_no_estimate_and_adds_little(shares_cores, max_overrun_count):
     hospital, statistic, works = HospitalModel(worker_count=2), create_statistic(0.004, 0.064), []
     hospital.slowdowns = dict.fromkeys(hospital.workers[:2], 10)

@@ -1,5 +1,6 @@
 """Decides which runs share a scan, into how many parts it is split, and which cannot be in time."""
 
+import math
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -104,8 +105,18 @@ class Batcher:
             max_count = min(max_count, part_seconds / statistic.get_margin_seconds(1))
             run_count = self._add_runs(batch, statistic, max_count)
         spare_count = (idle_count + 1) // (len(schedule.queue) + 1)
+        if run_count == 1 and spare_count > 1 and statistic.needs_first_estimate():
+            return self._pad_first_scan(statistic, spare_count)
         part_count, _ = statistic.split_scan(run_count, part_seconds, spare_count)
         return BatchPadding(statistic, run_count=run_count, part_count=part_count)
+
+    def _pad_first_scan(self, statistic: PaddedStatistic, spare_count: int) -> BatchPadding:
+        """Use up to spare_count idle workers to avoid an overrun, which would widen all margins."""
+        margin_seconds = statistic.get_margin_seconds(1)
+        # A long job's parts would wait for their share of the workers, and approach the deadline.
+        seconds = statistic.get_first_estimate() * (margin_seconds <= LONG_JOB_SECONDS)
+        part_count = min(spare_count, 1 + math.ceil(2 * seconds / margin_seconds))
+        return BatchPadding(statistic, part_count=part_count, first_estimate_seconds=seconds)
 
     def _refuse_run(self, statistic: PaddedStatistic, remaining_seconds: float) -> NoReturn:
         seconds = self._limits.estimate_run_seconds(statistic)

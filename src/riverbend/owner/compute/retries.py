@@ -19,8 +19,9 @@ _LATE_HEDGE_SECONDS, _MAX_ATTEMPT_COUNT = 1.0, 3
 # A worker gets no job for this long after it has lost one.
 _LOSS_BACKOFF_SECONDS = 0.2
 # The same after a hedge has overtaken it. Each overrun that it causes spends evidence, and so
-# doubles the time, until it completes a job.
+# multiplies the time by the factor, until it completes a scan.
 _MIN_SLOWNESS_BACKOFF_SECONDS, _MAX_SLOWNESS_BACKOFF_SECONDS = 1.0, 32.0
+_SLOWNESS_BACKOFF_FACTOR = 8
 
 
 class Retries:
@@ -83,8 +84,8 @@ class Retries:
 
     def record_first_reply(self, attempt: Attempt) -> None:
         """Take an attempt that has completed its job, and follow the delay of scans."""
-        self._backoff_seconds.pop(attempt.worker, None)
         if (batch := attempt.job.batch).padding:
+            self._backoff_seconds.pop(attempt.worker, None)
             seconds = batch.get_min_overhead_seconds() + attempt.padded_seconds
             delay_seconds = self._schedule.now - attempt.start_time - seconds
             seconds = _HEDGE_SECONDS + _HEDGE_FACTOR * min(delay_seconds, self.hedge_seconds)
@@ -96,7 +97,7 @@ class Retries:
             seconds = self._backoff_seconds.get(attempt.worker, _MIN_SLOWNESS_BACKOFF_SECONDS)
             self._schedule.idle_times[attempt.worker] = self._schedule.now + seconds
             if (padding := attempt.job.batch.padding) and padding.has_overrun:
-                seconds = min(2 * seconds, _MAX_SLOWNESS_BACKOFF_SECONDS)
+                seconds = min(_SLOWNESS_BACKOFF_FACTOR * seconds, _MAX_SLOWNESS_BACKOFF_SECONDS)
                 self._backoff_seconds[attempt.worker] = seconds
 
     def _list_untried_replicas(self, job: Job) -> set[str]:

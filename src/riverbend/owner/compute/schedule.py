@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from riverbend.owner.compute.contention import ContentionDetector
 from riverbend.owner.compute.jobs import Batch, Job, Work, WorkerId
 from riverbend.owner.compute.padding.estimates import PaddedStatistic
+from riverbend.owner.compute.slow_replicas import SlowReplicaDetector
 
 
 class Schedule:
@@ -29,6 +30,7 @@ class Schedule:
         # The workers whose task may compile slowly, with its limit in seconds.
         self.compiling_workers: dict[WorkerId, float] = {}
         self.contention = ContentionDetector()
+        self.slowness = SlowReplicaDetector()
 
     def has_passed(self, time: float) -> bool:
         """Tell whether time has come, and otherwise lower wake_time to it."""
@@ -73,6 +75,17 @@ class Schedule:
     def list_idle_workers(self, work: Work) -> list[WorkerId]:
         """Return those of list_workers that can start a job now."""
         return [worker for worker in self.list_workers(work) if worker not in self.idle_times]
+
+    def list_preferred_workers(self, work: Work) -> list[WorkerId]:
+        """Return list_idle_workers, but those of a slow replica only if no other is idle."""
+        workers, slow_replica = self.list_idle_workers(work), self.slowness.slow_replica
+        fast_workers = [worker for worker in workers if worker.replica != slow_replica]
+        if fast_workers or not workers:
+            return fast_workers
+        if not work.statistic or self.has_passed(self.slowness.backoff_end_time):
+            return workers
+        has_alternative = any(item.replica != slow_replica for item in self.list_workers(work))
+        return [] if has_alternative else workers
 
     def has_memory(self, worker: WorkerId, statistic: PaddedStatistic) -> bool:
         """Tell whether the share of worker holds the statistic's largest possible patient."""

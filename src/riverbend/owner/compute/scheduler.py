@@ -112,7 +112,8 @@ class Scheduler:
                 break
             time = self._shares.get_virtual_start_time(item)
             if time < start_time and (item.padding or item.statistic not in blocked_statistics):
-                if schedule.list_idle_workers(item.works[0]) and not self._limits.must_wait(item):
+                workers = schedule.list_preferred_workers(item.works[0])
+                if workers and not self._limits.must_wait(item):
                     batch, start_time = item, time
                 elif item.statistic:
                     blocked_statistics.add(item.statistic)
@@ -120,7 +121,7 @@ class Scheduler:
 
     def _start_job(self, batch: Batch) -> None:
         """Start the next part of batch, or refuse its run."""
-        workers, statistic = self.schedule.list_idle_workers(batch.works[0]), batch.statistic
+        workers, statistic = self.schedule.list_preferred_workers(batch.works[0]), batch.statistic
         if statistic and not batch.padding:
             try:
                 self._batcher.form_batch(batch, statistic, len(workers))
@@ -164,6 +165,10 @@ class Scheduler:
         job.attempts.remove(attempt)
         schedule.idle_times.pop(attempt.worker, None)
         schedule.compiling_workers.pop(attempt.worker, None)
+        padding = job.batch.padding
+        if padding and padding.has_estimate and attempt.padded_seconds and not attempt.is_hedge:
+            has_overrun = attempt.padded_seconds > padding.padded_duration
+            schedule.slowness.record_scan(attempt.worker.replica, has_overrun, schedule.now)
         # The time outside the scan, as for compiling, noise and sealing, can be most of the job.
         other_seconds = schedule.now - attempt.start_time - attempt.padded_seconds
         if isinstance(outcome, RiverbendError):

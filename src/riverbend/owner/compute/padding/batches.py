@@ -28,10 +28,15 @@ class BatchPadding:
     # Whether it is one of several concurrent first runs, each of which awaits and uses the
     # estimate from an earlier one.
     awaits_estimate: bool = False
+    # Is added to the statistic's scan_seconds. See PaddedStatistic.get_first_estimate.
+    first_estimate_seconds: float = 0.0
 
     def __post_init__(self) -> None:
         statistic, weight = self.statistic, weigh_runs(self.run_count)
-        self._scan_seconds = statistic.scan_seconds * weight * (self.kind != "calibration")
+        # Whether an overrun would be unexpected, and so may describe the worker.
+        self.has_estimate = self.kind == "scan" and (statistic.is_measured or self.part_count > 1)
+        scan_seconds = statistic.scan_seconds + self.first_estimate_seconds
+        self._scan_seconds = scan_seconds * weight * (self.kind != "calibration")
         self._setup_seconds = statistic.setup_seconds * weight
         self._first_level = statistic.get_level()
         self._reduction_seconds = self.margin_reduction * statistic.get_optional_seconds()

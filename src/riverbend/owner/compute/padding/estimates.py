@@ -21,6 +21,11 @@ _MIN_CALIBRATED_SECONDS, _MIN_CALIBRATED_MARGINS, _CALIBRATION_FACTOR = 0.4, 8, 
 _MIN_REMEASURED_MARGINS, _REMEASUREMENT_BATCH_COUNT = 4, 16
 # After such a measurement, no deadline causes another for this long, which grows by this factor.
 _BACKOFF_SECONDS, _BACKOFF_FACTOR = 600.0, 16
+# A statistic that has never overrun has a first estimate for this many batches.
+_FIRST_BATCH_COUNT = 16
+# That estimate is 0 until only this share of the account remains, which takes about 15 overruns.
+# It then grows by this many seconds whenever the remaining share halves.
+_FIRST_ESTIMATE_SHARE, _FIRST_ESTIMATE_SECONDS = 0.7, 1.0
 
 
 def weigh_runs(run_count: int) -> float:
@@ -99,6 +104,19 @@ class PaddedStatistic:
         needed_count = min(math.ceil(seconds / max_seconds), round(seconds / repeated_seconds / 2))
         part_count = min(max(useful_count, needed_count, 1), _MAX_PART_COUNT)
         return part_count, seconds / part_count + repeated_seconds
+
+    def needs_first_estimate(self) -> bool:
+        """Tell whether the statistic has run too rarely to justify an overrun."""
+        return (
+            not self.overrun_count
+            and self.punctual_batch_count < _FIRST_BATCH_COUNT
+            and not self.scan_seconds
+        )
+
+    def get_first_estimate(self) -> float:
+        """Return the scan_seconds to assume, from how often the dataset's scans have overrun."""
+        share = self.account.get_remaining_share(counts_reservations=False)
+        return _FIRST_ESTIMATE_SECONDS * max(math.log2(_FIRST_ESTIMATE_SHARE / share), 0.0)
 
     def needs_calibration(self) -> bool:
         """Tell whether scan_seconds may consist of setup time, which more parts would multiply."""

@@ -14,8 +14,8 @@ from typing import NamedTuple
 
 # The noise is negative with probability exp(-NOISE_SHIFT), and is then replaced with 0.
 NOISE_SHIFT = 16
-# The most evidence that a dataset gives in a budget year, by account. The sum is as much as one
-# count at epsilon 1 gives. Plans that are padded for seconds need narrow noise to meet a deadline,
+# The most evidence that a dataset gives in a budget year, by account. Their sum is about
+# (4.4, 1e-5)-DP. Plans that are padded for seconds need narrow noise to meet a deadline,
 # so they have an account that other plans cannot spend.
 MAX_EVIDENCE = {"short": 0.75, "long": 0.25}
 _MAX_SHORT_PATIENT_SECONDS = 0.012
