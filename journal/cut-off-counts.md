@@ -48,3 +48,12 @@ An owner requires that the SQL compiles to the approved release, so the earlier 
 - [Bins for skewed values](quantile-bins.md)
 - [Which aggregates share a sample](shared-samples.md)
 - [The rows that count against a join limit](join-limit.md)
+
+## A detected cut-off opens the interval
+
+A count of 10 rows, bounded to 1, had the interval 1 to 1 beside a notice that it was biased. A cut-off count gives the number of patients and not
+what they lost, so no finite end is true. Now a count, or a sum of values that are not negative, keeps its lower end unless values were clamped
+or rounded. Every other end becomes infinite, or the limit of the column's [implied range](implied-ranges.md).
+
+The cost is that a mean with a detected cut-off shows no usable interval. `Result.noise_intervals` keeps the noise alone. The step follows the
+combination and reads no new field of the release, so it also applies to stored results, and declines no approved request.

@@ -146,12 +146,14 @@ def tabulate_estimates(
 
 
 def _choose_decimal_places(values: Sequence[object], ranges: Sequence[tuple[Any, Any]]) -> int:
-    """Return the places that show two digits of the narrowest interval. More would be noise."""
+    """Return the places that show two digits of the narrowest interval and of the largest value."""
     ends = [end for interval in ranges for end in interval]
     if all(isinstance(value, int) or not is_number(value) for value in (*values, *ends)):
         return 0
     widths = [high - low for low, high in ranges if is_number(low) and is_number(high)]
     narrowest = min((width for width in widths if 0 < width < math.inf), default=0.01)
+    magnitudes = [abs(value) for value in values if isinstance(value, float) and value]
+    narrowest = min(narrowest, max(magnitudes, default=narrowest))
     largest = max((abs(e) for e in ends if is_number(e) and 0 < abs(e) < math.inf), default=1)
     max_places = _MAX_DECIMAL_PLACES - min(math.ceil(math.log10(largest)), 0)
     return min(max(1 - math.floor(math.log10(narrowest)), 0), max_places)
