@@ -107,8 +107,15 @@ async def run_blob_soak(directory, seed, duration_seconds):
         for name in HUB_NODES:
             faults.erase_disk(name)
         faults.restore_backup(leader, backup_path)
+        faults.start(*HUB_NODES)
+        # Most disks are empty, so the group needs an operator's word.
+        for name in HUB_NODES:
+            await asyncio.to_thread(cluster.wait_until_reachable, name)
+        empty_name = next(name for name in HUB_NODES if name != leader)
+        await scenario.recorder.get_client("admin").vouch(faults.get_address(empty_name))
         await faults.repair_all()
-        assert await _read_results(workload, runs) == results
+        operations = await workload.read_hub_results(runs)
+        assert [item.view and item.view.result for item in operations] == results
     return dict(counts, runs=len(runs))
 
 

@@ -82,3 +82,11 @@ def test_a_data_owner_must_be_listed_again_only_after_a_double_loss(has_loss):
     approval = history.first_approval
     approval.error, approval.message = "PermissionDeniedError", "an operator must first repeat"
     assert ("errors_are_documented" not in list_broken_rules(history)) == has_loss
+
+
+@pytest.mark.parametrize(("read_at", "is_excused"), [(17, False), (19, True)])
+def test_a_double_loss_excuses_only_later_reads(read_at, is_excused):
+    history = build_history()
+    lose_both_copies(history)
+    history.pending_read.invoked_at, history.pending_read.completed_at = read_at, read_at + 0.5
+    assert ("request_reads_are_monotonic" not in list_broken_rules(history)) == is_excused

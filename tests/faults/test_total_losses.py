@@ -6,6 +6,7 @@ from riverbend.system.configuration import HUB_GROUP
 from tests.faults.restore_soak import (
     CLOSURE_FETCH_SECONDS,
     Backup,
+    back_up_group,
     restore_group,
     run_network_restore_soak,
     run_restore_scenario,
@@ -42,6 +43,37 @@ async def test_restores_of_one_group_at_a_time_lose_no_record(tmp_path):
     assert report.counts["Debit recovered"] and not report.counts["Double loss"]
 
 
-async def test_overlapping_restores_free_no_budget_and_change_no_result(tmp_path):
+async def test_overlapping_restores_change_no_result_and_stop_each_hospital_that_lost_records(
+    tmp_path,
+):
     report = await run_network_restore_soak(tmp_path, 0, 40, RUNS_PER_SECOND)
     assert report.counts["Double loss"] and report.counts["Exclusion budget_unconfirmed"]
+
+
+async def test_a_double_loss_releases_no_more_than_the_budget(tmp_path):
+    async with run_restore_scenario(
+        tmp_path, 0, hospital_count=1, deadline_seconds=120
+    ) as scenario:
+        workload, faults, recorder = scenario.workload, scenario.faults, scenario.recorder
+        (dataset,), (hospital,) = scenario.datasets, scenario.cluster.hospitals
+        await recorder.set_budget(dataset, 20 * workload.epsilon)
+        request_id = await workload.integrate_request()
+
+        async def count_releases(run_count):
+            runs = [workload.plan_run(request_id) for _ in range(run_count)]
+            operations = await asyncio.gather(*map(workload.execute_run, runs))
+            return sum(len(item.view.result.partials) for item in operations)
+
+        backups = [await back_up_group(scenario, group) for group in (HUB_GROUP, hospital)]
+        assert await count_releases(12) == 12
+        await faults.kill(*faults.configs)
+        for backup in backups:
+            await restore_group(faults, backup)
+        await faults.repair_all()
+        assert await count_releases(20) == 0
+        name = recorder.get_data_owner(dataset)
+        operator = recorder.get_client(f"{hospital}-operator")
+        await operator.add_data_owner(scenario.cluster.directory / f"keys/{name}.pem")
+        await recorder.get_client(name).confirm_budget(dataset, 8 * workload.epsilon)
+        await workload.decide_request(request_id, "approve", dataset)
+        assert await count_releases(20) == 8

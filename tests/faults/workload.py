@@ -179,9 +179,11 @@ class Workload:
         async def read(run):
             generation = self.results[run.id].generation
             async with semaphore:
-                await retry_call(functools.partial(self.recorder.read_hub_result, run, generation))
+                return await retry_call(
+                    functools.partial(self.recorder.read_hub_result, run, generation)
+                )
 
-        await asyncio.gather(*(read(run) for run in runs if run.id in self.results))
+        return await asyncio.gather(*(read(run) for run in runs if run.id in self.results))
 
     async def execute_run(self, run):
         """Return the operation that ends run: its result, or its refused submission."""

@@ -141,15 +141,46 @@ def _is_lost_by_both(index, rule, subject, evidence):
     if rule in _DEBIT_RULES:
         owner = evidence[0].owner if rule.startswith("claims") else get_owner(evidence[0])
         return index.has_double_loss(owner, *index.runs[subject].get_span())
+    run = index.runs.get(subject)
     if rule == "acknowledged_writes_are_found":
         subject = getattr(evidence, "request_id", "")
-    elif subject in index.runs and rule != "listings_are_current":
-        subject = index.runs[subject].submission.request_id
+    elif run and rule != "listings_are_current":
+        subject = run.submission.request_id
     if rule not in _DECISION_RULES or subject not in index.requests:
         return False
-    request = index.requests[subject]
-    datasets = [evidence.dataset] if rule.startswith("revocation") else request.submission.datasets
-    return any(index.has_double_loss(get_owner(name), *request.get_span()) for name in datasets)
+    decisions = index.requests[subject].decisions
+    if rule == "revocation_blocks_later_runs":
+        decisions, evidence = [evidence], run.submissions
+    elif rule in (
+        "runs_follow_integration",
+        "only_integrated_requests_are_logged",
+        "request_outcome_is_unique",
+    ):
+        request = index.requests[subject]
+        if run and run.first_seen_at < request.get_earliest_integration():
+            return False
+        # The evidence is the first read of each outcome.
+        reads = sorted(request.observations, key=lambda item: -item.completed_at)
+        evidence = list({item.view.state: item for item in reads}.values())
+    # A read that ended before both copies were gone cannot show the loss.
+    items = evidence if isinstance(evidence, tuple | list) else [evidence]
+    times = [item.completed_at for item in items if isinstance(item, history.Operation)]
+    datasets = index.requests[subject].submission.datasets
+    return any(
+        _find_decision_loss(index, get_owner(dataset), decision) < max(times, default=math.inf)
+        for decision in decisions
+        # A withdrawal, or a rejection after an approval, becomes another hospital's veto.
+        for dataset in ([decision.dataset] if decision.kind == "approve" else datasets)
+    )
+
+
+def _find_decision_loss(index, owner, decision):
+    """Return when both copies of owner's ledger can first have lost decision, or infinity."""
+    is_open = decision.error in history.INDEFINITE_ERRORS
+    span = (decision.invoked_at, math.inf if is_open else decision.completed_at)
+    if not index.has_double_loss(owner, *span):
+        return math.inf
+    return max(index.find_loss(group, *span) for group in (HUB_GROUP, owner))
 
 
 def is_excused(index, violation):
