@@ -110,3 +110,22 @@ def test_a_number_that_is_cast_to_text_keeps_its_interval(sql, value):
     assert text.intervals[0]["x"] == pytest.approx(number.intervals[0]["x"], rel=0.1)
     assert not list_text_notices(text.rows, text.intervals)
     assert list_text_notices(sentence.rows, sentence.intervals)[0].startswith("x: text made from")
+
+
+@pytest.mark.parametrize(("aggregate", "expected"), [("sum(p)", 1.5), ("product(1 + p)", 3.375)])
+def test_a_total_in_a_subquery_can_exceed_the_range_of_one_term(aggregate, expected):
+    sql = f"""WITH r AS (SELECT sex, count_if(age > 9) / count(*) AS p FROM visits GROUP BY sex)
+        SELECT (SELECT {aggregate} FROM r b WHERE b.sex <= r.sex) AS x FROM r ORDER BY sex"""
+    release = compile_sql(sql, 1).release
+    table = combine_partials(release, [[5] * 3 + [10] * 3 + [0]], NOISELESS_EPSILON, {})
+    assert table.rows[-1] == {"x": expected}
+
+
+def test_the_noise_of_empty_cells_does_not_lower_a_curve():
+    release = compile_sql(LIFE_TABLE.format(CURVES[0]), 1).release
+    totals = [0] * 108 + [30] * 3 + [0] * 108 + [1_000] * 3 + [0]
+    generator, values = np.random.default_rng(0), []
+    for _ in range(30):
+        partials = simulate_partials(release, totals, 5 * EPSILON, 1, generator)
+        values.append(combine_partials(release, partials, 5 * EPSILON, {}).rows[108]["x"])
+    assert np.mean(values) == pytest.approx(0.99, abs=0.002)

@@ -139,7 +139,10 @@ def check_ledger(cluster, owner, result, check_page):
     click_link(owner, "See all")
     check_page(owner, "release", "Exactly what left", result.run.id)
     tables = download_file(owner, "Download CSV").read_text().split("\n\n")
-    rows, [cutoff_counts] = (list(csv.reader(text.splitlines()))[1:] for text in tables)
+    rows, [cutoff_counts], [[omitted_count]] = (
+        list(csv.reader(text.splitlines()))[1:] for text in tables
+    )
+    assert omitted_count.lstrip("-").isdigit()
     values = [int(row[index]) for index in range(2, len(rows[0])) for row in rows]
     assert [*values, *map(int, cutoff_counts)] == result.partials["hospital-01"]
 

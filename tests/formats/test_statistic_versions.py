@@ -65,13 +65,14 @@ def test_no_statistic_of_version_2_runs():
 
 
 def test_a_statistic_of_version_3_runs_unless_a_correction_changes_its_release():
-    declined_sql = []
-    for statistic, *arguments in list_statistics(3):
+    declined_indexes = []
+    for index, (statistic, *arguments) in enumerate(list_statistics(3)):
         try:
             plan_request(statistic, *arguments)
         except NeedsRevisionError:
-            declined_sql.append(statistic.sql)
-    assert declined_sql == []
+            declined_indexes.append(index)
+    # These are survival curves, or read cells that now have a count to show whether they are empty.
+    assert declined_indexes == [62, 135, 136, 137, 138, 139, 140, 141, 142, 143]
 
 
 @pytest.mark.parametrize("sql", ["SELECT avg(age) FROM visits", "SELECT max(age) FROM visits"])

@@ -112,7 +112,8 @@ def test_forty_statistics_do_not_reveal_a_covered_patient():
 
 
 def test_estimate_covers_the_measured_time_of_a_deviation_over_pairs():
-    assert compile_plan(PAIR_SQL.format("stddev")).patient_seconds >= 0.33
+    # A patient with 1,500 rows was measured at 0.10 s, and machines differ by a factor of two.
+    assert compile_plan(PAIR_SQL.format("stddev")).patient_seconds >= 0.2
 
 
 @pytest.mark.parametrize(

@@ -203,3 +203,10 @@ def test_a_variance_may_read_the_outer_row(call, clustered_snapshot):
             AND b.admit_date > a.admit_date) AS x FROM visits a WHERE a.age < 6)"""
     plan = compile_sql(sql, bounds={"total": [-100_000, 100_000]})
     assert_equals_duckdb(sql, plan, clustered_snapshot)
+
+
+def test_a_variance_that_would_lose_the_digits_of_the_outer_row_is_refused():
+    sql = """SELECT sum(x) AS total FROM (SELECT (SELECT stddev(pow(b.total_cost / a.total_cost, 2))
+        FROM visits b WHERE a.patient_id = b.patient_id) AS x FROM visits a)"""
+    with pytest.raises(InvalidRequestError, match="too wide"):
+        compile_sql(sql, bounds={"total": [0, 10]})

@@ -370,7 +370,14 @@ class _MaskedWindow:
         """Return the estimates. A positional function is NULL for a row outside the mask."""
         is_selected = self._mask[:, 0]
         if not item.is_positional:
-            return self._all_rows.compute_function(item, self._mask[:, :1])
+            values = self._all_rows.compute_function(item, self._mask[:, :1])
+            if item.output not in self._evaluator.term_limits:
+                return values
+            # A running extreme would keep the noise of empty cells, so their terms are neutral.
+            mask = self._mask[:, :1] & compute_presence_mask(self._table)[:, :1]
+            present_values = self._all_rows.compute_function(item, mask)
+            identities = np.where(np.isnan(values), math.nan, REDUCTIONS[item.function][1])
+            return np.where(np.isnan(present_values), identities, present_values)
         values = self._selected_rows.compute_function(item, self._mask[is_selected, :1])
         return take_or_null(values, np.where(is_selected, np.cumsum(is_selected) - 1, -1))
 

@@ -13,6 +13,7 @@ from riverbend.model.expressions import Call, Column, Constant, Expression, Oper
 from riverbend.model.relations import (
     Aggregate,
     Group,
+    Join,
     Project,
     Relation,
     Scan,
@@ -69,8 +70,8 @@ class OutputRanges:
                 self._ranges[column] = self._unite_ranges([item for item in sources if item])
             if isinstance(node, Project):
                 self._definitions |= {item.output: item.expression for item in node.definitions}
-            elif isinstance(node, Group | Window):
-                for item in node.aggregates if isinstance(node, Group) else node.functions:
+            elif isinstance(node, Group | Join | Window):
+                for item in node.functions if isinstance(node, Window) else node.aggregates:
                     self._add_aggregate(node, item)
 
     def list_column_ranges(self, columns: Sequence[Column]) -> tuple[ColumnRange, ...]:

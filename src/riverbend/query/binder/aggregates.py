@@ -36,6 +36,8 @@ _DOUBLE_BITS = 63
 _DOUBLE_SCALE_BITS = _DOUBLE_BITS - 1
 # Up to this public magnitude, a double resolves 4e-12. Past it, the patient's rows set the power.
 _MAX_PUBLICLY_SCALED = 2**24
+# A double that reads the outer row has only its public magnitude. Up to this one it resolves 2e-9.
+_MAX_OUTER_MAGNITUDE = 2**32
 # The sums of such values cancel exactly in doubles up to 46,000 rows.
 _MAX_UNSHIFTED_MAGNITUDE = 2**11
 # Such values are one limb, whose ordinary sums a join can compute without listing its pairs.
@@ -322,12 +324,12 @@ class AggregateLowering:
             absolute = build.make_operation("abs", DOUBLE, value)
             function = WindowFunction(output, "max", absolute, condition)
             largest = block.add_window(function, self._keys or self._partition_by or ())
-        elif magnitude < math.inf:
+        elif magnitude <= _MAX_OUTER_MAGNITUDE:
             largest = build.make_constant(float(magnitude))
         else:
             raise RefusalError(
-                "its argument reads the outer row and has no public range; join the two tables, "
-                "and compute it with GROUP BY"
+                "its argument reads the outer row, and its public range is too wide to keep the "
+                "digits of small values; join the two tables, and compute it with GROUP BY"
             )
         largest = build.make_variadic(
             "greatest", largest, build.make_constant(_MIN_DOUBLE_MAGNITUDE)
