@@ -91,6 +91,21 @@ third burst of each start. The new scripted owners also fetch their closures.
 The latency's change is below this machine's noise. The busiest replica needs about a fifth more
 CPU time, which will matter where that thread is the bottleneck, as with 1,000 hospitals.
 
+That understated it. The full Burst, three times each and alternately on an idle machine of 32 cores,
+had all 500 runs complete, with these figures. They include the new padding and storage too.
+
+| | 0.3 | c598fd30 |
+|---|---|---|
+| p99, s | 15.9, 16.5, 17.2 | 24.0, 25.4, 23.5 |
+| CPU time of the hub's replicas, s | 7.1 to 7.7 | 22.4 to 23.9 |
+| Of the gateways | 14.0 to 14.7 | 25.6 to 26.4 |
+| Of the hospitals' replicas | 74 to 81 | 119 to 130 |
+| Of the workers | 393 to 415 | 532 to 571 |
+
+Nothing was profiled. The scripted owners' runs close at once, whereas real hospitals poll for the
+closures of runs that stay open for seconds, which is the first suspect at the hub. For the workers
+the suspects are the reservation of memory before each scan, and larger segments to verify.
+
 ## What remains
 
 `tests/hub/test_restore_limits.py` has a strict expected failure for each case.

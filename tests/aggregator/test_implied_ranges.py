@@ -129,3 +129,11 @@ def test_the_noise_of_empty_cells_does_not_lower_a_curve():
         partials = simulate_partials(release, totals, 5 * EPSILON, 1, generator)
         values.append(combine_partials(release, partials, 5 * EPSILON, {}).rows[108]["x"])
     assert np.mean(values) == pytest.approx(0.99, abs=0.002)
+
+
+def test_detected_clamping_opens_an_interval_beyond_the_declared_bounds():
+    sql = "SELECT avg(length_of_stay) AS x FROM visits"
+    release = compile_sql(sql, 1, bounds={"length_of_stay": [0, 1]}).release
+    counts = combine_cutoff_counts(release, [[500] * release.value_count], NOISELESS_EPSILON)
+    assert "clamping" in {count.cause for count in counts if count.is_detected}
+    assert widen_biased_intervals(release, counts, [{"x": (0.9, 1)}])[0]["x"][1] == math.inf

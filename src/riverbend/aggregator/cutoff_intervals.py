@@ -34,6 +34,9 @@ def widen_biased_intervals(
         causes = {count.cause for count in detected if column.name in count.columns}
         keeps_low = column.source in totals and causes.isdisjoint(("clamping", "rounding"))
         value_type, limits = column.source.type, ranges.get(column.source, (-math.inf, math.inf))
+        if "clamping" in causes:
+            # The column's range follows from the declared bounds, which the values have passed.
+            limits = (-math.inf, math.inf)
         ends = [end / 10**value_type.scale for end in limits]
         low, high = (False, True) if value_type.kind == "boolean" else ends
         for row in widened if causes else ():
