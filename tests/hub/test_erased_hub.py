@@ -9,6 +9,7 @@ from riverbend import ConflictError
 from tests.deploy.waiting import wait_until
 from tests.hub.test_blob_stores import HUB_NODES, assert_results_are_served
 from tests.hub.test_skipped_work import REQUEST
+from tests.result_copies import connect_with_copies
 
 DATASETS = ["hospital-01/visits", "hospital-02/visits"]
 ABSENT_NODES = [f"hospital-02-{number}" for number in (1, 2, 3)]
@@ -30,7 +31,7 @@ def test_the_hospitals_return_every_result_and_an_absent_one_blocks_only_its_own
     cluster = create_cluster(hospital_count=2)
     source = REQUEST | {"datasets": DATASETS, "epsilon": 0.01, "max_runs": 200}
     with (
-        cluster.connect("rika") as rika,
+        connect_with_copies(cluster) as rika,
         cluster.connect("hospital-01-owner-1") as first_owner,
         cluster.connect("hospital-02-owner-1") as second_owner,
     ):
