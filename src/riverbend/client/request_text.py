@@ -9,8 +9,8 @@ import tomli_w
 from riverbend.client.base import BaseClient
 from riverbend.client.models import Request
 from riverbend.model.epsilon import format_epsilon, to_decimal
-from riverbend.model.request_file import RequestDraft
-from riverbend.model.scalars import Scalar, parse_scalar
+from riverbend.model.request_file import ALL_RESEARCHERS, RequestDraft
+from riverbend.model.scalars import Scalar, format_scalar, parse_scalar
 from riverbend.model.statistic import KeyDomain, ParameterDomain
 from riverbend.views.requests import list_declarations
 
@@ -69,6 +69,8 @@ def _list_lines(request: Request, other: Request) -> list[str]:
         f"revision: {draft.revision}",
         *(f"dataset: {name}" for name in datasets),
         *(f"collaborator: {name}" for name in collaborators),
+        *(["collaborators: all researchers"] if draft.all_researchers else []),
+        *(f"{key}: {format_scalar(value)}" for key, value in draft.get_terms().items()),
         f"epsilon: {format_epsilon(draft.epsilon)}",
         f"max_runs: {draft.max_runs}",
         f"max_rows_per_patient: {draft.statistic.max_rows_per_patient}",
@@ -86,7 +88,8 @@ def format_revised_request(draft: RequestDraft) -> str:
         "purpose": draft.purpose,
         "revision": draft.revision + 1,
         "datasets": draft.datasets,
-        "collaborators": draft.collaborators,
+        "collaborators": ALL_RESEARCHERS if draft.all_researchers else draft.collaborators,
+        **draft.get_terms(),
         "epsilon": _convert_scalar(to_decimal(draft.epsilon)),
         "max_runs": draft.max_runs,
         "max_rows_per_patient": statistic.max_rows_per_patient,

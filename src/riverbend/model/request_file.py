@@ -10,9 +10,11 @@ from decimal import Decimal
 from pathlib import Path
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from riverbend.model.epsilon import parse_epsilon, validate_epsilon
 from riverbend.model.scalars import (
+    Scalar,
     ScalarType,
     count_decimal_places,
     format_scalar,
@@ -46,6 +48,7 @@ MAX_COLLABORATORS = 20_000
 MAX_RUNS = 10**9
 MAX_REVISION = 10**9
 DEFAULT_DECIMAL_SCALE = 4
+ALL_RESEARCHERS = "all"
 
 _NAME = r"[A-Za-z0-9][A-Za-z0-9._@-]{0,63}"
 _MEMBER_PATTERN = re.compile(_NAME)
@@ -70,7 +73,11 @@ _REQUIRED_KEYS = (
     "max_rows_per_patient",
     "sql",
 )
-_OPTIONAL_KEYS = ("collaborators", "revision", "parameters", "bounds", "keys")
+_FLAG_KEYS = ("shared", "paced", "catalog")
+_LABEL_KEYS = ("study", "ethics_reference")
+# Each is the name of a field of RequestDraft that is unset unless the file has the key.
+TERM_KEYS = (*_FLAG_KEYS, *_LABEL_KEYS, "expires_on")
+_OPTIONAL_KEYS = ("collaborators", "revision", *TERM_KEYS, "parameters", "bounds", "keys")
 
 RequestSource = str | os.PathLike[str] | Mapping[str, object]
 
@@ -88,6 +95,21 @@ class RequestDraft(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     max_runs: int
     revision: int = 0
     statistic: Statistic
+    # An unset field is not encoded, so a request without these keys has the id that it had before
+    # they existed. UNSET is false, and no field is ever False or empty.
+    # The file has collaborators = "all". max_runs then counts per researcher.
+    all_researchers: bool | UnsetType = UNSET
+    shared: bool | UnsetType = UNSET
+    paced: bool | UnsetType = UNSET
+    catalog: bool | UnsetType = UNSET
+    study: str | UnsetType = UNSET
+    ethics_reference: str | UnsetType = UNSET
+    # The last day, in UTC, on which a hospital debits a run.
+    expires_on: datetime.date | UnsetType = UNSET
+
+    def get_terms(self) -> dict[str, Scalar]:
+        """Return the values of those TERM_KEYS that are set."""
+        return {key: value for key in TERM_KEYS if (value := getattr(self, key))}
 
 
 def load_request_draft(source: RequestSource) -> RequestDraft:
@@ -107,14 +129,19 @@ def load_request_draft(source: RequestSource) -> RequestDraft:
 
 def validate_draft(draft: RequestDraft) -> None:
     """Check every limit and text rule. Servers call this on drafts that they decode."""
-    for name, text, limit in (
-        ("title", draft.title, MAX_TITLE_LENGTH),
-        ("purpose", draft.purpose, MAX_PURPOSE_LENGTH),
-    ):
-        check_count(len(text), f"the character count of {name}", limit)
-        check_prose(text, name)
-    if "\n" in draft.title:
-        raise InvalidRequestError("title must be a single line")
+    for name in ("title", "purpose", *_LABEL_KEYS):
+        if (text := getattr(draft, name)) is not UNSET:
+            _check_text(text, name, is_multiline=name == "purpose")
+    for name in ("all_researchers", *_FLAG_KEYS):
+        if getattr(draft, name) is False:
+            raise InvalidRequestError(f"{name} is not in canonical form: omit it if it is false")
+    if draft.all_researchers and draft.collaborators:
+        raise InvalidRequestError('collaborators must be either "all" or a list of names')
+    if draft.catalog and (draft.all_researchers or draft.collaborators):
+        raise InvalidRequestError(
+            "only its author runs a catalog, and every researcher may query it; "
+            "remove collaborators or catalog"
+        )
     check_count(len(draft.datasets), "the number of datasets", MAX_DATASETS)
     _check_names(draft.datasets, "datasets", _DATASET_PATTERN, "hospital-01/visits")
     owners = (dataset.partition("/")[0] for dataset in draft.datasets)
@@ -126,6 +153,14 @@ def validate_draft(draft: RequestDraft) -> None:
     check_count(draft.revision, "revision", MAX_REVISION, 0)
     validate_statistic(draft.statistic)
     check_count(len(msgspec.msgpack.encode(draft)), "the request's byte count", MAX_REQUEST_BYTES)
+
+
+def _check_text(text: str, name: str, *, is_multiline: bool) -> None:
+    max_length = MAX_PURPOSE_LENGTH if is_multiline else MAX_TITLE_LENGTH
+    check_count(len(text), f"the character count of {name}", max_length)
+    check_prose(text, name)
+    if "\n" in text and not is_multiline:
+        raise InvalidRequestError(f"{name} must be a single line")
 
 
 def check_dataset_name(name: str) -> None:
@@ -160,9 +195,9 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
     table = _parse_table(source, "the request")
     for section in ("parameters", "bounds", "keys"):
         for key, value in _parse_table(table.get(section, {}), section).items():
-            # No section takes a plain number, so this is not a column that is named revision.
-            is_revision = key == "revision" and isinstance(value, int)
-            if (key in _REQUIRED_KEYS or is_revision) and key not in table:
+            # No section takes a scalar, so this is not a column with the name of an optional key.
+            is_optional = key in _OPTIONAL_KEYS and isinstance(value, int | str | datetime.date)
+            if (key in _REQUIRED_KEYS or is_optional) and key not in table:
                 raise InvalidRequestError(
                     f"{key} is inside [{section}]; move it above the first [section] header"
                 )
@@ -179,18 +214,44 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
         keys={name: _parse_key(value, name) for name, value in keys},
         version=STATISTIC_VERSION,
     )
+    collaborators = _parse_collaborators(table.get("collaborators", ()))
     draft = RequestDraft(
         title=_parse_prose(table["title"], "title"),
         purpose=_parse_prose(table["purpose"], "purpose"),
         datasets=_parse_names(table["datasets"], "datasets"),
-        collaborators=_parse_names(table.get("collaborators", ()), "collaborators"),
+        collaborators=collaborators or (),
+        all_researchers=collaborators is None or UNSET,
         epsilon=parse_epsilon(parse_decimal(table["epsilon"], "epsilon")),
         max_runs=parse_integer(table["max_runs"], "max_runs"),
         revision=parse_integer(table.get("revision", 0), "revision"),
         statistic=statistic,
     )
+    draft = msgspec.structs.replace(draft, **_parse_terms(table))
     validate_draft(draft)
     return draft
+
+
+def _parse_collaborators(value: object) -> tuple[str, ...] | None:
+    """Return the sorted names, or None for all researchers."""
+    if not isinstance(value, str):
+        names = _parse_names(value, "collaborators")
+        if names != (ALL_RESEARCHERS,):
+            return names
+    elif value.strip().lower() == ALL_RESEARCHERS:
+        return None
+    raise InvalidRequestError(
+        'collaborators must be a list of names in brackets, or "all" without brackets, '
+        f"got {quote_value(value)}"
+    )
+
+
+def _parse_terms(table: Mapping[str, object]) -> dict[str, Scalar]:
+    """Return the values of TERM_KEYS, without those that are false or empty."""
+    terms: dict[str, Scalar] = {key: _parse_prose(table.get(key, ""), key) for key in _LABEL_KEYS}
+    terms |= {key: parse_boolean(table.get(key, False), key) for key in _FLAG_KEYS}
+    if "expires_on" in table:
+        terms["expires_on"] = parse_scalar("date", table["expires_on"], "expires_on")
+    return {key: value for key, value in terms.items() if value}
 
 
 def _parse_table(value: object, name: str) -> dict[str, object]:

@@ -156,7 +156,7 @@ class RunLimits:
     def check_run(self, run: RunDocument) -> dict[str, ParameterValue]:
         """Return the run's typed parameters, or raise if the request does not allow the run."""
         draft = self.request.draft
-        if run.researcher not in self._runners:
+        if run.researcher not in self._runners and not draft.all_researchers:
             raise PermissionDeniedError(
                 f"{run.researcher} is neither the author nor a collaborator of the request"
             )
