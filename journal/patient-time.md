@@ -2,7 +2,7 @@
 
 ## Problem
 
-Padding assumed that any patient has 100,000 rows, and [omitted](bug-answer-time-large-patient.md) the costs that do not grow with her rows. Shrinking the
+Padding assumed that any patient has 100,000 rows, and [omitted](bugs/answer-time-large-patient.md) the costs that do not grow with her rows. Shrinking the
 estimate p to the schema's `patient_row_limit` would have made those omissions several times p.
 
 ## Decisions

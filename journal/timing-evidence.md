@@ -62,7 +62,7 @@ Six workers finish them. Elapsed time was not measured on separate machines.
 ## What cores that are shared still reveal
 
 On a core that is s times slower, she adds s × p, and the evidence is s² times what is charged. No public bound on s exists. Reading s from the scan's own
-ratio of elapsed to CPU time [made the leak worse](bug-answer-time-contended-cores.md), and assuming s = 10 would make every margin ten times as long.
+ratio of elapsed to CPU time [made the leak worse](bugs/answer-time-contended-cores.md), and assuming s = 10 would make every margin ten times as long.
 Her CPU time also delays every other process on the core, which no noise on her own scan hides. Only a core for each worker removes both, or a worker that
 spins through its padded time, which by the runs above would take five to nine times the CPU time. `tests/privacy/test_large_patients.py` has an expected failure for s = 10.
 

@@ -1,0 +1,309 @@
+# Bugs
+
+- [A newer backup repeated a lost change over an acknowledged one](abandoned-change-is-repeated.md)
+- [Abandoning a contributor turned a `complete` result into `incomplete`](abandonment-changes-result.md)
+- [After a reboot of the whole hub, an absent hospital blocked work even once it was removed](absent-hospital-after-hub-reboot.md)
+- [After a hub restore, an absent hospital let a result change, a removed member take part and `max_runs` be passed](absent-hospital-after-hub-restore.md)
+- [The slow clock of an absent hub replica closed a run early](absent-slow-clock-closes-run.md)
+- [An added identifier changed which tied row is first](added-identifier-changes-ties.md)
+- [A hub that had just grown to 4 voters lost results with 2 disks](added-voter-lacks-blobs.md)
+- [Changing all addresses stranded a learner](address-change-strands-learner.md)
+- [The hub refused runs for a silent hospital, and counted open runs twice](admission-refuses-runs-that-fit.md)
+- [On contended cores, answer time reveals a covered patient](answer-time-contended-cores.md)
+- [Answer time reveals a patient whom an import admits](answer-time-large-patient.md)
+- [A restored hub computed a run whose admission its backup held uncommitted, and passed `max_runs`](backup-commits-refused-admission.md)
+- [A restored hub served a delivery that its backup held uncommitted and its history had refused](backup-commits-refused-delivery.md)
+- [A hub backup from during a removal turned `rejected` into `integrated`](backup-during-removal-reverses-outcome.md)
+- [A hub backup could keep a refused envelope](backup-keeps-refused-envelope.md)
+- [A hub backup of an abandoned history turned a result that was read into `failed`](backup-of-abandoned-history.md)
+- [A backup from a lost history loses a later result (open)](backup-of-lost-admission.md)
+- [At an epsilon above 50, noise alone could make a result say "biased"](bias-claim-at-small-scales.md)
+- [Rows cut off from a few patients move a total beyond its interval (open)](bias-outside-intervals.md)
+- [The blocking client was not thread-safe, and a callback could deadlock it](blocking-client-threads.md)
+- [A bounded mean across patients was refused as an overflow](bounded-mean-refused.md)
+- [The simulator reported an integration "after an acknowledged rejection"](checker-repeats-outcome-check.md)
+- [The checkers excused every result of a restored hospital](checkers-excuse-restored-hospitals.md)
+- [A clock that jumped a year for seconds gave a second budget](clock-jump-renews-budget.md)
+- [Long code lists missed every deadline, and an 8 GB node refused short ones](code-list-regressions.md)
+- [A colluding hub and researcher got epsilon 11 on a budget of 10](collusion-exceeds-budget.md)
+- [Reading a large subquery over cells stopped the whole client](combination-blocks-client.md)
+- [Concurrent backups to one path overwrote each other](concurrent-backups-overwrite.md)
+- [1,650 connected researchers stopped the hub](connections-exhaust-descriptors.md)
+- [The console charged again after Back, and stated untrue things](console-repeated-charge-and-messages.md)
+- [After Back, ticks moved to other requests](console-selection-after-back.md)
+- [A stale tab, Back or "Send it again" undid a newer policy](console-stale-policy.md)
+- [The bound on memory omitted the lookup tables of each constant row](constant-join-table-memory.md)
+- [Correcting a slow hub clock across a restart of the whole hub closed open runs early](corrected-clock-closes-run-early.md)
+- [Padding excluded an idle hospital from costly runs](costly-runs-exclude-hospital.md)
+- [A count of the cells in a subquery was refused as too large](count-of-cells-refused.md)
+- [Damaged copies of a blob counted as good, and were never repaired or dropped](damaged-blob-copies.md)
+- [One running replica's damaged snapshot gave wrong, charged results](damaged-snapshot.md)
+- [Damage in a running replica's database or WAL was read, and spread](damaged-state-pages.md)
+- [Any exception that depended on the data was a free, exact bit](data-dependent-errors.md)
+- [A data frame as a list parameter paid for its column names](data-frame-as-list.md)
+- [A data frame merged 17-digit keys beside a NULL key](data-frame-rounds-keys.md)
+- [A hub restore lost a result that listed a hospital as `restored`](decline-restored-loses-result.md)
+- [Reading a paid result raised RecursionError](deep-output-plan.md)
+- [A default dataset turned strict, and its pause stalled runs past their deadline](default-dataset-turns-strict.md)
+- [A paused replica undid a later `group add` or `group remove`](delayed-group-change.md)
+- [A paused hub replica undid an acknowledged removal or admission](delayed-membership-change.md)
+- [Keys with a step of 0.2 dropped whole bins](double-key-step.md)
+- [An honest result export of 0.1 failed `audit verify`](earlier-result-export-fails.md)
+- [A request of 0.2 kept a wrong answer, and its result did not say so](earlier-rules-without-notice.md)
+- [An edited interval in an export of 0.1 or 0.2 passed verification](edited-interval-of-earlier-export.md)
+- [Averages and windows over cells read empty public cells as 0](empty-cells-in-aggregates.md)
+- [An empty record crashed the list of members and every revocation of a group](empty-certificate-record.md)
+- [An envelope left before any receipt recorded its debit](envelope-without-receipt.md)
+- [The console misstated the default escrow allowance](escrow-hint.md)
+- [`escrow_voided` overflowed, and no replica of the hospital started again](escrow-voided-overflow.md)
+- [What restores and strict release can still lose](exceptions-of-strict-release-and-restores.md)
+- [A hub restore ignored the witnessed exclusion of a hospital that was absent since a reboot](exclusion-of-unsynced-hospital-is-lost.md)
+- [Accepted SQL hung the compiler or a worker](exponential-sql.md)
+- [An honest ledger export failed verification if a strict debit was refunded meanwhile](export-races-strict-refund.md)
+- [`EXTRACT(DOW FROM ...)` was refused](extract-day-of-week.md)
+- [A blob whose fsync had failed counted as a verified copy](failed-blob-sync-counts-as-copy.md)
+- [After a failed fsync, the next reboot lost the log or the database](failed-fsync-leaves-hole.md)
+- [A hub restore turns a failed run into `ConflictError` (open)](failed-run-is-lost.md)
+- [Noise alone made results state that they were biased](false-bias-notice.md)
+- [A lost admission from a fast clock undid a removal after a restore and a reboot](fast-clock-undoes-removal.md)
+- [A restored hospital's fetch of its partials was late to show, and delayed runs](fetch-of-partials.md)
+- [A hub that was restored from a backup of 0.1 awaited no absent hospital](first-release-backup-awaits-nobody.md)
+- [One follower's clock jump made its hospital decline valid runs](follower-error-declines-runs.md)
+- [A start on a full disk reported damaged storage](full-disk-counts-as-damage.md)
+- [COALESCE of patient ids after two full joins lost patients](full-join-coalesce.md)
+- [Below a FULL JOIN of cells, LIMIT and DISTINCT ON picked empty cells](full-join-fills-empty-cells.md)
+- [One row decided whether a run with a global replacement missed its deadline](global-replacement-time.md)
+- [`group remove` shrank a group to two replicas](group-shrinks-to-two.md)
+- [`group wait` passed while a replica's disk hung](group-wait-ignores-hung-disk.md)
+- [`group wait` could pass while a resumed hub replica lacked blobs](group-wait-passes-without-blobs.md)
+- [A grown group re-formed from its earlier members, and lost data](grown-group-refounds-itself.md)
+- [A hedge that timed out could reveal whether a scan had finished by its deadline](hedge-at-deadline.md)
+- [A debit that was held in a hospital's backup lost its result at a later hub restore](held-debit-in-backup-loses-result.md)
+- [A hub leader that reached no other blob store stalled all runs](hub-leader-without-blob-links.md)
+- [After restarts of hub replicas, a run closed early or late](hub-replicas-disagree-on-deadlines.md)
+- [After a hub restore, results, reasons, decisions and `max_runs` changed](hub-restore-changes-results.md)
+- [A restored hub forgot hospital removals and certificate revocations](hub-restore-forgets-removals.md)
+- [A hub restore lost acknowledged requests and results, and their debits stayed](hub-restore-loses-paid-results.md)
+- [One hub restore suspended 11 checker rules for a whole history](hub-restore-suspends-checker.md)
+- [After a hub restore, an outcome that was never shown replaced the final one](ignored-outcome-returns.md)
+- [A constant local 22:00 moved the dates of one season](import-constant-time-in-both-seasons.md)
+- [A backup beside visits.csv doubled every row](import-copy-doubles-rows.md)
+- [A date in `null_values` missed the same date in a timestamp](import-date-marker.md)
+- [Imported dates were a day, months or a century off](import-dates.md)
+- [An import without --schema could switch to the default schema](import-default-schema.md)
+- [Values depended on how rows were divided into files or chunks](import-division-changes-values.md)
+- [A Parquet duration was stored as a count of its storage unit](import-duration-unit.md)
+- [An encrypted ZIP file ended an import with a traceback](import-encrypted-zip.md)
+- [A CSV float that had lost digits became another code](import-float-digits.md)
+- [A float with `,0` or `.000000` became another code](import-float-fraction.md)
+- [Identifiers that two tables read differently split patients or emptied joins](import-identifier-spellings.md)
+- [Open text with 1000.0, 100.0 and 2.5 was refused](import-laboratory-results-refused.md)
+- [Rows were lost with exit code 0](import-lost-rows.md)
+- [Mapping options were ignored or erased data](import-mapping-options.md)
+- [A frequent placeholder hid local midnights stored as UTC](import-placeholder-hides-midnights.md)
+- [One repeated timestamp moved the dates of other rows](import-repeated-timestamp.md)
+- [An import stranded the runs that were still queued when the old snapshot was deleted](import-strands-runs.md)
+- [A spreadsheet's subtotal rows were imported as patients](import-subtotal-rows.md)
+- [The synthea schema refused Synthea's own exports](import-synthea-amounts.md)
+- [A skipped text decided the decimal separator](import-text-proves-separator.md)
+- [An unclosed quote merged two patients' rows, and valid values of several lines were refused](import-unclosed-quote.md)
+- [Three values were stored in one of two readings](import-unproven-readings.md)
+- [The date marker `00000000` made every number 0 NULL](import-zero-marker.md)
+- [DATE 'infinity' was NULL, which emptied a cohort](infinite-literal.md)
+- [One ordinary burst inflated a statistic's padding for the year](inflated-padding.md)
+- [A request that only removed hospitals had approved could not be read](integration-without-witness.md)
+- [Ctrl-C at a prompt exited with 1, not 130](interrupt-at-prompt.md)
+- [The interval of a small group's mean was printed as 0 to 0](interval-printed-without-width.md)
+- [A mistyped date literal was NULL, so a charged run counted 0](invalid-date-literal.md)
+- [The interval of a row joined on a noised maximum missed its count](join-on-maximum-interval.md)
+- [Reading an aggregate over a large join took over 3 GiB](join-result-memory.md)
+- [`revoke --keep-newest-key` revoked the new key](keep-newest-key.md)
+- [A killed `node backup` left an empty backup, and copies of secrets](killed-backup-leaves-empty-file.md)
+- [A killed `certificate init-ca` or `certificate request` could not be repeated](killed-certificate-commands.md)
+- [Keys of 17 or 18 digits came back as other numbers](large-keys-rounded.md)
+- [One researcher's valid runs or requests made the hub unavailable](large-submissions-stall-hub.md)
+- [After a hub restore, an approval without effect was shown](late-approval-after-restore.md)
+- [The late-claim tests failed in about a quarter of their runs](late-claim-tests-depend-on-chance.md)
+- [One late run reserved a default dataset's whole budget](late-run-reserves-whole-budget.md)
+- [A lagging hub replica's timer extended a deadline when the others restarted](late-timer-outlives-restarts.md)
+- ["The latest matching visit" returned the wrong row, and one patient switched that on for all](latest-match.md)
+- [A hospital whose leader alone could not reach the hub was excluded without limit](leader-cut-off-from-hub.md)
+- [Results were lost when only learners lost their disks](learners-hold-only-copies.md)
+- [A ledger entry showed the author's aliases to the data owner](ledger-entry-aliases.md)
+- [A left join treated a match that only noise selected as certain](left-join-uncertain-match.md)
+- [LIKE counted 0, without a warning, at a hospital with another spelling](like-across-spellings.md)
+- [Two new limits stopped requests that 0.1 or 0.2 had approved](limits-stop-approved-requests.md)
+- [`E11.9 I10` ran as one code, and was paid for](list-parameter-separators.md)
+- [A command could ignore Ctrl-C or SIGTERM](lost-signal.md)
+- [With over 8,192 codes, blocks shrank to one patient](many-codes-shrink-blocks.md)
+- [A median of decimal sums crashed the compiler, and hid a paid result of 0.2](median-of-unbounded-decimals.md)
+- [A failed write of `NAME.membership` was neither retried nor reported](membership-write-not-retried.md)
+- [Running out of memory was a free, exact bit about one patient](memory-failure-reveals-patient.md)
+- [A replica's status stated what it did not know](misleading-replica-status.md)
+- [One follower's missing snapshot file failed up to half of a hospital's runs](missing-snapshot-file.md)
+- [The warning of a text that a column never has was missing above a group](missing-text-warnings.md)
+- [A restored hub did not await a witness that had joined after its backup](new-witness-not-awaited.md)
+- [A hospital that was down at New Year declined runs as `budget_exhausted`](new-year-declines-queued-runs.md)
+- [`node check` passed although the node could not write its state](node-check-misses-unwritable-directory.md)
+- [Intervals ignored that noise chose the ranks, partitions and neighbors of cells](noised-order-intervals.md)
+- [Intervals of extremes, deviations and clamped curves over cells almost never covered](nonlinear-intervals.md)
+- [A NULL in a subtotal lost its key's type](null-loses-type.md)
+- [A file's NULL marker became a code in its text columns](null-marker-case.md)
+- [R's NA was stored as text in the verbatim columns of the shipped schemas](null-marker-in-verbatim-column.md)
+- [A NULL option of a regular expression failed a run exactly when a row matched](null-regex-option.md)
+- [A NULL that inference had excluded skipped the clamp](null-skips-clamp.md)
+- [A refusal for differing schemas gave advice that did not work](nullable-column-refusal.md)
+- [One replica's clock jump refused callers as expired, without failover](one-clock-refuses-callers.md)
+- [One row of one patient could make a run miss its deadline](one-row-misses-deadline.md)
+- [Six kinds of ordering were dropped or misbound](orderings.md)
+- [A hospital that declined every run after a restore was healthy](outdated-dataset-is-healthy.md)
+- [SQL that mixed patients through an outer or ASOF join was answered as other SQL](outer-join-links.md)
+- [After a hub restore, a request that was submitted again changed from `integrated` to `rejected`](outside-integration-is-dropped.md)
+- [After a hub power loss, an absent hospital that was not in a run kept it open](outside-witness-stalls-run.md)
+- [In a network of four or more, an exclusion had no record if two other hospitals were down](outside-witnesses-are-down.md)
+- [An overflow in BETWEEN and other implicit casts silently gave NULL](overflow-in-implicit-casts.md)
+- [Overlapping `certificate revoke` commands lost confirmed revocations](overlapping-certificate-revocations.md)
+- [A key in parentheses became NULL in a grouping set that has it](parenthesized-grouping-key.md)
+- [A scan of under a second was padded to 29 s, and padding never recovered](parts-multiply-setup-time.md)
+- [A pasted parameter with a trailing space was paid for, and counted nobody](pasted-parameter-has-space.md)
+- [A patient's mean of 6.4, 6.4 and 6.4 was less than 6.4](patient-mean-of-decimals.md)
+- [Answer time revealed any patient whose row caused a pattern to be compiled](pattern-compilation-time.md)
+- [With the hub down, the revocation of a pending request recorded nothing](pending-revocation-needs-hub.md)
+- [After a hub restore, a late query gave an exclusion a second reason](query-overtakes-witnessed-removal.md)
+- [A query on a full disk rolled back the applied state](query-rolls-back-state.md)
+- [A quoted fraction in arithmetic was rounded to an integer](quoted-fraction.md)
+- [The random checks missed kinds of fault, and three deliberate bugs](random-checks-miss-fault-kinds.md)
+- [A rank by a ratio was inverted](rank-by-ratio.md)
+- [One rare category made all empty cells count again](rare-category-fills-empty-cells.md)
+- [A ratio of two separately bounded counts was biased](ratio-of-separate-counts.md)
+- [Three spellings of a ratio kept different rows](ratio-spellings.md)
+- [One read error at a start hid that a disk was old](read-error-hides-old-disk.md)
+- [A rebooted majority waits while one replica is down](rebooted-majority-waits.md)
+- [A rebuilt result lost a contributor, or gave another reason](rebuilt-result-guesses-exclusions.md)
+- [A rebuilt result included a partial whose debit was voided](rebuilt-result-has-voided-partial.md)
+- [On a slow hub, the receipts of expired runs starved every new hold](receipts-starve-holds.md)
+- [Recovered policies and removals of data owners never reached a restored hub](recovered-changes-not-resent.md)
+- [A recovery dropped half of a policy change, or left a budget below what was spent](recovery-drops-half-of-a-change.md)
+- [After a recovery, the next import published a withheld column](recovery-keeps-wrong-schema.md)
+- [An approval that was refused applied when a paused follower resumed](refused-approval-applies-later.md)
+- [Runs that got a definite refusal were executed and charged](refused-runs-are-charged.md)
+- [A hub restore lost the results that a removal had ended while they were `delivering`](removal-during-delivery-loses-result.md)
+- [A removal just after a deadline gave an exclusion two records](removal-during-expiry.md)
+- [After a hub restore, a removal or a power loss refunded a partial that had been read](removal-refunds-released-partial.md)
+- [`group remove` could take away the only copies of a dataset](removal-takes-snapshot-copies.md)
+- [A removal that preceded every answer of a run had no witness](removal-without-witness.md)
+- [After a restore, a removed data owner could export the ledger](removed-data-owner-exports-after-restore.md)
+- [A removed hospital's approval integrates a request (not a bug)](removed-hospital-approval.md)
+- [A removed hospital's import failed after 30 s](removed-hospital-cannot-import.md)
+- [A restored hub refused a removed hospital's sync, and that hospital's next restore lost its debits](removed-hospital-cannot-sync.md)
+- [After a hub restore, a status omits a removed hospital's revocation (open)](removed-hospital-decision-after-restore.md)
+- [The recovery of a removed hospital stopped the hub for 7 to 18 s](removed-hospital-recovery-stalls-hub.md)
+- [A removed hospital that rebooted showed no budget until it was admitted](removed-hospital-shows-no-budget.md)
+- [After a rollback, a removed hospital's proof and partials were dropped, and a paid result was lost](removed-hospital-shows-rollback.md)
+- [After a renewal, every run failed once the hub's old certificates expired](renewed-hub-certificate-unused.md)
+- [A change that was in force was refused if its hospital was restored during the call](repeated-change-refused-after-restore.md)
+- [ORDER BY took an earlier column in place of an alias with its name](repeated-output-name.md)
+- [Revoking again left a renewed certificate valid](repeated-revocation-omits-key.md)
+- [A hospital's restore refunded a partial that was read before a restore of the hub](repeated-run-drops-verdict.md)
+- [A replayed change of 0.2 made replicas diverge, or stopped the hospital](replay-of-earlier-change-diverges.md)
+- [A restored hub replayed a removal that had been undone, and excluded the hospital from runs](replayed-removal-excludes-hospital.md)
+- [A restore charged a refunded strict debit again, and refunded a settled one](restore-changes-strict-debits.md)
+- [After a hub restore, a hospital was excluded from a run whose strict debit it had settled](restore-forgets-strict-acceptance.md)
+- [A restore kept amounts in the other accountant's units](restore-mixes-accountant-units.md)
+- [A restore without a reboot freed the reserve of an envelope that had left](restore-refunds-sent-envelope.md)
+- [A restore on two of three hub machines reopened an expired run](restore-reopens-expired-run.md)
+- [A restore reused the terms of the history that it lost](restore-reuses-term.md)
+- [A restore revived the undone change of a revoked data owner](restore-revives-undone-change.md)
+- [A restore undid an import, and runs used the replaced rows and schema](restore-undoes-import.md)
+- [A removal left a restored strict claim charged although its envelope never left](restored-claim-stays-charged.md)
+- [A hub restore lost a result that excluded a hospital as `restored`](restored-exclusion-has-no-record.md)
+- [A restored hospital kept the changes of a revoked certificate](restored-hospital-accepts-revoked-certificate.md)
+- [Before its recovery, a restored hospital listed the wrong data owners and refused a removal](restored-listing-is-stale.md)
+- [Printing a paid result ended in a traceback](result-output-tracebacks.md)
+- [After an abandonment, a healthy hospital could not integrate a returned request](returned-request-lacks-approval.md)
+- [A review described another release than the request's](review-of-changed-release.md)
+- [Clock skew and a revocation made earlier results unreadable](revocation-clock-skew.md)
+- [A list from a restored authority had no effect, or undid a revocation](revocation-list-replaced.md)
+- [A client with a diverged revocation list never learned the hub's](revocation-lists-compared-by-count.md)
+- [After a hub restore, a revocation failed with `NotFoundError` and had taken effect](revocation-of-lost-request-not-found.md)
+- [A restored authority's revocation spared a key that it had no record of](revocation-spares-unrecorded-key.md)
+- [A restored hub kept what a revoked admin changed before the revocation returned](revoked-admin-after-hub-restore.md)
+- [Queued runs of a revoked key were computed and charged](revoked-key-is-charged.md)
+- [A revoked member could read requests from a restored hub](revoked-member-reads-during-recovery.md)
+- [Queued runs of a revoked request kept executing](revoked-runs-execute.md)
+- [Two checks saw only a revocation's serial numbers](revoked-signer-compared-by-serial.md)
+- [On a slow link, revoking a signer made a large earlier result unreadable](revoked-signer-on-slow-link.md)
+- [With the hub down, revoking several requests left some releasing](revoking-several-without-hub.md)
+- [A rolling restart failed a lone costly run](rolling-restart-long-job.md)
+- [round(double, n) put apparent ties in another group than DuckDB](round-of-double.md)
+- [A self-join under ROW_NUMBER() lost its later rows](row-number-join-rewrite.md)
+- [ORDER BY (a, b) DESC kept another row if an item was NULL](row-value-order.md)
+- [One `list_runs` crashed every gateway in a loop](run-list-crashes-gateways.md)
+- [`run submit` called a repetition safe without its key, and `--reuse` overrode a key](run-submit-advice.md)
+- [A hub that is short of CPU time refuses runs that would fit (open)](saturated-hub-refuses-runs.md)
+- [Fixes of the scheduler made other runs miss their deadlines](scheduler-regressions.md)
+- [The same file became a second request after a change of schema](schema-change-duplicates-request.md)
+- [With many wide schemas, a hospital never answered after a change of leader](schemas-block-hub-session.md)
+- [A second restore reset a dataset's budget to the default](second-restore-resets-budget.md)
+- [The interval of the largest cell missed its count](selected-row-intervals.md)
+- [One wide run made most of a later burst fail, for the year](setup-time-never-recovers.md)
+- [Totals shared their simulated noise](shared-replicates.md)
+- [A shared scan revealed whether it had finished by its deadline](shared-scan-interrupt.md)
+- [A data owner could see the value of a strict debit that was then refunded](shown-strict-value-is-refunded.md)
+- [One seed of the network campaign never ended](simulated-restores-never-end.md)
+- [A patient's slope of eGFR was refused as too complex](slope-too-complex.md)
+- [With slow hub disks, one finished run blocked its hospital until that run's deadline](slow-hub-repeats-envelope.md)
+- [A slow link reserved the budget, run after run](slow-link-reserves-budget.md)
+- [On a slow link, pulls, reports and results were repeated without end](slow-links-repeat-transfers.md)
+- [Three small faults of lists, charts and LAG](small-faults-of-lists-charts-and-lag.md)
+- [The difference of two small groups' means had the interval (0, 0)](small-group-intervals.md)
+- [At epsilon 7, the interval of a total over many cells covered 25% of the time](small-noise-interval.md)
+- [A stream of small runs kept a larger one from being sent](small-runs-starve-large-run.md)
+- [An import that was repeated after a failed fsync was acknowledged without its rows on disk](snapshot-sync-failure.md)
+- [A snapshot's `verify` missed faults that give wrong results](snapshot-verify-gaps.md)
+- [The estimate of sorts crashed the compiler, and limited distinct visits](sort-estimate-errors.md)
+- [The interval of a quantile of sparse values covered in half of the runs](sparse-quantile-interval.md)
+- [Two checker rules reported correct histories](stale-supersession-and-budget-checks.md)
+- [A start under disk faults ended in a traceback](start-ends-in-traceback.md)
+- [After a restore, `group status` advised starting a removed machine](status-advises-removed-machine.md)
+- [A restored hospital gave up an accepted strict claim before its rows were imported again](strict-claim-lost-before-import.md)
+- [A restore and a removal refunded a strict envelope that had left](strict-envelope-precedes-receipt.md)
+- [A subquery over noised cells made every interval infinite](subquery-infinite-intervals.md)
+- [A subquery over cells was charged, and its result could not be read](subquery-over-cells-unreadable.md)
+- [A sum of no values counted as 0 in aggregates over cells](sum-of-no-values.md)
+- [After the loss of every disk, a hospital forgot its datasets while every check passed](total-loss-hides-datasets.md)
+- [A call outlasted `timeout_seconds` while its connection was transferring](transfer-outlasts-timeout.md)
+- [IN over a series used only its first 2,001 terms](truncated-series.md)
+- [TRY_CAST kept values that do not fit its type](try-cast-keeps-large-values.md)
+- [A hospital's restore, and later the hub's, lost a paid result](two-restores-lose-result.md)
+- [Types and functions differed from DuckDB](types-and-functions.md)
+- [Uncommitted entries hid a disk from before a growth](uncommitted-entries-hide-old-disk.md)
+- [A hub restore lost a strict result whose hospital still had the envelope](unconfirmed-strict-delivery.md)
+- [The undo of a revoked certificate's changes left grants, and raised a budget](undo-of-revoked-changes-grants.md)
+- [The undo of a revoked operator's change repeated the change that it had replaced](undo-repeats-replaced-change.md)
+- [The undo brought back a named cap that a revoked data owner had removed](undo-restores-named-cap.md)
+- [The hub listed the schema of an import that had been undone](undone-import-is-listed.md)
+- [Stacking two counts with UNION ALL made them share the row bound](union-shares-sample.md)
+- [An unquoted "Last, First" shifted the columns of a CSV file](unquoted-name-shifts-columns.md)
+- [One added or reordered column excluded a hospital from every request](unread-column.md)
+- [One unreadable blob ended a hub node at every start](unreadable-blob-stops-node.md)
+- [An unreadable database ended a node at every start](unreadable-database-stops-node.md)
+- [An import ignored a second file that it could not read](unreadable-part-ignored.md)
+- [A hospital passed `group wait` before a restored hub had its receipts](unsynced-hospital-is-healthy.md)
+- [Runs that were open at the upgrade of a 0.1 hub never ended while a hospital ran 0.1](upgrade-leaves-runs-open.md)
+- [A patient's only value was above her own mean](value-above-own-mean.md)
+- [Results of requests from 0.1 claimed a precision that they lacked](version-1-precision.md)
+- [A vouched majority waited forever for a failed voter](vouch-awaits-failed-voter.md)
+- [A vouch discarded the newest backup, and overwrote the only copy of lost data](vouch-discards-newer-data.md)
+- [`node vouch` did not wait for the added replicas of a grown group](vouch-ignores-added-replicas.md)
+- [Vouches elected an empty log although the intact replica answered again](vouch-passes-over-resumed-voter.md)
+- [Every replica refused a vouch that `group status` asked for](vouch-refused-for-added-replica.md)
+- [Warnings used only the first hospital's schema](warnings-of-one-schema.md)
+- [One patient's sum overflowed to NULL, and a tiny variance lost its digits](wide-sums-and-tiny-variances.md)
+- [A request that was withdrawn after its hospitals' removal was integrated after a hub restore](withdrawal-without-witness.md)
+- [A reboot left the sender's witness corrupt](witness-not-truncated.md)
+- [More memory could give a node fewer workers](worker-count-falls-with-memory.md)
+- [Costly runs, large results or one approval took every worker](workers-all-taken.md)
+- [A budget year opened up to 5 s late](year-opens-late.md)
+- [Under zCDP, a budget change rescaled past spending and reopened an exhausted cap](zcdp-budget-change-rescales-spending.md)
+- [After a move to zCDP, a refund and a lower budget admitted a loss of 3.6 under a budget of 2](zcdp-refund-exceeds-lowered-budget.md)

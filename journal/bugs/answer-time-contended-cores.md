@@ -1,0 +1,26 @@
+# On contended cores, answer time reveals a covered patient
+
+Found by the model-written [second review of privacy](../second-review-of-privacy.md). It is partly fixed.
+
+**How it showed.** A patient with 1,500 rows in a mean over pairs gave an AUC of 0.75 in 20 trials.
+
+**Cause.** Padding hid the scan, but a job's other time was added to it unchanged. On a busy machine, that time had a median of
+2.5 ms without her and 2.3 ms with her, in 100 jobs of a real worker each (AUC 0.40). The guess that a long scan lengthens the
+wait after it had the wrong sign here.
+
+**Fix.** A long job's time outside the scan is padded to 2% of its duration, which is 50 ms for pairs.
+
+**Cost.** Those 2%.
+
+**What remains** is open, and not shown to be unavoidable. A worker that spins through its padded CPU time was not tried. A scan that waits for a core for longer than its padding still shows its cost. So do the other [uncovered
+channels](../../docs/privacy.md#answer-time): above all evidence over many statistics.
+
+Multiplying the padded time by the scan's own ratio of elapsed to CPU time was tried on a core shared with nine busy processes, for scans of 20 and 22 ms that are padded to 84 ms.
+It made the leak worse: the AUC of 60 scans each went from 0.40 to 0.01, where 0.5 hides her. Waits come in whole time slices, so the ratio shows the CPU time.
+
+Holding a starved result until the next multiple of its padded time would pass the test, but a researcher who moves the scan's cost to such a multiple
+sees the same difference. Counting the wait as an overrun would let other programs inflate the padding for the year. Evidence over statistics adds up under any
+noise of finite width. One count of overruns per dataset would bound it, but then one researcher's overruns would make every statistic miss its deadline.
+
+**Tests.** `test_waits_outside_the_scan_do_not_change_the_time_of_a_long_job` in `tests/privacy/test_large_patients.py`, which has
+an expected failure for each of those two.
