@@ -1,6 +1,5 @@
 """An added column does not change the stored order of a patient's rows, which breaks ties."""
 
-import numpy as np
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
@@ -10,7 +9,6 @@ from riverbend.model.schema import Column, load_schema
 from riverbend.model.tie_order import keep_tie_order, list_sort_columns
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
-from riverbend.storage.identifiers import compute_sort_keys
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
 from tests.engine.test_engine_differential import assert_same_values
@@ -47,10 +45,3 @@ def test_another_order_column_needs_a_stated_tie_order():
         keep_tie_order(replace(schema, order_column="age"), schema)
     stated = replace(schema, order_column="age", tie_order=("sex",))
     assert list_sort_columns(keep_tie_order(stated, schema))[:3] == ["age", "sex", "visit_id"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one rank serves both columns")
-def test_integers_keep_their_order_although_one_is_also_in_a_column_of_text():
-    identifiers = pa.array(["9", "10", "9", "R10"])
-    keys = compute_sort_keys(identifiers, np.zeros(4, np.int64), np.array([0, 0, 1, 1]))
-    assert keys[0] < keys[1]

@@ -134,6 +134,8 @@ class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     patient_row_limit: int | None = None
     # The columns that order rows with an equal order_column. See tie_order.py.
     tie_order: tuple[str, ...] = ()
+    # Of the whole dataset: whether SQL may compare identifiers of different names.
+    compares_identifiers: bool = True
 
     @property
     def name(self) -> str:
@@ -204,6 +206,7 @@ class _SchemaFile(_TableDeclaration, kw_only=True):
     table: str = ""
     name: str = ""
     tables: dict[str, Any] = {}
+    compares_identifiers: bool = True
     format_version: Literal[1, 2, 3] = 3
 
 
@@ -222,7 +225,9 @@ def load_schema(path: str | os.PathLike[str]) -> Schema:
                 declaration = msgspec.convert(content, _TableDeclaration)
                 tables.append(_parse_table(name, file.privacy_unit, declaration))
         schema = _parse_table(file.table or file.name, file.privacy_unit, file)
-        schema = msgspec.structs.replace(schema, tables=tuple(tables))
+        schema = msgspec.structs.replace(
+            schema, tables=tuple(tables), compares_identifiers=file.compares_identifiers
+        )
         validate_schema(schema)
     return schema
 
@@ -255,7 +260,13 @@ def validate_schema(schema: Schema) -> None:
     if not schema.tables:
         _validate_table(schema)
         return
-    if schema != Schema(schema.name, schema.privacy_unit, (), tables=schema.tables):
+    if schema != Schema(
+        schema.name,
+        schema.privacy_unit,
+        (),
+        tables=schema.tables,
+        compares_identifiers=schema.compares_identifiers,
+    ):
         raise InvalidRequestError("with [tables], the keys of a table belong under [tables.NAME]")
     if not len(schema.tables) == len({table.table for table in schema.tables}) <= MAX_TABLE_COUNT:
         raise InvalidRequestError(f"a schema has at most {MAX_TABLE_COUNT} distinct tables")

@@ -37,6 +37,7 @@ from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, validate_statistic
 from riverbend.query import limits
 from riverbend.query.analysis.costs import CostAnalysis
+from riverbend.query.analysis.identifier_uses import refuse_mixed_comparisons
 from riverbend.query.analysis.kernel_memory import KernelMemory, bound_duckdb_bytes
 from riverbend.query.analysis.noise_flow import NoiseFlow
 from riverbend.query.analysis.noised_selection import SelectionAnalysis
@@ -144,7 +145,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         for item in aggregations
     )
     analyses = cardinalities, compilation.inference, texts, schema
-    return Plan(
+    plan = Plan(
         tuple(aggregations),
         renumber_columns(release),
         columns_read,
@@ -155,6 +156,9 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         bound_duckdb_bytes(aggregations, row_count) if duckdb_reason else patient_bytes,
         measure_memory(min(row_count, row_limit), max_relation_rows).vector_bytes,
     )
+    if not schema.compares_identifiers:
+        refuse_mixed_comparisons(plan)
+    return plan
 
 
 def _list_columns_read(aggregations: Iterable[Aggregation], schema: Schema) -> tuple[str, ...]:

@@ -53,6 +53,8 @@ class PatientBlock:
     # Per patient, a hash of that patient's identifier and values and of nothing else.
     hashes: Array
     tables: list[TableBlock]
+    # The identifiers of up to two patients with a conflict in compute_sort_keys.
+    conflicting_patients: tuple[str, ...]
 
 
 class BlockEncoder:
@@ -92,13 +94,15 @@ class BlockEncoder:
         ]
         names = [name for encoder in self._tables for name in encoder.identifier_names]
         self._check_spellings(columns, names)
-        identifier_ranks = iter(_rank_within_patients(columns, names))
+        column_ranks, conflicting_indexes = _rank_within_patients(columns, names)
+        identifier_ranks = iter(column_ranks)
         hashes, blocks = hash_identifiers(patient_ids), []
         for encoder, rows, owners in zip(self._tables, tables, patients, strict=True):
             table_ranks = {name: next(identifier_ranks) for name in encoder.identifier_names}
             blocks.append(encoder.encode_rows(patient_ids, owners, table_ranks, rows.codes))
             hashes = mix_bits(hashes + encoder.hash_patients(blocks[-1]))
-        return PatientBlock(hashes, blocks)
+        conflicting_patients = tuple(map(str, patient_ids.take(conflicting_indexes[:2])))
+        return PatientBlock(hashes, blocks, conflicting_patients)
 
     def _check_spellings(self, columns: list[tuple[pa.Array, Array]], names: list[str]) -> None:
         """Refuse 11 and 0011 in the columns of one patient, any two of which SQL may compare."""
@@ -222,13 +226,16 @@ def _split_like(values: Array, arrays: Sequence[pa.Array]) -> list[Array]:
     return np.split(values, np.cumsum([len(array) for array in arrays])[:-1])
 
 
-def _rank_within_patients(columns: list[tuple[pa.Array, Array]], names: list[str]) -> list[Array]:
+def _rank_within_patients(
+    columns: list[tuple[pa.Array, Array]], names: list[str]
+) -> tuple[list[Array], Array]:
     """Rank all identifier columns together, so that comparisons between them still hold.
 
-    Each column comes with its rows' patients. The rank of NULL is -1.
+    Each column comes with its rows' patients. The rank of NULL is -1. Also return the patients
+    for whom those comparisons do not hold.
     """
     if not columns:
-        return []
+        return [], np.empty(0, np.int64)
     arrays = [array for array, _ in columns]
     identifiers = concatenate_identifiers(arrays)
     rows = np.flatnonzero(identifiers.is_valid().to_numpy(zero_copy_only=False))
@@ -236,11 +243,13 @@ def _rank_within_patients(columns: list[tuple[pa.Array, Array]], names: list[str
     column_indexes = np.repeat(
         np.array(list(map(names.index, names)), np.int32), list(map(len, arrays))
     )
-    keys = compute_sort_keys(identifiers.drop_null(), owners, column_indexes.take(rows))
+    keys, conflicting_indexes = compute_sort_keys(
+        identifiers.drop_null(), owners, column_indexes.take(rows)
+    )
     order = sort_rows([owners, (keys - keys.min(initial=2**63 - 1)).view(np.uint64)])
     owners = owners.take(order)
     is_first = mark_changes(owners)
     counts = (is_first | mark_changes(keys.take(order))).cumsum()
     ranks = np.full(len(identifiers), -1)
     ranks[rows.take(order)] = counts - np.maximum.accumulate(counts * is_first)
-    return _split_like(ranks, arrays)
+    return _split_like(ranks, arrays), conflicting_indexes

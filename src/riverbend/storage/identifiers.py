@@ -126,20 +126,35 @@ def rank_identifiers(identifiers: pa.Array) -> Array:
     return ranks.take(np.asarray(encoded.indices))
 
 
-def compute_sort_keys(identifiers: pa.Array, patients: Array, column_indexes: Array) -> Array:
-    """Return int64 keys that order and match one patient's identifiers, none of which is NULL.
+def compute_sort_keys(
+    identifiers: pa.Array, patients: Array, column_indexes: Array
+) -> tuple[Array, Array]:
+    """Return int64 keys of identifiers, none of which is NULL, and the patients with a conflict.
 
-    As in SQL, a column of integers is ordered by value, and any other by bytes. Only the patient's
-    own values decide which a column is. A value in columns of both kinds counts as text.
+    As in SQL, the keys order a column of integers by value, and any other by bytes. Only the
+    patient's own values decide which a column is. Equal keys mean equal values, also between her
+    columns, unless she has a conflict: two values, such as 9 and 10, that they order differently.
     """
+    no_patients = patients[:0]
     if pa.types.is_integer(identifiers.type):
-        return np.asarray(identifiers)
+        return np.asarray(identifiers), no_patients
     encoded = identifiers.dictionary_encode()
     texts, indexes = encoded.dictionary, np.asarray(encoded.indices)
-    keys: Array = np.asarray(pc.rank(texts)).astype(np.int64).take(indexes) + len(texts)
-    if (is_integer := _mark_integers(texts).take(indexes)).any():
-        columns = patients * (column_indexes.max() + 1) + column_indexes
-        values = patients * len(texts) + indexes
-        is_numeric = ~np.isin(values, values[np.isin(columns, columns[~is_integer])])
-        keys[is_numeric] = rank_identifiers(texts).take(indexes[is_numeric])
-    return keys
+    text_ranks = np.asarray(pc.rank(texts)).astype(np.int64) + len(texts)
+    if not (is_integer := _mark_integers(texts).take(indexes)).any():
+        return text_ranks.take(indexes), no_patients
+    columns = patients * (column_indexes.max() + 1) + column_indexes
+    is_text = np.isin(columns, columns[~is_integer])
+    values = patients * len(texts) + indexes
+    common_values = np.unique(values[is_text][np.isin(values[is_text], values[~is_text])])
+    common_patients, common_indexes = np.divmod(common_values, len(texts))
+    # The two orders are merged at the values that both contain.
+    keys, rank_limit, orders = np.empty(len(values), np.int64), 2 * len(texts) + 1, []
+    for rows, ranks in ((~is_text, rank_identifiers(texts)), (is_text, text_ranks)):
+        common_keys = common_patients * rank_limit + ranks.take(common_indexes)
+        orders.append(common_keys.argsort())
+        common_keys, row_ranks = common_keys.take(orders[-1]), ranks.take(indexes[rows])
+        row_keys = patients[rows] * rank_limit + row_ranks
+        starts, ends = common_keys.searchsorted(row_keys), common_keys.searchsorted(row_keys + 1)
+        keys[rows] = (starts + ends) * rank_limit + row_ranks * (starts == ends)
+    return keys, np.unique(common_patients[orders[0] != orders[1]])

@@ -47,6 +47,8 @@ class WrittenSegment:
     max_patient_row_count: int
     increasing_identifiers: frozenset[str]
     unique_identifiers: frozenset[str]
+    # As in PatientBlock.
+    conflicting_patients: tuple[str, ...]
     tables: "tuple[WrittenSegment, ...]" = ()
 
 
@@ -204,18 +206,24 @@ def write_segment(
         segment = Segment(path.name, writer.size, sha256, row_count, len(counts), seeds | arrays)
         return segment, int(counts.max())
 
+    conflicting_patients = tuple(item for b in blocks for item in b.conflicting_patients)[:2]
     written = tuple(
         WrittenSegment(
             *describe_segment(table.row_counts, arrays),
             # The engine reads an increasing identifier as the row number, which is per table.
             frozenset() if layout.tables else table.increasing_identifiers,
             table.unique_identifiers,
+            conflicting_patients,
         )
         for table, arrays in zip(tables, positions, strict=True)
     )
     if layout.tables:
         return WrittenSegment(
-            *describe_segment(row_counts, totals), frozenset(), frozenset(), written
+            *describe_segment(row_counts, totals),
+            frozenset(),
+            frozenset(),
+            conflicting_patients,
+            written,
         )
     return written[0]
 

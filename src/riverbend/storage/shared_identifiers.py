@@ -3,6 +3,7 @@
 A schema is public, so no one patient may decide what it says. An identifier loses the key only if
 it would still be shared without any one patient. If it is shared because of one patient, the input
 is refused. Thus two accepted inputs that differ in one patient get the same schema.
+The same rule applies to the schema's compares_identifiers.
 """
 
 import functools
@@ -31,6 +32,10 @@ _PARTITION_COUNT = 1 << _PARTITION_BITS
 _PAIR_BYTES = 16
 # Small partitions are read together, up to about this size.
 _TASK_BYTES = 4 << 20
+_ORDER_CONFLICT = (
+    "two values, such as 9 and 10, that an identifier column of integers and one with text order "
+    "differently"
+)
 
 
 class SharedIdentifierCheck:
@@ -123,17 +128,33 @@ class SharedIdentifierCheck:
                         )
 
 
+def verify_comparisons(schema: Schema, conflicting_patients: list[str]) -> Schema:
+    """Return schema, without compares_identifiers if compute_sort_keys has found conflicts."""
+    if schema.compares_identifiers and len(conflicting_patients) == 1:
+        raise InvalidRequestError(
+            f"{schema.privacy_unit} {quote_value(conflicting_patients[0])} has {_ORDER_CONFLICT}. "
+            "Set compares_identifiers = false in the schema."
+        )
+    return replace(schema, compares_identifiers=False) if conflicting_patients else schema
+
+
 def describe_shared_identifiers(declared: Schema, verified: Schema) -> list[str]:
-    """Return a note on each identifier whose belongs_to_patient the check has removed."""
+    """Return a note on each key that the checks of this module have changed."""
     declared_names, verified_names = (
         {name for table in schema.list_tables() for name in table.list_patient_identifiers()}
         for schema in (declared, verified)
     )
-    return [
+    notes = [
         f"different patients have the same {name}, so the dataset's schema has no "
         f"belongs_to_patient for it: SQL must join, group and count it with {declared.privacy_unit}"
         for name in sorted(declared_names - verified_names)
     ]
+    if declared.compares_identifiers != verified.compares_identifiers:
+        notes.append(
+            f"patients have {_ORDER_CONFLICT}, so the dataset's schema has compares_identifiers = "
+            "false: SQL cannot compare identifiers of different names"
+        )
+    return notes
 
 
 def _select_pairs(table: Schema, rows: EncodedRows, name: str) -> tuple[pa.Array, pa.Array]:

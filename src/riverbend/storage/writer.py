@@ -1,6 +1,7 @@
 """Writes snapshots. A snapshot's directory appears only when all its files are durable."""
 
 import contextlib
+import dataclasses
 import errno
 import fcntl
 import hashlib
@@ -23,7 +24,7 @@ from riverbend.storage.format import FORMAT_VERSION, IMPORTER_VERSION, MANIFEST_
 from riverbend.storage.layout import Layout, list_ranked_identifiers, plan_layout
 from riverbend.storage.own_texts import check_own_texts
 from riverbend.storage.segment import WrittenSegment
-from riverbend.storage.shared_identifiers import SharedIdentifierCheck
+from riverbend.storage.shared_identifiers import SharedIdentifierCheck, verify_comparisons
 from riverbend.storage.spill import BUCKET_COUNT, RowSpill, read_spilled_rows
 from riverbend.storage.spilled_segments import SpilledSegment, write_spilled_segment
 from riverbend.storage.values import EncodedRows
@@ -140,6 +141,8 @@ def write_snapshot(
             segments.append(written)
             if on_progress:
                 on_progress(sum(item.segment.row_count for item in segments), total_row_count)
+        patients = [item for written in segments for item in written.conflicting_patients]
+        layout = dataclasses.replace(layout, schema=verify_comparisons(verified_schema, patients))
         return publish_snapshot(staging_directory, layout, segments)
 
 
