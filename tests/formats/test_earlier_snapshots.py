@@ -44,7 +44,8 @@ def test_only_a_snapshot_before_0_3_needs_confirmation(tmp_path, version, needs_
             debits = data_owner.list_debits(DATASET)
             assert execute_run().excluded == {"hospital-01": "needs_import"}
             assert len(data_owner.list_debits(DATASET)) == len(debits)
-        assert operator.confirm_dataset(DATASET) == needs_confirmation
+        assert operator.confirm_dataset(DATASET)
+        assert not operator.confirm_dataset(DATASET)
         cluster.stop_cluster()
         cluster.start_cluster()
         assert sum(row["visit_count"] for row in execute_run().rows) == fixture.ROW_COUNT
@@ -74,3 +75,26 @@ def test_a_snapshot_of_0_3_declines_sql_that_relies_on_unshared_identifiers(tmp_
         assert list_exclusions("COUNT(DISTINCT visit_id)") == {"hospital-01": "needs_import"}
         assert data_owner.get_budget(DATASET).spent == spent
         assert list_exclusions("COUNT(visit_id)") == {}
+
+
+def test_a_snapshot_of_0_3_orders_by_an_identifier_only_after_a_confirmation(tmp_path):
+    cluster = extract_cluster("0.3.0", tmp_path)
+    with cluster.run(), cluster.connect("rika") as rika, cluster.connect(DATA_OWNER) as data_owner:
+
+        def approve_ordering(column):
+            sql = f"""SELECT sum(age) AS total FROM (FROM visits
+                QUALIFY row_number() OVER (PARTITION BY patient_id ORDER BY {column}) = 1)"""
+            request = submit_study(cluster, sql=sql)
+            data_owner.approve_request(request.id)
+            return request.id
+
+        def list_exclusions(request_id):
+            return rika.wait_for_result(rika.submit_run(request_id).id).excluded
+
+        request_id, spent = approve_ordering("visit_id"), data_owner.get_budget(DATASET).spent
+        assert list_exclusions(request_id) == {"hospital-01": "needs_import"}
+        assert data_owner.get_budget(DATASET).spent == spent
+        assert list_exclusions(approve_ordering("admit_date")) == {}
+        with cluster.connect("hospital-01-operator") as operator:
+            assert operator.confirm_dataset(DATASET)
+        assert list_exclusions(request_id) == {}

@@ -226,7 +226,7 @@ class OperatorClient(BaseClient):
         )
 
     async def confirm_dataset(self, dataset: str) -> bool:
-        """Declare that release 0.1 or 0.2 imported dataset's rows correctly, so that runs use them.
+        """Declare that an earlier release read and ordered dataset's rows correctly.
 
         Return False, and change nothing, if dataset needs no confirmation.
         """

@@ -117,6 +117,7 @@ def _list_publications(old: OldOwnerState) -> list[entries.PublicationEntry]:
             decode(bytes(entry.schema), Schema),
             entry.snapshot_id,
             may_be_misread,
+            may_be_misordered=True,
         )
         items.append(encrypt_publication(publication, old.noise_secret))
     for name, publication_id in sorted(governance.outdated_datasets.items()):

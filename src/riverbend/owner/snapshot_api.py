@@ -97,7 +97,7 @@ class SnapshotApi:
         entry = self._state.governance.datasets.get(call.dataset)
         if entry is None or self._state.governance.needs_import(call.dataset):
             return None
-        return Publication(entry.snapshot_id, entry.may_be_misread)
+        return Publication(entry.snapshot_id, entry.may_be_misread or entry.may_be_misordered)
 
     async def _get_row_counts(
         self, _caller: Identity, call: snapshot_calls.GetRowCounts

@@ -14,7 +14,7 @@ class Publication(msgspec.Struct, frozen=True):
     """A dataset's current snapshot."""
 
     snapshot_id: str
-    # Whether release 0.1 or 0.2 imported it, and no operator has published it since.
+    # Whether a release before 0.4 imported it, and no operator has published it since.
     needs_confirmation: bool
 
 

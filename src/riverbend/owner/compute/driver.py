@@ -32,7 +32,7 @@ from riverbend.owner.state.commands import Candidate, RaiseSlot
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import encode
-from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.system.errors import NeedsImportError, RiverbendError, UnavailableError
 from riverbend.system.futures import complete_future
 from riverbend.system.timers import Timer
 
@@ -240,6 +240,13 @@ class ComputeDriver:
         work = Work(task, researcher, self._loop.time(), math.inf, key.snapshot_id)
         work.required_worker = worker
         limits: tasks.PlanLimits = await self._run_dataset_work(work, request_id, key.dataset)
+        if (
+            limits.reads_earlier_order
+            and self._state.governance.datasets[key.dataset].may_be_misordered
+        ):
+            raise NeedsImportError(
+                f"{key.dataset} may order text identifiers by length; import or confirm it"
+            )
         if key not in self._statistics:
             statistic = self._statistics[key] = self._read_statistic(key, limits)
             self._statistic_keys[statistic] = key

@@ -12,6 +12,7 @@ from riverbend.model.expressions import Call
 from riverbend.model.schema import Schema
 from riverbend.owner.compute import tasks
 from riverbend.protocol.encoding import decode
+from riverbend.query.analysis.identifier_uses import reads_identifier_order
 from riverbend.query.plan import Plan, walk_plan
 from riverbend.query.plan_files import load_plan
 from riverbend.query.release_equality import compile_approved_plan
@@ -90,6 +91,7 @@ class PlanCache:
         # DuckDB shares nothing between the runs of a batch.
         run_count = 1 if plan.cost_class == "duckdb" else max(run_count, 1)
         min_bytes = compute_min_memory_bytes(plan.patient_bytes)
-        limits = tasks.PlanLimits(plan.patient_seconds, run_count, min_bytes)
+        reads_order = not self.snapshot.manifest.importer_version and reads_identifier_order(plan)
+        limits = tasks.PlanLimits(plan.patient_seconds, run_count, min_bytes, reads_order)
         prepared = prepare_statistic(plan, self.snapshot)
         return PlannedStatistic(code, plan, prepared, limits, generation)

@@ -62,6 +62,8 @@ class PlanLimits(msgspec.Struct, frozen=True, array_like=True):
     patient_seconds: float
     max_run_count: int
     min_memory_bytes: int = 0
+    # Whether it orders by an identifier that a release before 0.4 has ranked.
+    reads_earlier_order: bool = False
 
 
 class PlanStatistic(Call[PlanLimits], frozen=True):

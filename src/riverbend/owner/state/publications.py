@@ -24,6 +24,8 @@ class Publication(NamedTuple):
     snapshot_id: Name
     # True for an import by release 0.1 or 0.2, which misread some files.
     may_be_misread: bool = False
+    # True for an import by any release before 0.4, which ranked shorter text identifiers first.
+    may_be_misordered: bool = False
 
 
 def _create_cipher(noise_secret: bytes, entry: Publication | PublicationEntry) -> AESSIV:
@@ -46,4 +48,4 @@ def decrypt_publication(entry: PublicationEntry, noise_secret: bytes) -> Publica
     except InvalidTag:
         return None
     fields = (entry.operator, entry.dataset, entry.publication_id, entry.schema)
-    return Publication(*fields, *decode(plaintext, tuple[str, bool]))
+    return Publication(*fields, *decode(plaintext, tuple[str, bool, bool]))
