@@ -9,7 +9,13 @@ import msgspec
 from riverbend.model.epsilon import format_epsilon, validate_epsilon
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.request_file import RequestDraft
-from riverbend.model.statistic import EncodedParameters, ParameterValue, decode_parameters
+from riverbend.model.statistic import (
+    STATISTIC_VERSION,
+    EncodedParameters,
+    ParameterValue,
+    Statistic,
+    decode_parameters,
+)
 from riverbend.protocol.encoding import Count, Name, Reason, Signed, decode, encode
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
 from riverbend.system.text import quote_value
@@ -42,6 +48,20 @@ class RequestDocument(Document, frozen=True, kw_only=True):
     # Both are derived from the draft. Each owner derives them again and requires equality.
     release: ReleaseSpec
     columns_read: tuple[str, ...]
+    # Present if the author's client found a listed parameter value that matches no declared text.
+    has_unmatched_values: bool | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def needs_run_check(self) -> bool:
+        """Whether a run can have an unmatched condition that the submission did not refuse."""
+        statistic = self.draft.statistic
+        is_unchecked = statistic.version != STATISTIC_VERSION or has_unlisted_texts(statistic)
+        return is_unchecked or self.has_unmatched_values is True
+
+
+def has_unlisted_texts(statistic: Statistic) -> bool:
+    """Return whether a run can pass a text that the check of its request has not seen."""
+    return any(item.type == "text" and not item.values for item in statistic.parameters.values())
 
 
 def compute_request_id(payload: bytes) -> str:

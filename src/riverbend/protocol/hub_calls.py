@@ -208,6 +208,8 @@ class SubmitRun(Call[RunStatus], frozen=True):
     # Whether this submission generated the idempotency key, so that nobody has seen a result.
     is_key_new: bool = False
     omits_partials: bool = False
+    # Whether the client has not read the request. The call is then refused if that needs_run_check.
+    is_unchecked: bool = False
 
     def is_refusal_final(self, error: BaseException) -> bool:
         # A restore of the hub, or the caller's revocation, can follow another copy's admission.
