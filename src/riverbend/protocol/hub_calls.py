@@ -23,6 +23,8 @@ MAX_PAGE_SIZE = 10_000
 MAX_WAIT_SECONDS = 1.0
 MAX_RUN_WAIT_SECONDS = 4.0
 DEFAULT_PULL_WAIT_SECONDS = 0.3
+# An owner reports at least this often while it has a run. It is silent after the second duration.
+REPORT_INTERVAL_SECONDS, OWNER_SILENCE_SECONDS = 0.75, 2.0
 
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
 RequestState = Literal["pending", "integrated", "rejected", "withdrawn"]
@@ -104,6 +106,8 @@ class RunStatus(msgspec.Struct, frozen=True, array_like=True):
     publication_ids: list[str] = []
     # The contributors whose partial the hub has lost.
     missing_owners: list[str] = []
+    # True if the run awaits only silent owners, and partials has those accepted so far.
+    is_provisional: bool = False
 
 
 class RunRow(msgspec.Struct, frozen=True, array_like=True):
@@ -242,6 +246,8 @@ class GetRunStatus(Call[RunStatus], frozen=True):
     omits_partials: bool = False
     # Selects one of the run's closures. The default is the first that the hub committed.
     generation: Count | None = None
+    # True allows RunStatus.is_provisional, which also ends a wait.
+    accepts_provisional: bool = False
 
 
 class RunPage(msgspec.Struct, frozen=True, array_like=True):
@@ -381,6 +387,8 @@ class PullWork(Call[Work], frozen=True):
     session: Count = 0
     # True continues after the runs that the gateway has sent already, if there are any.
     is_pipelined: bool = False
+    # The reply ends with the run that reaches this size.
+    max_byte_count: Annotated[int, msgspec.Meta(ge=1, le=2**31)] = 2**31
 
 
 class Integration(msgspec.Struct, frozen=True):
@@ -425,6 +433,16 @@ class Outcome(enum.IntEnum):
     OPEN = 4
 
 
+class OwnerLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An owner's own account of its speed. It decides nothing that is committed."""
+
+    # The runs that await a worker, and the least padded time that the workers need for them.
+    queued_run_count: Count = 0
+    queue_milliseconds: Count = 0
+    # How long the hub usually takes to answer a report, with the link's round trip.
+    report_milliseconds: Count = 0
+
+
 class Report(Call[list[Outcome]], frozen=True):
     """Everything that an owner has to tell the hub. The reply is parallel to answers.
 
@@ -450,6 +468,7 @@ class Report(Call[list[Outcome]], frozen=True):
     ledger_origin: Digest = b""
     # The NetworkRecords.version that the owner has committed in this session.
     records_version: Count = 0
+    load: OwnerLoad = OwnerLoad()
 
 
 class ReturnedRequest(msgspec.Struct, frozen=True, array_like=True):
