@@ -10,9 +10,9 @@ from riverbend.model.request_file import check_dataset_name, validate_draft
 from riverbend.model.schema import validate_schema
 from riverbend.node.store import StoreRevocations
 from riverbend.owner.state import commands
-from riverbend.owner.state.budgets import get_year_start
 from riverbend.owner.state.machine import OwnerState
 from riverbend.owner.state.publications import Publication
+from riverbend.privacy.pacing import get_year_start
 from riverbend.protocol import ledger
 from riverbend.protocol.budgets import Policy
 from riverbend.protocol.closures import ClosureDocument, RunRecord

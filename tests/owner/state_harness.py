@@ -8,9 +8,9 @@ from riverbend.migrations import owner_schema
 from riverbend.migrations.schema import create_memory_database
 from riverbend.model.request_file import load_request_draft
 from riverbend.owner.state import commands, listings
-from riverbend.owner.state.budgets import get_year_start
 from riverbend.owner.state.machine import OwnerState
 from riverbend.owner.state.publications import Publication
+from riverbend.privacy.pacing import get_year_start
 from riverbend.protocol.documents import DecisionDocument, RequestDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, encode
 from riverbend.protocol.hub_calls import Outcome
@@ -35,7 +35,11 @@ def wrap_document(document):
 
 @functools.cache
 def build_request(
-    datasets=(DATASET,), max_runs=100, sql="SELECT COUNT(*) AS n FROM visits", collaborators=()
+    datasets=(DATASET,),
+    max_runs=100,
+    sql="SELECT COUNT(*) AS n FROM visits",
+    collaborators=(),
+    **keys,
 ):
     draft = load_request_draft(
         {
@@ -47,6 +51,7 @@ def build_request(
             "max_rows_per_patient": 1,
             "sql": sql,
             "collaborators": list(collaborators),
+            **keys,
         }
     )
     plan = compile_statistic(draft.statistic, load_default_schema())

@@ -9,7 +9,7 @@ from riverbend import ConflictError, PermissionDeniedError
 from riverbend.owner.leader.session import HubSession
 from riverbend.owner.leader.years import UptimeClock
 from riverbend.owner.state import commands
-from riverbend.owner.state.budgets import get_year_start
+from riverbend.privacy.pacing import get_year_start
 from tests.owner.state_harness import DATA_OWNER, OwnerHarness, build_identity
 from tests.owner.unsigned_audit import check_audit
 

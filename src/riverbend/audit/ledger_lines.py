@@ -18,6 +18,7 @@ _CURRENT_ENTRY_NAMES: dict[type, str] = {
     ledger.YearEntry: "year",
     ledger.ManualYearEntry: "manual_year",
     ledger.ClockEntry: "clock",
+    ledger.DayEntry: "day",
     ledger.DecisionEntry: "decision",
     ledger.VetoEntry: "veto",
     ledger.IntegrationEntry: "integration",

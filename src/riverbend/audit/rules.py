@@ -5,6 +5,7 @@ It shares no state or decision with the hospital's state machine, only the arith
 
 import collections
 import dataclasses
+import datetime
 from collections.abc import Iterable
 from fractions import Fraction
 from typing import NamedTuple, Protocol
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 from riverbend.audit.lines import ViolationError, require_condition
 from riverbend.model.epsilon import format_epsilon
 from riverbend.model.statistic import EncodedParameters, ParameterDomain, decode_parameters
-from riverbend.privacy import charges
+from riverbend.privacy import charges, pacing
 from riverbend.privacy.accountant import compute_cost, move_to_zcdp, sum_squared_shares
 from riverbend.protocol import ledger
 from riverbend.protocol.budgets import BudgetStatus
@@ -46,6 +47,8 @@ class RunLimits(NamedTuple):
     max_runs: int
     value_count: int
     squared_shares: Fraction
+    is_paced: bool
+    expires_on: datetime.date
 
 
 def read_limits(request: RequestDocument) -> RunLimits:
@@ -58,6 +61,8 @@ def read_limits(request: RequestDocument) -> RunLimits:
         draft.max_runs,
         request.release.value_count,
         sum_squared_shares(request.release),
+        bool(draft.paced),
+        draft.expires_on or datetime.date.max,
     )
 
 
@@ -125,6 +130,7 @@ class LedgerRules:
         self._hospital = hospital
         self._adopted_ranges = [range(first, last + 1) for first, last in adopted_ranges]
         self._year = self._loss_position = self._loss_year = self._integration_count = 0
+        self._day = self._day_index = self._elapsed_until = 0
         # The year for which each dataset's budget was confirmed, since the last loss.
         self._confirmed_years: dict[str, int] = {}
         self._data_owners: dict[str, ledger.DataOwnerEntry] = {}
@@ -156,7 +162,11 @@ class LedgerRules:
             case ledger.PublicationEntry():
                 self._publications.add((entry.dataset, entry.publication_id))
             case ledger.YearEntry():
-                self._check_year(entry)
+                self._check_year(entry, record.recorded_at)
+            case ledger.ClockEntry():
+                self._set_time(self._day, entry.elapsed_until)
+            case ledger.DayEntry():
+                self._set_time(entry.day, self._elapsed_until)
             case ledger.PolicyEntry():
                 self._check_policy(entry, record.is_recovered)
             case ledger.DecisionEntry():
@@ -229,8 +239,7 @@ class LedgerRules:
         years = [key[1] for key in self._budgets if key[0] == dataset and key[1] < year]
         if not years:
             return None
-        policy = self._budgets[dataset, max(years)].policy
-        return BudgetStatus(dataset, year, policy.clear_move())
+        return pacing.create_budget(dataset, year, self._budgets[dataset, max(years)].policy)
 
     def _get_budget(self, dataset: str, year: int) -> BudgetStatus:
         if budget := self._find_budget(dataset, year):
@@ -245,7 +254,7 @@ class LedgerRules:
             return entry.public_key
         raise ViolationError(f"{name} was not a listed data owner of {dataset}")
 
-    def _check_year(self, entry: ledger.YearEntry) -> None:
+    def _check_year(self, entry: ledger.YearEntry, recorded_at: int) -> None:
         may_skip = self._is_restating or not self._year
         if isinstance(entry, ledger.ManualYearEntry):
             may_skip = True
@@ -255,7 +264,18 @@ class LedgerRules:
             entry.year == self._year + 1 or (may_skip and entry.year > self._year),
             f"{entry.year} does not follow {self._year}",
         )
-        self._year = entry.year
+        time = self._elapsed_until
+        if not self._year or isinstance(entry, ledger.ManualYearEntry):
+            time = min(recorded_at, pacing.get_year_start(entry.year + 1))
+        self._year, time = entry.year, max(time, pacing.get_year_start(entry.year))
+        self._set_time(max(self._day, time // pacing.MILLISECONDS_PER_DAY), time)
+
+    def _set_time(self, day: int, elapsed_until: int) -> None:
+        self._day, self._elapsed_until = day, elapsed_until
+        self._day_index = pacing.compute_day_index(self._year, day, elapsed_until)
+        for dataset, _ in list(self._budgets):
+            if (budget := self._find_budget(dataset, self._year)) and budget.pace:
+                self._budgets[dataset, self._year] = pacing.set_day(budget, self._day_index)
 
     def _check_policy(self, entry: ledger.PolicyEntry, is_recovered: bool) -> None:
         budget, policy = self._find_budget(entry.dataset, entry.year), entry.policy
@@ -277,12 +297,16 @@ class LedgerRules:
             # An operator sets a dataset's first policy.
             require_condition(not policy.budget, "no data owner gave this further dataset a budget")
         budget = budget or BudgetStatus(entry.dataset, entry.year, policy)
-        self._budgets[entry.dataset, entry.year] = replace(budget, policy=policy)
+        self._budgets[entry.dataset, entry.year] = pacing.adjust_pace(
+            budget, replace(budget, policy=policy), self._day_index
+        )
 
     def _check_confirmation(self, entry: ledger.BudgetConfirmationEntry) -> None:
         self._get_listed_key(entry.author, entry.dataset)
         budget = self._get_budget(entry.dataset, self._year)
-        self._budgets[entry.dataset, self._year] = charges.reduce_remaining(budget, entry.remaining)
+        self._budgets[entry.dataset, self._year] = pacing.adjust_pace(
+            budget, charges.reduce_remaining(budget, entry.remaining), self._day_index
+        )
         self._confirmed_years[entry.dataset] = self._year
         self._notes.append(
             f"{entry.author} stated that {format_epsilon(entry.remaining)} remained of the budget "
@@ -328,7 +352,8 @@ class LedgerRules:
             raise ViolationError(
                 f"run {entry.run_id} already has a debit, at position {earlier.position}"
             )
-        require_condition(entry.options == ledger.DebitOptions(), "the debit has unknown options")
+        options = ledger.DebitOptions(is_paced=entry.options.is_paced)
+        require_condition(entry.options == options, "the debit has unknown options")
         state = self._request_states[entry.request_id, entry.dataset]
         state.debit_count += 1
         budget = self._get_budget(entry.dataset, entry.year)
@@ -336,6 +361,7 @@ class LedgerRules:
         if not record.is_recovered:
             self._check_permission(entry, state)
             self._check_charge(entry, state, budget)
+            self._check_pace(entry, state, budget)
         if plaintext is not None:
             value_count = len(read_values(plaintext, entry.commitment))
             expected = state.limits.value_count if state.limits else value_count
@@ -381,6 +407,8 @@ class LedgerRules:
     ) -> None:
         assert state.limits
         check_limits(entry, state.limits, state.debit_count)
+        last_day = (state.limits.expires_on - datetime.date(1970, 1, 1)).days
+        require_condition(self._day <= last_day, f"request {entry.request_id} had expired")
         cost = compute_cost(budget.policy, entry.epsilon, state.limits.squared_shares)
         expected = charges.compute_charge(budget, cost)
         require_condition(
@@ -388,6 +416,25 @@ class LedgerRules:
             f"the charge is {entry.charge} with rho {entry.rho}, and should be {expected.epsilon} "
             f"with rho {expected.rho}",
         )
+
+    def _check_pace(
+        self, entry: ledger.DebitEntry, state: _RequestState, budget: BudgetStatus
+    ) -> None:
+        assert state.limits
+        is_paced = state.limits.is_paced and bool(budget.policy.paced_share)
+        require_condition(entry.options.is_paced == is_paced, f"is_paced should be {is_paced}")
+        if not (entry.charge and budget.policy.paced_share):
+            return
+        if not is_paced:
+            remaining = charges.compute_remaining(budget) - pacing.compute_paced_remaining(budget)
+            require_condition(entry.charge <= remaining, "the debit exceeds the unpaced share")
+            return
+        is_within = entry.charge <= pacing.compute_run_limit(budget)
+        require_condition(is_within, "the debit exceeds the limit of a paced run")
+        if (cap := budget.policy.get_researcher_cap(entry.researcher)) is not None:
+            used = self._spending[entry.dataset, entry.year, "paced_researcher", entry.researcher]
+            is_within = used + entry.charge <= pacing.compute_unlocked_cap(budget, cap)
+            require_condition(is_within, "the debit exceeds the unlocked part of a researcher cap")
 
     def _check_totals(self, entry: ledger.DebitEntry) -> None:
         budget = self._budgets[entry.dataset, entry.year]
@@ -413,6 +460,9 @@ class LedgerRules:
         amount = sign * entry.charge * (debit.state != "refunded")
         self._spending[*key, "request", entry.request_id] += amount
         self._spending[*key, "researcher", entry.researcher] += amount
+        if entry.options.is_paced:
+            self._budgets[key] = pacing.add_paced_charge(self._budgets[key], amount)
+            self._spending[*key, "paced_researcher", entry.researcher] += amount
 
     def _check_verdict(self, run_id: str, state: str) -> None:
         debit, previous_states = self._debits.get(run_id), _PREVIOUS_STATES[state]

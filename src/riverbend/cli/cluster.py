@@ -15,6 +15,7 @@ from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.local.data import find_mapping_file, list_data_files
 from riverbend.deploy.provisioning import ClusterSettings, validate_settings
 from riverbend.model.schema import load_schema
+from riverbend.protocol.budgets import PRESETS
 from riverbend.system.errors import InvalidRequestError
 
 command = CommandGroup()
@@ -30,6 +31,7 @@ _OPTION_NAMES = {
     "hub_replica_count": "--hub-replicas",
     "researcher_count": "--researchers",
     "budget": "--budget",
+    "policy_preset": "--policy",
     "seed": "--seed",
     "total_rows": "--rows",
     "data_files": "--from-files",
@@ -45,6 +47,11 @@ _OPTION_NAMES = {
 @click.option("--hub-replicas", type=int, help="3 to 5. Default: 3.")
 @click.option("--researchers", type=int, help="Besides rika. Default: 10.")
 @click.option("--budget", metavar="EPSILON", help="Per dataset and year. Default: 10.")
+@click.option(
+    "--policy",
+    type=click.Choice(list(PRESETS)),
+    help="Every dataset starts with this preset of `dataset policy`.",
+)
 @click.option("--seed", type=int, help="Of the synthetic rows. Default: 0.")
 @click.option("--rows", type=int, help="Synthetic rows in total. Default: 50,000 per hospital.")
 @click.option(
@@ -62,6 +69,7 @@ def start_cluster(
     hub_replicas: int | None,
     researchers: int | None,
     budget: str | None,
+    policy: str | None,
     seed: int | None,
     rows: int | None,
     from_files: Path | None,
@@ -79,6 +87,7 @@ def start_cluster(
         "hub_replica_count": hub_replicas,
         "researcher_count": researchers,
         "budget": budget,
+        "policy_preset": policy,
         "seed": seed,
         "total_rows": rows,
         "data_files": list_data_files(from_files, has_several_tables) if from_files else None,

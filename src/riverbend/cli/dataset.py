@@ -21,6 +21,7 @@ from riverbend.cli.output import OutputFormat, print_note, print_record, print_r
 from riverbend.client.models import Dataset, Debit
 from riverbend.client.synchronous import Client
 from riverbend.privacy.accountant import Accountant
+from riverbend.protocol.budgets import PRESETS
 from riverbend.system.errors import InvalidRequestError, NotFoundError
 from riverbend.system.text import parse_assignments, quote_value
 from riverbend.views.schemas import list_table_names, tabulate_columns
@@ -196,6 +197,16 @@ def list_debits(
     metavar="RESEARCHER=EPSILON",
     help='Repeatable. Replaces --researcher-cap for one researcher; "default" removes it.',
 )
+@click.option(
+    "--paced-share",
+    metavar="SHARE",
+    help="From 0 to 1. This share of what remains unlocks day by day, for paced requests.",
+)
+@click.option(
+    "--preset",
+    type=click.Choice(list(PRESETS)),
+    help="The zcdp accountant and a paced share of 0.7. Other options take precedence.",
+)
 @format_option
 def set_policy(
     profile: Path,
@@ -206,22 +217,24 @@ def set_policy(
     request_cap: str | None,
     researcher_cap: str | None,
     assignments: Sequence[str],
+    paced_share: str | None,
+    preset: str | None,
     output_format: OutputFormat,
 ) -> None:
     """Change a dataset's policy. Without options, show it."""
     named_caps = parse_assignments(assignments, "--named-cap")
-    amounts = {
+    fields = {
         "budget": budget,
         "escrow_allowance": escrow_allowance,
         "request_cap": request_cap,
         "researcher_cap": researcher_cap,
+        "paced_share": paced_share,
+        "preset": preset,
     }
     with connect(profile) as client, show_progress("Calling the hospital"):
         name = resolve_dataset_name(client, name)
-        if accountant or named_caps or any(amount is not None for amount in amounts.values()):
-            status = client.set_policy(
-                name, accountant=accountant, named_caps=named_caps, **amounts
-            )
+        if accountant or named_caps or any(value is not None for value in fields.values()):
+            status = client.set_policy(name, accountant=accountant, named_caps=named_caps, **fields)
         else:
             status = client.get_budget(name)
     print_record(status.get_displayed_fields(), output_format)

@@ -14,7 +14,7 @@ from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.statistic import check_count
 from riverbend.privacy.accountant import Accountant
 from riverbend.protocol import owner_calls
-from riverbend.protocol.budgets import NAMED_CAP_PREFIX
+from riverbend.protocol.budgets import NAMED_CAP_PREFIX, UNITS_PER_SHARE, get_preset
 from riverbend.protocol.documents import DecisionDocument, DecisionKind, RequestDocument, get_owner
 from riverbend.protocol.encoding import MAX_REASON_LENGTH, encode
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE, ReturnRequest
@@ -252,11 +252,15 @@ class DataOwnerClient(BaseClient):
         request_cap: PolicyAmount = None,
         researcher_cap: PolicyAmount = None,
         named_caps: Mapping[str, PolicyAmount] | None = None,
+        paced_share: PolicyAmount = None,
+        preset: str | None = None,
         expected_version: str | None = None,
     ) -> models.Budget:
         """Change a dataset's policy. None keeps a field; "default" resets an allowance or cap.
 
         named_caps changes the caps of the researchers that it names, and keeps the others.
+        paced_share is from 0 to 1. The preset "consortium" gives the accountant "zcdp" and a
+        paced_share of 0.7, unless those arguments are given too.
         expected_version is the policy_version of a Budget. If the policy has changed since, and
         does not have the given values already, nothing changes and ConflictError is raised.
         """
@@ -280,6 +284,7 @@ class DataOwnerClient(BaseClient):
             "escrow_allowance": escrow_allowance,
             "request_cap": request_cap,
             "researcher_cap": researcher_cap,
+            "paced_share": paced_share,
         } | {NAMED_CAP_PREFIX + name: cap for name, cap in (named_caps or {}).items()}
         changes: owner_calls.PolicyChanges = {
             name: None if value == "default" else parse_epsilon(value, name, allow_zero=True)
@@ -288,6 +293,10 @@ class DataOwnerClient(BaseClient):
         }
         if accountant:
             changes["accountant"] = accountant
+        if int(changes.get("paced_share") or 0) > UNITS_PER_SHARE:
+            raise InvalidRequestError(f"paced_share must be from 0 to 1, got {paced_share}")
+        if preset is not None:
+            changes = get_preset(preset) | changes
         status = await make_change(
             self.call_hospital,
             lambda nonce: owner_calls.SetPolicy(nonce, dataset, changes, expected_version),

@@ -12,7 +12,7 @@ from riverbend.model.epsilon import parse_epsilon, to_decimal
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import EncodedParameters
-from riverbend.privacy import charges
+from riverbend.privacy import charges, pacing
 from riverbend.privacy.accountant import (
     Accountant,
     compute_cap,
@@ -232,6 +232,21 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     is_confirmed: bool = True
     # True if runs are declined until a data owner calls confirm_budget.
     needs_confirmation: bool = False
+    # The share of the budget that unlocks day by day, for requests with paced = true.
+    paced_share: Decimal = Decimal(0)
+    # The part of remaining that only those can spend, what is unlocked of it, and the most that
+    # one of their runs can be charged now. All are 0 without a paced share.
+    paced_remaining: Decimal = Decimal(0)
+    paced_balance: Decimal = Decimal(0)
+    paced_run_limit: Decimal = Decimal(0)
+
+    def get_max_charge(self, is_paced: bool, researcher: str = "") -> Decimal:
+        """Return the most that one run can be charged now, if nothing is spent of the caps."""
+        limit = max(self.remaining - self.paced_remaining, Decimal(0))
+        if is_paced and self.paced_share:
+            limit = self.paced_run_limit
+        caps = (self.request_cap, self.named_caps.get(researcher, self.researcher_cap))
+        return min([limit, *(cap for cap in caps if cap is not None)])
 
     def compute_charge(
         self, epsilon: Decimal, run_count: int = 1, release: ReleaseSpec | None = None
@@ -328,6 +343,10 @@ def build_budget(status: BudgetStatus) -> Budget:
         remaining_rho=remaining_rho,
         is_confirmed=status.is_confirmed,
         needs_confirmation=status.needs_confirmation,
+        paced_share=to_decimal(policy.paced_share or 0),
+        paced_remaining=to_decimal(pacing.compute_paced_remaining(status)),
+        paced_balance=to_decimal(pacing.compute_balance(status)),
+        paced_run_limit=to_decimal(pacing.compute_run_limit(status)),
     )
 
 

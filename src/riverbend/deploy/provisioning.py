@@ -21,6 +21,7 @@ from riverbend.deploy.files import write_config
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import check_count
+from riverbend.protocol.budgets import get_preset
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig, get_node_role
 from riverbend.system.cores import count_cores
@@ -67,6 +68,8 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     mapping_path: str = ""
     # Hub machines after the first hub_replica_count, which do not vote.
     hub_learner_count: int = 0
+    # The preset of set_policy that every dataset starts with, if any.
+    policy_preset: str = ""
 
     def get_hospital_names(self) -> list[str]:
         """Return hospital-01, hospital-02 and so on."""
@@ -112,6 +115,8 @@ def get_data_owner_names(hospital: str) -> list[str]:
 def validate_settings(settings: ClusterSettings) -> None:
     """Raise InvalidRequestError if a value is out of range or the sources of rows conflict."""
     check_count(settings.hospital_count, "hospital_count", MAX_HOSPITAL_COUNT)
+    if settings.policy_preset:
+        get_preset(settings.policy_preset)
     check_count(settings.researcher_count, "researcher_count", MAX_RESEARCHER_COUNT, 0)
     check_count(settings.seed, "seed", 2**32 - 1, 0)
     for name in ("replica_count", "hub_replica_count"):

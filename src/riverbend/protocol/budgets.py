@@ -7,11 +7,25 @@ import msgspec
 
 from riverbend.protocol.encoding import Count, Name
 from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import quote_value
 
 # A sum of Counts. It is stored only within an encoded struct.
 Total = Annotated[int, msgspec.Meta(ge=0)]
 DEFAULT_BUDGET = 10 * 10**9
 NAMED_CAP_PREFIX = "named_caps."
+UNITS_PER_SHARE = 10**9
+PRESETS: dict[str, dict[str, str | int | None]] = {
+    "consortium": {"accountant": "zcdp", "paced_share": 7 * UNITS_PER_SHARE // 10}
+}
+
+
+def get_preset(name: str) -> dict[str, str | int | None]:
+    """Return the changes that a preset makes to a policy."""
+    if not isinstance(name, str) or name not in PRESETS:
+        raise InvalidRequestError(
+            f"the only preset is {', '.join(PRESETS)}, got {quote_value(name)}"
+        )
+    return PRESETS[name]
 
 
 class ZcdpMove(msgspec.Struct, frozen=True):
@@ -38,6 +52,10 @@ class Policy(msgspec.Struct, frozen=True):
     named_caps: dict[Name, Count] | msgspec.UnsetType = msgspec.UNSET
     # Set by the hospital, not by a change, and only for the year of the move.
     zcdp_move: ZcdpMove | msgspec.UnsetType = msgspec.UNSET
+    # The share of the budget that unlocks day by day, in units of 1e-9. UNSET is 0.
+    paced_share: Annotated[int, msgspec.Meta(gt=0, le=UNITS_PER_SHARE)] | msgspec.UnsetType = (
+        msgspec.UNSET
+    )
 
     def clear_move(self) -> "Policy":
         """Return the policy that a later year continues."""
@@ -74,6 +92,8 @@ class Policy(msgspec.Struct, frozen=True):
                 raise InvalidRequestError(f"a policy has no field {name!r}")
         if caps := {name: caps[name] for name in sorted(caps) if caps[name] is not None}:
             fields["named_caps"] = caps
+        if fields["paced_share"] in (0, None, msgspec.UNSET):
+            del fields["paced_share"]
         try:
             policy = msgspec.convert(fields, Policy)
         except msgspec.ValidationError as error:
@@ -95,6 +115,19 @@ class PrivacyLoss(msgspec.Struct, frozen=True, array_like=True):
     voided_rho: Total = 0
 
 
+class Pace(msgspec.Struct, frozen=True, array_like=True):
+    """The paced part of a budget; see privacy/pacing.py. Days count from 0 on 1 January."""
+
+    # What is unlocked on the year's last day.
+    cap: Total = 0
+    # The charges of the paced debits that are held, settled or reserved.
+    used: Total = 0
+    # used and day when the share was set.
+    start_used: Total = 0
+    start_day: Count = 0
+    day: Count = 0
+
+
 class BudgetStatus(msgspec.Struct, frozen=True, array_like=True):
     """A dataset's budget in one year. The amounts are charges; see privacy/charges.py."""
 
@@ -107,6 +140,8 @@ class BudgetStatus(msgspec.Struct, frozen=True, array_like=True):
     reserved: Total = 0
     debit_count: Count = 0
     privacy_loss: PrivacyLoss = PrivacyLoss()
+    # None if the year has never had a paced share.
+    pace: Pace | None = None
     # The remaining fields are set only in a hospital's replies to its users.
     # Differs after each change of the policy.
     policy_version: str = ""

@@ -84,6 +84,12 @@ class ClockEntry(_Entry, frozen=True):
     elapsed_until: Count
 
 
+class DayEntry(_Entry, frozen=True):
+    """The hub's clock and most of the hospital's show this UTC day, counted from 1 January 1970."""
+
+    day: Count
+
+
 class DecisionEntry(_Entry, frozen=True):
     """A data owner's signed DecisionDocument."""
 
@@ -107,12 +113,14 @@ class IntegrationEntry(_Entry, frozen=True):
 
 
 class DebitOptions(msgspec.Struct, frozen=True, omit_defaults=True):
-    """No debit sets these yet. Defaults are not encoded, so a further field changes no hash."""
+    """Defaults are not encoded, so a further field changes no hash."""
 
     # The debits whose values this one reuses or takes over. Its charge may then be 0.
     reused_run_ids: tuple[Name, ...] = ()
     # The noise inputs of a debit that precedes its value, and so has an empty commitment.
     inputs_id: str = ""
+    # Whether the charge is taken from the paced share of the budget.
+    is_paced: bool = False
 
 
 class DebitEntry(_Entry, frozen=True):
@@ -199,6 +207,7 @@ LedgerEntry = (
     | LeaderEntry
     | YearEntry
     | ClockEntry
+    | DayEntry
     | VetoEntry
     | IntegrationEntry
     | DebitEntry

@@ -27,6 +27,8 @@ _EXCLUSION_DESCRIPTIONS = {
     "budget_exhausted": "Its privacy budget for this year is too small for the run.",
     "request_cap": "The run would pass its spending cap for one request.",
     "researcher_cap": "The run would pass its spending cap for one researcher.",
+    "pace_limit": "The run costs more than its paced budget allows today.",
+    "expired": "The request's last day has passed.",
     "revoked": "Its data owner has revoked the approval.",
     "removed": "It has left the network.",
     "not_upgraded": "It has not upgraded from release 0.1 yet.",

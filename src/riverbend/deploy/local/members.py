@@ -40,6 +40,10 @@ async def publish_datasets(
             await asyncio.gather(*(_verify_snapshot(operator, a, snapshot_id) for a in addresses))
             dataset = f"{hospital}/{settings.schema.table}"
             await operator.publish_dataset(dataset, snapshot_id, settings.budget)
+        if settings.policy_preset:
+            profile_path = get_profile_path(directory, get_data_owner_names(hospital)[0])
+            async with semaphore, AsyncClient(profile_path, None, _CALL_TIMEOUT_SECONDS) as owner:
+                await owner.set_policy(dataset, preset=settings.policy_preset)
 
     on_progress("Publishing datasets", 0, len(hospitals))
     tasks = [asyncio.create_task(publish_dataset(hospital)) for hospital in hospitals]

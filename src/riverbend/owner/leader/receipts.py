@@ -100,7 +100,14 @@ class ReceiptBuilder:
                 byte_count += len(encode(publication.schema))
             budget, is_due = budgets.get_budget(name), budgets.needs_confirmation(name)
             # A settlement changes only what is held, which is not worth a commit at the hub.
-            summary = (budget.year, budget.policy, budget.spent, budget.reserved, is_due)
+            summary = (
+                budget.year,
+                budget.policy,
+                budget.spent,
+                budget.reserved,
+                budget.pace,
+                is_due,
+            )
             if self._budget_summaries.get(name) != summary:
                 report.budgets.append(replace(budget, needs_confirmation=is_due))
                 byte_count += len(encode(budget))

@@ -18,7 +18,7 @@ from riverbend.owner.leader.record_fetcher import RecordFetcher
 from riverbend.owner.leader.recovery import LedgerSync
 from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.leader.runs import RunServer
-from riverbend.owner.leader.years import UptimeClock, choose_next_year
+from riverbend.owner.leader.years import UptimeClock, choose_day, choose_next_year
 from riverbend.owner.peers import Peers
 from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
@@ -147,16 +147,17 @@ class HubSession:
             self._runs.add_run(open_run, answered_at)
 
     async def _add_runs_in_new_year(self, work: hub_calls.Work, answered_at: float) -> None:
-        """The budget of a year that has ended must neither pay for the runs nor decline them."""
+        """A year or a day that has ended must neither admit the runs nor decline them."""
         expiry_time = self._link.get_time() + _YEAR_TIMEOUT_SECONDS
         while self._start_year_if_due(work.clock) and self._link.get_time() < expiry_time:
             await asyncio.sleep(_YEAR_POLL_SECONDS)
         self._add_runs(work, answered_at)
 
     def _start_year_if_due(self, hub_clock: float) -> bool:
-        """Return whether a year is opening, or may open once more peers have sent their clocks."""
+        """Return whether a year or day begins, or may once more peers have sent their clocks."""
         budgets, replica_count = self._state.budgets, len(self._replica.members)
-        year = choose_next_year(budgets.year, hub_clock, self._peers.list_clocks(), replica_count)
+        clocks = self._peers.list_clocks()
+        year = choose_next_year(budgets.year, hub_clock, clocks, replica_count)
         self.blocked_year = year if year and not budgets.may_open_year(year) else 0
         uptime = self._uptime_clock.read_milliseconds(budgets.elapsed_until, self._link.get_time())
         now = get_unix_milliseconds()
@@ -166,14 +167,19 @@ class HubSession:
             budgets.year and min(uptime, now) > budgets.elapsed_until + _CLOCK_INTERVAL_MILLISECONDS
         ):
             self._start_recording_time(commands.AdvanceClock(now, min(uptime, now)))
+        elif budgets.year:
+            day = choose_day(budgets.day, hub_clock, clocks, replica_count)
+            if day != budgets.day:
+                self._start_recording_time(commands.SetDay(now, budgets.day, day))
         # Only reported clocks open a year. Runs wait for those that are about to report it.
         clocks = self._peers.list_clocks(True)
         if self._link.get_time() < self._opened_at + _YEAR_TIMEOUT_SECONDS:
             clocks = clocks + [hub_clock] * (replica_count - len(clocks))
         year = choose_next_year(budgets.year, hub_clock, clocks, replica_count)
-        return bool(year and budgets.may_open_year(year))
+        day = choose_day(budgets.day, hub_clock, clocks, replica_count)
+        return bool((year and budgets.may_open_year(year)) or (budgets.year and day > budgets.day))
 
-    def _start_recording_time(self, command: commands.OpenYear | commands.AdvanceClock) -> None:
+    def _start_recording_time(self, command: commands.RecordedCommand) -> None:
         async def record_time() -> None:
             with contextlib.suppress(UnavailableError):
                 await commit_command(self._replica, command)

@@ -1,6 +1,9 @@
-"""When a budget year opens: once the hub's clock, most of the hospital's and its uptime agree."""
+"""When a budget year or a day begins: once the hub's clock and most of the hospital's agree."""
 
 import datetime
+import math
+
+_SECONDS_PER_DAY = 86_400
 
 
 class UptimeClock:
@@ -28,6 +31,19 @@ def choose_next_year(
     is_agreed = (lambda other: other >= year) if open_year else year.__eq__
     vote_count = sum(is_agreed(get_utc_year(clock)) for clock in replica_clocks)
     return year if vote_count > replica_count // 2 else None
+
+
+def choose_day(day: int, hub_clock: float, replica_clocks: list[float], replica_count: int) -> int:
+    """Return the UTC day to commit in place of day, which may be the same."""
+    if hub_clock // _SECONDS_PER_DAY == day:
+        return day
+    clocks, majority = sorted(filter(get_utc_year, replica_clocks)), replica_count // 2 + 1
+    if len(clocks) < majority or not get_utc_year(hub_clock):
+        return day
+    earliest_day = math.floor(min(hub_clock, clocks[-majority]) / _SECONDS_PER_DAY)
+    latest_day = math.floor(max(hub_clock, clocks[majority - 1], 0) / _SECONDS_PER_DAY)
+    # Just after midnight, clocks that were reported a moment ago must not undo the new day.
+    return latest_day if latest_day < day - 1 else max(earliest_day, day)
 
 
 def get_utc_year(unix_time: float) -> int:

@@ -1,6 +1,5 @@
 """Budgets by dataset and year: their policy, and what has been spent against them."""
 
-import calendar
 import datetime
 import functools
 from collections.abc import Mapping
@@ -10,24 +9,19 @@ from msgspec.structs import replace
 from riverbend.model.epsilon import format_epsilon, validate_epsilon
 from riverbend.node.store import Store
 from riverbend.owner.state.ledger import Ledger
-from riverbend.privacy import accountant, charges
+from riverbend.privacy import accountant, charges, pacing
+from riverbend.privacy.pacing import MILLISECONDS_PER_DAY, get_year_start
 from riverbend.protocol import ledger as entries
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 
 MAX_NAMED_CAP_COUNT = 200
-# Monotonic clocks miss the time in which no replica runs.
-MAX_DOWNTIME_MILLISECONDS = 7 * 86_400_000
+MAX_DOWNTIME_MILLISECONDS = pacing.MAX_DOWNTIME_DAY_COUNT * MILLISECONDS_PER_DAY
 
 
 @functools.lru_cache(maxsize=16)
 def _format_day(unix_day: int) -> str:
     return (datetime.date(1970, 1, 1) + datetime.timedelta(min(unix_day, 10**6))).isoformat()
-
-
-def get_year_start(year: int) -> int:
-    """Return the Unix time in milliseconds at which year begins."""
-    return calendar.timegm((min(max(year, 1970), datetime.MAXYEAR), 1, 1, 0, 0, 0)) * 1000
 
 
 class Budgets:
@@ -40,6 +34,7 @@ class Budgets:
         self.statuses = store.open_table("budgets", BudgetStatus)
         # Charges by dataset, year, scope ("day", "request" or "researcher") and the key in it.
         # The scopes "reserved_request" and "reserved_researcher" have the reserves; see charges.py.
+        # "paced_researcher" has what is spent or reserved of the paced share.
         self.spending = store.open_table("spending", int, is_lazy=True)
 
     @property
@@ -52,6 +47,11 @@ class Budgets:
         """The Unix time in milliseconds that monotonic clocks have counted to."""
         return self._values.get("elapsed_until", 0)
 
+    @property
+    def day(self) -> int:
+        """The committed UTC day, counted from 1 January 1970. It falls if clocks are corrected."""
+        return self._values.get("day", 0)
+
     def apply_record(self, record: entries.LedgerRecord, entry: entries.LedgerEntry) -> None:
         """Apply entry, the content of record, if it concerns budgets."""
         values = self._values
@@ -63,12 +63,18 @@ class Budgets:
                 time = self.elapsed_until if is_counted else min(record.recorded_at, end)
                 values.update(year=entry.year, elapsed_until=max(time, start))
                 values["year_position"] = record.position
+                values["day"] = max(self.day, self.elapsed_until // MILLISECONDS_PER_DAY)
+                self._advance_paces()
             case entries.ClockEntry():
                 values["elapsed_until"] = entry.elapsed_until
+                self._advance_paces()
+            case entries.DayEntry():
+                values["day"] = entry.day
+                self._advance_paces()
             case entries.PolicyEntry():
                 budget = self.find_budget(entry.dataset, entry.year)
                 budget = budget or BudgetStatus(entry.dataset, entry.year, entry.policy)
-                self.store_budget(replace(budget, policy=entry.policy))
+                self._change_budget(budget, replace(budget, policy=entry.policy))
                 self.mark_changed(entry.dataset, record.position)
             case entries.TotalsEntry():
                 self.store_budget(entry.totals)
@@ -81,9 +87,20 @@ class Budgets:
                     del values[name]
             case entries.BudgetConfirmationEntry():
                 budget = self.get_budget(entry.dataset)
-                self.store_budget(charges.reduce_remaining(budget, entry.remaining))
+                self._change_budget(budget, charges.reduce_remaining(budget, entry.remaining))
                 values[f"confirmed_year/{entry.dataset}"] = self.year
                 self.mark_changed(entry.dataset, record.position)
+
+    def _compute_day_index(self) -> int:
+        return pacing.compute_day_index(self.year, self.day, self.elapsed_until)
+
+    def _change_budget(self, previous: BudgetStatus, budget: BudgetStatus) -> None:
+        self.store_budget(pacing.adjust_pace(previous, budget, self._compute_day_index()))
+
+    def _advance_paces(self) -> None:
+        for dataset in sorted({dataset for dataset, _ in self.statuses}):
+            if (budget := self.find_budget(dataset, self.year)) and budget.pace:
+                self.store_budget(pacing.set_day(budget, self._compute_day_index()))
 
     def store_budget(self, budget: BudgetStatus) -> None:
         """Replace the budget of its dataset and year."""
@@ -118,8 +135,7 @@ class Budgets:
         if budget := self.statuses.get((dataset, year)):
             return budget
         if years := [other for name, other in self.statuses if name == dataset and other < year]:
-            policy = self.statuses[dataset, max(years)].policy
-            return BudgetStatus(dataset, year, policy.clear_move())
+            return pacing.create_budget(dataset, year, self.statuses[dataset, max(years)].policy)
         return None
 
     def get_budget(self, dataset: str, year: int | None = None) -> BudgetStatus:
@@ -198,11 +214,13 @@ class Budgets:
         """Add multiples of a debit's charge to its budget, day, request and researcher."""
         budget = self.get_budget(debit.dataset, debit.year)
         charge = charges.Charge(debit.charge, debit.rho)
-        self.store_budget(
-            charges.add_charge(budget, charge, spent=spent, held=held, reserved=reserved)
-        )
+        budget = charges.add_charge(budget, charge, spent=spent, held=held, reserved=reserved)
+        if debit.options.is_paced and (amount := (spent + reserved) * debit.charge):
+            budget = pacing.add_paced_charge(budget, amount)
+            self.spending[debit.dataset, debit.year, "paced_researcher", debit.researcher] += amount
+        self.store_budget(budget)
         for scope, key, multiple in (
-            ("day", _format_day(held_at // 86_400_000), spent),
+            ("day", _format_day(held_at // MILLISECONDS_PER_DAY), spent),
             ("request", debit.request_id, spent),
             ("researcher", debit.researcher, spent),
             ("reserved_request", debit.request_id, reserved),

@@ -11,10 +11,11 @@ from dataclasses import dataclass
 
 from riverbend.node.store import Store
 from riverbend.owner.state import commands
-from riverbend.owner.state.budgets import Budgets, get_year_start
+from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
 from riverbend.owner.state.publications import encrypt_publication
+from riverbend.privacy.pacing import get_year_start
 from riverbend.protocol import ledger as entries
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.owner_calls import build_nonce, get_nonce_position

@@ -109,6 +109,13 @@ class AdvanceClock(RecordedCommand, frozen=True):
     elapsed_until: Count
 
 
+class SetDay(RecordedCommand, frozen=True):
+    """Append a DayEntry, unless another has replaced previous_day."""
+
+    previous_day: Count
+    day: Count
+
+
 class Integrate(RecordedCommand, frozen=True):
     """Allow a verified request to run, if this ledger holds its approval for dataset."""
 
@@ -238,7 +245,7 @@ class FinishFetch(Command, frozen=True):
 # The commands that a later one can undo. Their nonce keeps them from applying twice.
 Change = SetDataOwner | PublishDataset | SetPolicy | ConfirmBudget | OpenYearManually
 RecoveryCommand = AdoptRecords | DiscardRecords | RepeatRecords | ConfirmLedger | FinishFetch
-_GovernanceCommand = Change | Decide | Veto | Integrate | OpenYear | AdvanceClock
+_GovernanceCommand = Change | Decide | Veto | Integrate | OpenYear | AdvanceClock | SetDay
 _RunCommand = Hold | Resume | Settle | DebitBatch | RaiseSlot
 _SessionCommand = StartSession | StoreRevocations | StoreNetworkRecords | KeepRequest
 OwnerCommand = _GovernanceCommand | _RunCommand | _SessionCommand | RecoveryCommand

@@ -1,6 +1,7 @@
 """A hospital's data owners and datasets, its decisions on requests, and their integration."""
 
-from typing import NamedTuple
+import datetime
+from typing import Any, NamedTuple
 
 from riverbend.node.store import Store
 from riverbend.owner.state.budgets import Budgets
@@ -25,6 +26,22 @@ class RequestRecord(NamedTuple):
     epsilon: int = 0
     max_runs: int = 0
     debit_count: int = 0
+    is_paced: bool = False
+    # The first day on which it may not run, as in Budgets.day.
+    expiry_day: int | None = None
+
+
+def _read_terms(request: RequestDocument) -> dict[str, object]:
+    """Return the fields of a RequestRecord that follow from request."""
+    draft, expiry_day = request.draft, None
+    if draft.expires_on:
+        expiry_day = (draft.expires_on - datetime.date(1970, 1, 1)).days + 1
+    return {
+        "epsilon": draft.epsilon,
+        "max_runs": draft.max_runs,
+        "is_paced": bool(draft.paced),
+        "expiry_day": expiry_day,
+    }
 
 
 class Governance:
@@ -68,11 +85,11 @@ class Governance:
                 key = (entry.request_id, entry.dataset)
                 self._update_request(key, block_position=record.position)
             case IntegrationEntry():
-                draft = decode(entry.request.payload, RequestDocument).draft
+                request = decode(entry.request.payload, RequestDocument)
                 request_id = compute_request_id(entry.request.payload)
-                for key in ((request_id, dataset) for dataset in draft.datasets):
+                for key in ((request_id, dataset) for dataset in request.draft.datasets):
                     if self.requests[key].approval_position:
-                        self._update_request(key, epsilon=draft.epsilon, max_runs=draft.max_runs)
+                        self._update_request(key, **_read_terms(request))
                         self._update_request(key, integration_position=record.position)
 
     def retire_snapshot(self, dataset: str) -> None:
@@ -86,7 +103,7 @@ class Governance:
         key = (debit.request_id, debit.dataset)
         self._update_request(key, debit_count=self.requests[key].debit_count + 1)
 
-    def _update_request(self, key: tuple[str, str], **fields: int) -> None:
+    def _update_request(self, key: tuple[str, str], **fields: Any) -> None:
         self.requests[key] = self.requests[key]._replace(**fields)
 
     def list_dataset_names(self) -> list[str]:

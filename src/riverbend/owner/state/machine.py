@@ -16,7 +16,7 @@ from riverbend.owner.state.release import ReleaseRule
 from riverbend.owner.state.slots import Slots
 from riverbend.protocol.encoding import decode, decode_union, encode
 from riverbend.protocol.hub_calls import ReturnedRequest
-from riverbend.protocol.ledger import ClockEntry, LeaderEntry, LedgerRecord, YearEntry
+from riverbend.protocol.ledger import ClockEntry, DayEntry, LeaderEntry, LedgerRecord, YearEntry
 from riverbend.protocol.network_records import NetworkRecords
 from riverbend.system.errors import (
     ConflictError,
@@ -154,6 +154,9 @@ class OwnerState:
             case commands.AdvanceClock():
                 if command.elapsed_until > self.budgets.elapsed_until > 0:
                     self.ledger.append_entry(ClockEntry(command.elapsed_until))
+            case commands.SetDay():
+                if self.budgets.year and command.previous_day == self.budgets.day != command.day:
+                    self.ledger.append_entry(DayEntry(command.day))
             case _:
                 return self.changes.apply_change(command)
         return None

@@ -20,13 +20,13 @@ from riverbend.owner.state.commands import Hold, Resume, RunTerms, Settle
 from riverbend.owner.state.debits import ANY_SENDER, TRANSITIONS, Debit, Debits, Event
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
-from riverbend.privacy import accountant, charges
+from riverbend.privacy import accountant, charges, pacing
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.closures import DELIVERED, RunRecord, decode_closure, matches_commitment
 from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import RESTORED_REASON, Answer
-from riverbend.protocol.ledger import DebitEntry, VerdictEntry
+from riverbend.protocol.ledger import DebitEntry, DebitOptions, VerdictEntry
 from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import RevocationList
 
@@ -101,6 +101,8 @@ class ReleaseRule:
             return RESTORED_REASON
         if not request.integration_position:
             return NOT_INTEGRATED
+        if request.expiry_day is not None and self._budgets.day >= request.expiry_day:
+            return "expired"
         if not 0 < run.epsilon <= request.epsilon:
             return "invalid_run"
         if request.debit_count >= request.max_runs:
@@ -126,7 +128,23 @@ class ReleaseRule:
             amounts = (self._budgets.spending[item] for item in keys)
             if cap is not None and sum(amounts) + charge.epsilon > cap:
                 return f"{scope}_cap"
-        return None
+        return self.find_exceeded_pace(budget, run, charge.epsilon) if policy.paced_share else None
+
+    def is_paced(self, budget: BudgetStatus, run: RunTerms) -> bool:
+        """Tell whether run is charged to the paced share of budget."""
+        requests = self._governance.requests
+        return bool(budget.policy.paced_share and requests[run.request_id, run.dataset].is_paced)
+
+    def find_exceeded_pace(self, budget: BudgetStatus, run: RunTerms, charge: int) -> str | None:
+        """Paced runs and the others each have their own part of a budget with a paced share."""
+        if not self.is_paced(budget, run):
+            remaining = charges.compute_remaining(budget) - pacing.compute_paced_remaining(budget)
+            return "budget_exhausted" if charge > remaining else None
+        if (cap := budget.policy.get_researcher_cap(run.researcher)) is not None:
+            key = (run.dataset, budget.year, "paced_researcher", run.researcher)
+            if self._budgets.spending[key] + charge > pacing.compute_unlocked_cap(budget, cap):
+                return "pace_limit"
+        return "pace_limit" if charge > pacing.compute_run_limit(budget) else None
 
     def hold_debit(self, hold: Hold, revocations: RevocationList) -> str:
         """Debit a run and store its partial. A refused candidate is dropped unseen."""
@@ -137,7 +155,8 @@ class ReleaseRule:
             return "invalid_run"
         if candidate.signer and revocations.is_revoked(candidate.signer):
             return "invalid_run"
-        charge = self.compute_charge(self._budgets.get_budget(run.dataset), run)
+        budget = self._budgets.get_budget(run.dataset)
+        charge = self.compute_charge(budget, run)
         entry = DebitEntry(
             run_id=run.run_id,
             request_id=run.request_id,
@@ -151,6 +170,7 @@ class ReleaseRule:
             publication_id=hold.publication_id,
             run_digest=hashlib.sha256(hold.run.payload).digest(),
             commitment=candidate.commitment,
+            options=DebitOptions(is_paced=self.is_paced(budget, run)),
         )
         debit = self._debits.outbox[self._ledger.append_entry(entry)]
         debit.partial, debit.sender = candidate.partial, hold.sender
