@@ -13,7 +13,7 @@ from riverbend.audit.export import stream_ledger
 from riverbend.audit.lines import VerificationError
 from riverbend.audit.verify import verify_export
 from riverbend.model.epsilon import parse_epsilon
-from riverbend.privacy.sensitivity import compute_epsilon_shares
+from riverbend.privacy.sensitivity import compute_cost_shares
 from riverbend.protocol import ledger, owner_calls
 from riverbend.protocol.documents import DecisionDocument, RequestDocument
 from riverbend.protocol.encoding import decode
@@ -24,7 +24,9 @@ _POLL_SECONDS = 0.2
 
 def _compute_rho(entry, request):
     release = decode(request.payload, RequestDocument).release
-    shares = [share for table_shares in compute_epsilon_shares(release) for share in table_shares]
+    if release.is_gaussian:
+        return (entry.epsilon / 10**9) ** 2 / 2
+    shares = [share for table_shares in compute_cost_shares(release) for share in table_shares]
     return sum((entry.epsilon / 10**9 * share / sum(shares)) ** 2 for share in shares) / 2
 
 

@@ -188,6 +188,12 @@ def test_vectorized_trials_equal_sequential_ones(bound):
         assert trials == list_accepted_trials(words)
 
 
+def test_wide_words_compare_as_integers():
+    limbs = np.random.default_rng(0).choice(np.uint64([0, 1, 2**63, 2**64 - 1]), (2_000, 3))
+    words = list(map(tuple, limbs.tolist()))
+    assert sampler._mark_descents(limbs).tolist() == [b < a for a, b in itertools.pairwise(words)]
+
+
 def test_all_sequences_of_small_words_give_exactly_a_geometric_distribution():
     # With words below 4, a rejected trial takes at most 5 words and an accepted one 4.
     bound, length, counts = 4, 9, collections.Counter()
@@ -222,8 +228,8 @@ def test_no_two_values_of_a_partial_share_a_sample():
 def test_noise_repeats_only_while_every_input_is_unchanged():
     inputs = [bytes(32), b"rows", b"engine", b"run"]
 
-    def draw_partial(arguments):
-        key, salt = noise.derive_randomness(*arguments)
+    def draw_partial(arguments, mechanism="laplace", epsilon=1):
+        key, salt = noise.derive_randomness(*arguments, mechanism, epsilon)
         return salt, noise.add_noise(build_release(cell_count=20), [0] * 20, 1, key)
 
     salt, values = draw_partial(inputs)
@@ -233,6 +239,12 @@ def test_noise_repeats_only_while_every_input_is_unchanged():
         assert other_salt != salt
         assert not set(other_values) & set(values)
     assert draw_partial([bytes(32), b"row", b"sengine", b"run"])[0] != salt
+    for other_salt, other_values in (
+        draw_partial(inputs, "gaussian"),
+        draw_partial(inputs, epsilon=2),
+    ):
+        assert other_salt != salt
+        assert not set(other_values) & set(values)
 
 
 def test_noise_does_not_depend_on_the_exact_values():
@@ -242,4 +254,4 @@ def test_noise_does_not_depend_on_the_exact_values():
 
 def test_a_missing_secret_is_refused():
     with pytest.raises(ValueError, match="noise_secret has 0 bytes"):
-        noise.derive_randomness(b"", b"rows", b"engine", b"run")
+        noise.derive_randomness(b"", b"rows", b"engine", b"run", "laplace", 1)

@@ -5,7 +5,8 @@ from typing import Any
 
 import msgspec
 
-from riverbend.aggregator.totals import ResultColumn, Totals
+from riverbend.aggregator.margins import Epsilons
+from riverbend.aggregator.totals import ResultColumn, Totals, add_partials
 from riverbend.model.expressions import Value, ValueType, decode_value
 from riverbend.model.relations import Scan
 from riverbend.model.release import ReleaseSpec
@@ -28,24 +29,21 @@ class CombinedTable(msgspec.Struct, frozen=True):
 def combine_partials(
     release: ReleaseSpec,
     partials: Sequence[Sequence[int]],
-    epsilon: int,
+    epsilons: Epsilons,
     parameters: Mapping[str, ParameterValue],
 ) -> CombinedTable:
-    """Return the result of one or more partials that were each noised at epsilon.
-
-    epsilon is in units of 1e-9, and parameters are as decode_parameters returns them.
-    """
-    return build_table(release, compute_columns(release, partials, epsilon, parameters))
+    """Return the result of one or more partials. parameters come from decode_parameters."""
+    return build_table(release, compute_columns(release, partials, epsilons, parameters))
 
 
 def compute_columns(
     release: ReleaseSpec,
     partials: Sequence[Sequence[int]],
-    epsilon: int,
+    epsilons: Epsilons,
     parameters: Mapping[str, ParameterValue],
 ) -> list[ResultColumn]:
     """Return the columns of combine_partials, each in the representation of its type."""
-    totals = Totals(release, partials, epsilon)
+    totals = add_partials(release, partials, epsilons)
     if scan := find_plain_scan(release):
         return _read_plain_columns(totals, scan)
     from riverbend.aggregator.output_plan import execute_output_plan

@@ -34,14 +34,14 @@ class Combination(msgspec.Struct, frozen=True):
 
     release: ReleaseSpec
     partials: list[list[int]]
-    epsilon: int
+    epsilons: int | list[int]
     domains: dict[str, ParameterDomain]
     parameters: EncodedParameters
 
     def compute_columns(self) -> list[ResultColumn]:
         """Return the result's columns, computed in this process."""
         parameters = decode_parameters(self.domains, self.parameters)
-        return compute_columns(self.release, self.partials, self.epsilon, parameters)
+        return compute_columns(self.release, self.partials, self.epsilons, parameters)
 
 
 class Combiner:

@@ -4,10 +4,10 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from riverbend.aggregator.margins import compute_margin, compute_unit_margin
+from riverbend.aggregator.margins import Epsilons, TotalNoise, compute_total_noises, list_epsilons
 from riverbend.model.release import CutoffCause, ReleaseSpec
 from riverbend.model.statistic import Statistic
-from riverbend.privacy.sensitivity import compute_noise_scales, compute_omission_scale
+from riverbend.privacy.sensitivity import compute_omission_scale
 
 VERSION_1_NOTICE = (
     "This request was written for Riverbend 0.1, which does not count the patients whom "
@@ -76,30 +76,25 @@ class CutoffCount(msgspec.Struct, frozen=True):
 
 
 def combine_cutoff_counts(
-    release: ReleaseSpec, partials: Sequence[Sequence[int]], epsilon: int
+    release: ReleaseSpec, partials: Sequence[Sequence[int]], epsilons: Epsilons
 ) -> list[CutoffCount]:
-    """Return the cut-off counts of partials that were each noised at epsilon, in units of 1e-9."""
+    """Return the cut-off counts of partials, added up."""
     components = release.cutoff_components
     if not components or not partials:
         return []
-    scales, counts = compute_noise_scales(release, epsilon)[-1], []
+    noises, counts = compute_total_noises(release, list_epsilons(epsilons, len(partials)))[-1], []
     detection_tail = _FALSE_DETECTION_RATE / len(components)
     for index, component in enumerate(components, -len(components)):
         assert component.cutoff_cause is not None
         total = sum(partial[index] for partial in partials)
-        margin = compute_margin(scales[index], len(partials))
+        margin = noises[index].compute_margin()
         # A total far below 0 must not read as a proof that no patient is affected.
         estimate = max(total, 0)
         fields = component.cutoff_cause, component.label, component.affected_columns
         interval = max(total - margin, 0), estimate + margin
-        is_detected = total > _compute_threshold(scales[index], len(partials), detection_tail)
+        is_detected = total > noises[index].compute_threshold(detection_tail)
         counts.append(CutoffCount(*fields, estimate, *interval, is_detected))
     return counts
-
-
-def _compute_threshold(scale: float, owner_count: int, tail: float) -> float:
-    """Return a margin far into the tail, where compute_margin is too narrow below a scale of 1."""
-    return scale * compute_unit_margin(owner_count, tail)
 
 
 def list_version_notices(statistic: Statistic) -> list[str]:
@@ -124,16 +119,21 @@ def list_text_notices(
 
 
 def list_omission_notices(
-    release: ReleaseSpec, omitted_counts: Mapping[str, int | None], epsilon: int
+    release: ReleaseSpec, omitted_counts: Mapping[str, int | None], epsilons: Epsilons
 ) -> list[str]:
     """Return a notice if noise cannot explain the total of omitted_counts, or one owner's."""
     counts = {owner: count for owner, count in omitted_counts.items() if count is not None}
     if not counts:
         return []
-    scale, total = compute_omission_scale(release, epsilon), sum(counts.values())
-    own_margin = _compute_threshold(scale, 1, _FALSE_OMISSION_RATE)
-    owners = [owner for owner, count in counts.items() if count > own_margin]
-    if total <= _compute_threshold(scale, len(counts), _FALSE_OMISSION_RATE):
+    by_owner = dict(zip(omitted_counts, list_epsilons(epsilons, len(omitted_counts)), strict=True))
+    scales = {item: compute_omission_scale(release, item) for item in set(by_owner.values())}
+
+    def compute_threshold(*names: str) -> float:
+        noise = TotalNoise.from_scales(release.is_gaussian, [scales[by_owner[n]] for n in names])
+        return noise.compute_threshold(_FALSE_OMISSION_RATE)
+
+    owners = [owner for owner, count in counts.items() if count > compute_threshold(owner)]
+    if (total := sum(counts.values())) <= compute_threshold(*counts):
         if not owners:
             return []
         total = sum(counts[owner] for owner in owners)

@@ -6,9 +6,8 @@ from collections.abc import Sequence
 
 import msgspec
 
-from riverbend.aggregator.margins import compute_margin
+from riverbend.aggregator.margins import compute_total_noises
 from riverbend.model.release import CellTable, Component, Key, Measure, ReleaseSpec
-from riverbend.privacy.sensitivity import compute_noise_scales
 from riverbend.system.text import format_count
 
 REFERENCE_ROW_COUNT = 10_000
@@ -46,20 +45,25 @@ _OMISSION_SENTENCE = (
     "Since Riverbend 0.3, a new request releases one more noised number, at no further cost: the "
     "patients whom an error in Riverbend left out, normally none."
 )
+_GAUSSIAN_SENTENCE = (
+    "The noise is Gaussian, so a run needs the zcdp accountant at every dataset, and costs a rho "
+    "of half the square of its epsilon."
+)
 
 
 def estimate_errors(release: ReleaseSpec, epsilon: int, owner_count: int) -> list[ErrorEstimate]:
     """Return the margin of each aggregate, then an entry for each other noised output column."""
     output_names = [column.name for column in release.columns if column.is_noised]
     estimates = []
-    for table, scales in zip(release.tables, compute_noise_scales(release, epsilon), strict=True):
+    table_noises = compute_total_noises(release, [epsilon] * owner_count)
+    for table, noises in zip(release.tables, table_noises, strict=True):
         for measure in table.measures:
             index = measure.component_indexes[-1]
             component = table.components[index]
             name = measure.name
             if name not in output_names:
                 name = _describe_measure(measure, component)
-            margin = compute_margin(scales[index], owner_count * component.bin_count)
+            margin = noises[index].sum_copies(component.bin_count).compute_margin()
             estimates.append(_estimate_error(name, measure, component, margin))
     names = {estimate.name for estimate in estimates}
     return estimates + [ErrorEstimate(name, None) for name in output_names if name not in names]
@@ -114,6 +118,8 @@ def describe_release(release: ReleaseSpec, cohorts: Sequence[list[str]] = ()) ->
     for index, table in enumerate(release.aggregate_tables):
         sentences += (cohorts[index] if cohorts else []) + _describe_table(table)
     sentences.append(_OMISSION_SENTENCE)
+    if release.is_gaussian:
+        sentences.append(_GAUSSIAN_SENTENCE)
     return sentences + [
         f"A cut-off count: the patients with {component.label}. A patient counts once."
         for component in release.cutoff_components

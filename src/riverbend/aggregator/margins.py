@@ -1,8 +1,16 @@
-"""The 95% margin of the noise in a total over owners: a sum of discrete Laplace samples."""
+"""The distribution and the margins of the noise in a total over owners."""
 
 import functools
 import itertools
 import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from riverbend.model.release import ReleaseSpec
+from riverbend.privacy.sensitivity import compute_noise_scales, match_continuous_scale
+
+# The epsilon of all partials, or of each one, in units of 1e-9.
+Epsilons = int | Sequence[int]
 
 TAIL_PROBABILITY = 0.025
 _NORMAL_QUANTILE = 1.959963984540054
@@ -12,13 +20,85 @@ MAX_EXACT_COUNT = 100
 _MAX_SOLVED_COUNT = 1000
 
 
-def match_continuous_scale(scale: float) -> float:
-    """Return the continuous Laplace scale whose variance equals that of discrete scale."""
-    return math.exp(-0.5 / scale) / -math.expm1(-1 / scale)
+class TotalNoise(NamedTuple):
+    """A sum of sample_count independent samples, each with one Laplace scale or Gaussian sigma."""
+
+    is_gaussian: bool
+    scale: float
+    sample_count: int
+
+    @classmethod
+    def from_scales(cls, is_gaussian: bool, scales: Sequence[float]) -> "TotalNoise":
+        """Return noise with the variance of a sum of samples with scales, and no lighter tails.
+
+        Unequal Laplace samples are replaced by fewer equal ones of at least the largest scale.
+        """
+        max_scale = max(scales)
+        relative_variance = math.fsum((scale / max_scale) ** 2 for scale in scales)
+        count = len(scales) if is_gaussian else int(relative_variance)
+        return cls(is_gaussian, max_scale * math.sqrt(relative_variance / count), count)
+
+    def sum_copies(self, count: int) -> "TotalNoise":
+        """Return the noise in a sum of count such totals, such as a histogram's bins."""
+        return self._replace(sample_count=self.sample_count * count)
+
+    @property
+    def deviation(self) -> float:
+        """The standard deviation."""
+        if not self.is_gaussian:
+            return math.sqrt(2 * self.sample_count) * match_continuous_scale(self.scale)
+        # A mean of several draws is rounded to an integer.
+        return math.sqrt(self.sample_count * (self.scale**2 + min(self.scale**2, 1 / 12)))
+
+    def compute_unit_margin(self, tail: float = TAIL_PROBABILITY) -> float:
+        """Return the 1 - tail quantile of such a sum of continuous samples of scale 1."""
+        if self.is_gaussian:
+            return _compute_normal_quantile(tail) * math.sqrt(self.sample_count)
+        return compute_unit_margin(self.sample_count, tail)
+
+    def compute_margin(self, tail: float = TAIL_PROBABILITY) -> int:
+        """Return the least integer that the noise exceeds with a probability of about tail."""
+        if self.is_gaussian:
+            return math.ceil(_compute_normal_quantile(tail) * self.deviation - 0.5)
+        return compute_margin(self.scale, self.sample_count, tail)
+
+    def compute_threshold(self, tail: float) -> float:
+        """Return a margin far into the tail, where compute_margin is too narrow below scale 1."""
+        if self.is_gaussian:
+            return _compute_normal_quantile(tail) * self.deviation + 0.5
+        return self.scale * self.compute_unit_margin(tail)
+
+
+def list_epsilons(epsilons: Epsilons, partial_count: int) -> list[int]:
+    """Return the epsilon of each of partial_count partials."""
+    items = [epsilons] * partial_count if isinstance(epsilons, int) else list(epsilons)
+    assert len(items) == partial_count
+    return items
+
+
+def compute_total_noises(release: ReleaseSpec, epsilons: Sequence[int]) -> list[list[TotalNoise]]:
+    """Return the noise in the totals of partials with epsilons, by table and then by component."""
+    scales = {epsilon: compute_noise_scales(release, epsilon) for epsilon in set(epsilons)}
+    if len(scales) == 1:
+        count, tables = len(epsilons), scales[epsilons[0]]
+        return [
+            [TotalNoise(release.is_gaussian, item, count) for item in table] for table in tables
+        ]
+    return [
+        [TotalNoise.from_scales(release.is_gaussian, items) for items in zip(*table, strict=True)]
+        for table in zip(*(scales[epsilon] for epsilon in epsilons), strict=True)
+    ]
+
+
+def _compute_normal_quantile(tail: float) -> float:
+    # The import takes 3 ms, which a command with Laplace noise need not wait for.
+    from statistics import NormalDist
+
+    return -NormalDist().inv_cdf(tail)
 
 
 def compute_margin(scale: float, owner_count: int, tail: float = TAIL_PROBABILITY) -> int:
-    """Return the least integer that the total noise exceeds with a probability of about tail."""
+    """Return the least integer that Laplace noise exceeds with a probability of about tail."""
     continuous_margin = compute_unit_margin(owner_count, tail) * match_continuous_scale(scale)
     return math.ceil(continuous_margin - 0.5)
 

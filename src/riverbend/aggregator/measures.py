@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
-from numpy.random import default_rng
+from numpy.random import Generator, default_rng
 
 from riverbend.aggregator.bounds import (
     FIRST_REPLICATE,
@@ -20,10 +20,11 @@ from riverbend.aggregator.bounds import (
     get_centers,
 )
 from riverbend.aggregator.bounds_arithmetic import apply_monotonic
-from riverbend.aggregator.margins import compute_margin, match_continuous_scale
+from riverbend.aggregator.margins import TotalNoise
 from riverbend.aggregator.ranges import Flags, Floats, compute_discrete_ranks
 from riverbend.aggregator.totals import Totals
 from riverbend.model.release import Component, Measure
+from riverbend.privacy.sensitivity import match_continuous_scale
 
 # Array widths are multiples of 40, so that 2.5% of a width is a whole rank.
 _WIDTH_STEP = 40
@@ -43,38 +44,45 @@ def choose_width(value_count: int) -> int:
     return max(_MIN_WIDTH, min(width, _MAX_WIDTH))
 
 
-def _compute_enclosure_margin(totals: Totals, scale: float, draw_count: int) -> float:
-    """Return Chernoff's bound on a sum of draw_count discrete Laplace samples."""
-    fractions = np.geomspace(1e-3, 0.99, 200)
+def _compute_enclosure_margin(totals: Totals, noise: TotalNoise) -> float:
+    """Return Chernoff's bound on noise."""
+    exponent = math.log(2 * len(totals.values) / _ENCLOSURE_ERROR)
+    if noise.is_gaussian:
+        return math.floor(noise.deviation * math.sqrt(2 * exponent))
+    fractions, scale = np.geomspace(1e-3, 0.99, 200), noise.scale
     log_moments = 2 * math.log(-math.expm1(-1 / scale)) - np.log(
         np.expm1((fractions - 1) / scale) * np.expm1((-fractions - 1) / scale)
     )
-    exponent = math.log(2 * len(totals.values) / _ENCLOSURE_ERROR)
-    return float(np.floor(np.min((exponent + draw_count * log_moments) * scale / fractions)))
+    margins = (exponent + noise.sample_count * log_moments) * scale / fractions
+    return float(np.floor(np.min(margins)))
 
 
 def compute_enclosure_factor(totals: Totals) -> float:
     """Return the radius of a total's enclosure, in standard deviations of its noise."""
-    scale, count = 1e6, totals.owner_count
-    return _compute_enclosure_margin(totals, scale, count) / (scale * math.sqrt(2 * count))
+    noise = totals.get_heaviest_noise()._replace(scale=1e6)
+    return _compute_enclosure_margin(totals, noise) / noise.deviation
 
 
-def bound_totals(totals: Totals, span: slice, scale: float, width: int) -> Bounds:
+def _simulate_noise(generator: Generator, noise: TotalNoise, shape: tuple[int, int]) -> Floats:
+    if noise.is_gaussian:
+        return np.rint(generator.standard_normal(shape) * noise.deviation)
+    if noise.scale < _MIN_CONTINUOUS_SCALE:
+        probability = -math.expm1(-1 / noise.scale)
+        first, second = generator.negative_binomial(noise.sample_count, probability, (2, *shape))
+        return np.asarray(first - second, np.float64)
+    # A sum of Laplace samples is normal, with a variance that has a gamma distribution.
+    factors = np.sqrt(2 * generator.standard_gamma(noise.sample_count, shape))
+    factors *= generator.standard_normal(shape)
+    return np.asarray(np.rint(factors * match_continuous_scale(noise.scale)))
+
+
+def bound_totals(totals: Totals, span: slice, total_noise: TotalNoise, width: int) -> Bounds:
     """Return the bounds of the totals in span. Every total has its own simulated noise."""
     values = np.array(totals.values[span], "<f8")[:, None]
     generator = default_rng([span.start, zlib.crc32(values.tobytes())])
     shape = len(values), (width - FIRST_REPLICATE) // 2
-    if scale < _MIN_CONTINUOUS_SCALE:
-        probability = -math.expm1(-1 / scale)
-        noise = np.subtract(
-            *generator.negative_binomial(totals.owner_count, probability, (2, *shape))
-        )
-    else:
-        # A sum of Laplace samples is normal, with a variance that has a gamma distribution.
-        noise = np.sqrt(2 * generator.standard_gamma(totals.owner_count, shape))
-        noise = np.rint(noise * generator.standard_normal(shape) * match_continuous_scale(scale))
-    margin = _compute_enclosure_margin(totals, scale, totals.owner_count)
-    noise = noise.clip(-margin, margin)
+    margin = _compute_enclosure_margin(totals, total_noise)
+    noise = _simulate_noise(generator, total_noise, shape).clip(-margin, margin)
     lows = np.hstack([values - margin, values, values + noise, values - noise])
     return create_bounds(lows, np.hstack([values + margin, lows[:, 1:]]))
 
@@ -86,12 +94,11 @@ def mask_present_cells(
 
     With the component indexes of a count and a sum, only the rows that enter them are considered.
     """
-    release, scales = totals.release, totals.scales[table_index]
+    release, noises = totals.release, totals.noises[table_index]
     table, sums, margins = release.tables[table_index], [], []
-    for item, span, scale in zip(table.components, totals.spans[table_index], scales, strict=True):
+    for item, span, noise in zip(table.components, totals.spans[table_index], noises, strict=True):
         sums.append(np.array(totals.values[span], float).reshape(table.cell_count, -1).sum(axis=1))
-        draw_count = totals.owner_count * item.bin_count
-        margins.append(_compute_enclosure_margin(totals, scale, draw_count))
+        margins.append(_compute_enclosure_margin(totals, noise.sum_copies(item.bin_count)))
     mask = np.ones((table.cell_count, 3), np.bool_)
     exceeds_noise = margins < np.abs(sums).T
     index = release.row_count_indexes[table_index] if release.row_count_indexes else None
@@ -103,17 +110,13 @@ def mask_present_cells(
     mask[:, 0] = mask[:, 2] = is_certain | (sums[index] + margins[index] > 0)
     if is_certain.any():
         shape = [len(key.values) for key in table.keys]
-        draw_count = totals.owner_count * table.components[index].bin_count
+        noise = noises[index].sum_copies(table.components[index].bin_count)
         counts, is_uncertain = sums[index].reshape(shape), ~mask[:, 1].reshape(shape)
-        mask[:, 0] &= ~_estimate_empty_cells(
-            counts, is_uncertain, scales[index], draw_count
-        ).ravel()
+        mask[:, 0] &= ~_estimate_empty_cells(counts, is_uncertain, noise).ravel()
     return mask
 
 
-def _estimate_empty_cells(
-    counts: Floats, is_uncertain: Flags, scale: float, draw_count: int
-) -> Flags:
+def _estimate_empty_cells(counts: Floats, is_uncertain: Flags, noise: TotalNoise) -> Flags:
     """Return the uncertain cells that the estimates take as empty. Each axis is a key.
 
     Those are the sets of cells whose total count noise explains. A test of each cell would drop the
@@ -122,8 +125,8 @@ def _estimate_empty_cells(
     """
 
     def has_patients(cell_counts: Floats) -> bool:
-        total, total_draw_count = float(cell_counts.sum()), draw_count * cell_counts.size
-        return total > 0 and total > compute_margin(scale, total_draw_count, _FALSE_PRESENCE_RATE)
+        total, total_noise = float(cell_counts.sum()), noise.sum_copies(cell_counts.size)
+        return total > 0 and total > total_noise.compute_margin(_FALSE_PRESENCE_RATE)
 
     is_rare, candidates = np.zeros_like(is_uncertain), [is_uncertain]
     for axis in range(counts.ndim if counts.ndim > 1 else 0):
@@ -146,7 +149,7 @@ def estimate_measure(
     """Return measure for each cell, in the representation of its type, and its bounds."""
     table = totals.release.tables[table_index]
     first_index, last_index = measure.component_indexes[0], measure.component_indexes[-1]
-    component, scale = table.components[last_index], totals.scales[table_index][first_index]
+    component, noise = table.components[last_index], totals.noises[table_index][first_index]
     unit = 10.0 ** (measure.type.scale - component.scale)
     moments = [components[index] for index in measure.component_indexes]
     first_totals = get_centers(moments[0].lows).reshape(table.cell_count, -1)
@@ -155,7 +158,7 @@ def estimate_measure(
     limits: tuple[float, float] = component.lower * unit, component.upper * unit
     if component.kind == "histogram":
         values = _estimate_quantile(first_totals, component, measure)
-        bounds = _bound_quantile(totals, moments[0], component, measure, scale)
+        bounds = _bound_quantile(totals, moments[0], component, measure, noise)
     elif measure.function == "mean":
         values, bounds = _estimate_mean(moments, component)
     else:
@@ -167,11 +170,11 @@ def estimate_measure(
     lows[:, 0], highs[:, 0] = lows[:, 0].clip(*limits), highs[:, 0].clip(*limits)
 
     # A cell that may be empty has no estimate, and its interval is the whole range.
-    draw_count = totals.owner_count * table.components[first_index].bin_count
+    count_noise = noise.sum_copies(table.components[first_index].bin_count)
     min_count = 2 if measure.function == "var_samp" else 1
     spare_counts = first_totals.sum(axis=1, keepdims=True) - min_count
-    is_unknown = spare_counts < compute_margin(scale, draw_count)
-    margin = _compute_enclosure_margin(totals, scale, draw_count)
+    is_unknown = spare_counts < count_noise.compute_margin()
+    margin = _compute_enclosure_margin(totals, count_noise)
     may_be_null = is_unknown | (spare_counts < margin)
     bounds = Bounds(lows, highs, may_be_null, may_be_null | (component.kind == "histogram"))
     values = np.where(is_unknown, math.nan, np.clip(values * unit, *limits))
@@ -262,7 +265,11 @@ def _find_ranked_value(cumulative_counts: Floats, ranks: Floats, component: Comp
 
 
 def _bound_quantile(
-    totals: Totals, histograms: Bounds, component: Component, measure: Measure, scale: float
+    totals: Totals,
+    histograms: Bounds,
+    component: Component,
+    measure: Measure,
+    bin_noise: TotalNoise,
 ) -> Bounds:
     """Return the range from the first to the last bin at which a cumulative count crosses the rank.
 
@@ -282,8 +289,8 @@ def _bound_quantile(
     bins = np.minimum((cumulative_counts < positions + 0.5).sum(axis=1), bin_count - 2)
     errors = noise[np.arange(len(bins)), bins] - fraction * noise[:, -1]
     scores = np.nan_to_num(errors / spreads[bins, None])
-    is_exact = _compute_enclosure_margin(totals, scale, totals.owner_count) == 0
-    deviation = 0 if is_exact else math.sqrt(2 * totals.owner_count) * match_continuous_scale(scale)
+    is_exact = _compute_enclosure_margin(totals, bin_noise) == 0
+    deviation = 0 if is_exact else bin_noise.deviation
     enclosure_shifts = np.ceil(compute_enclosure_factor(totals) * deviation * spreads)
     counts = cumulative_counts[:, :, None] + spreads[:, None] * scores[:, None, :]
 

@@ -30,7 +30,7 @@ from riverbend.aggregator.join_bounds import (
     list_full_join_halves,
     widen_matches,
 )
-from riverbend.aggregator.margins import TAIL_PROBABILITY, compute_unit_margin
+from riverbend.aggregator.margins import TAIL_PROBABILITY
 from riverbend.aggregator.measures import (
     bound_totals,
     choose_width,
@@ -149,7 +149,7 @@ class _Executor:
         self, column: Column, values: Floats, bounds: Bounds, selected_share: float
     ) -> tuple[Floats, Floats]:
         """Return intervals of which 95% hold, even if the selected rows have the largest errors."""
-        tail, owner_count = TAIL_PROBABILITY * selected_share, self._totals.owner_count
+        tail, noise = TAIL_PROBABILITY * selected_share, self._totals.get_heaviest_noise()
         source = self._measures.get(column.name)
         is_sum = source and source[1].function in ("count", "sum")
         if source and is_sum and (bounds.is_null == bounds.may_be_null).all():
@@ -159,7 +159,7 @@ class _Executor:
         if selected_share == 1:
             return lows, highs
         # There are too few replicates for a smaller tail, so extrapolate as for a total.
-        growth = compute_unit_margin(owner_count, tail) / compute_unit_margin(owner_count) - 1
+        growth = noise.compute_unit_margin(tail) / noise.compute_unit_margin() - 1
 
         def extend_lows(ends: Floats, ranges: Floats) -> Floats:
             distances = np.where(
@@ -232,10 +232,10 @@ class _Executor:
 
     def _scan_cells(self, scan: Scan) -> Table:
         totals, table_index = self._totals, scan.table_index
-        cell_table, scales = totals.release.tables[table_index], totals.scales[table_index]
+        cell_table, noises = totals.release.tables[table_index], totals.noises[table_index]
         components = [
-            bound_totals(totals, span, scale, self.width)
-            for span, scale in zip(totals.spans[table_index], scales, strict=True)
+            bound_totals(totals, span, noise, self.width)
+            for span, noise in zip(totals.spans[table_index], noises, strict=True)
         ]
         measures = {measure.name: measure for measure in cell_table.measures}
         columns, bounds, functions = {}, {}, {}

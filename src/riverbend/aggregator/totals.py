@@ -4,10 +4,15 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from riverbend.aggregator.margins import TAIL_PROBABILITY, compute_margin
+from riverbend.aggregator.margins import (
+    TAIL_PROBABILITY,
+    Epsilons,
+    TotalNoise,
+    compute_total_noises,
+    list_epsilons,
+)
 from riverbend.model.expressions import Value
 from riverbend.model.release import Measure, ReleaseSpec
-from riverbend.privacy.sensitivity import compute_noise_scales
 from riverbend.system.errors import InvalidRequestError
 
 
@@ -20,14 +25,14 @@ class ResultColumn(NamedTuple):
 
 
 class Totals:
-    """Partials added up value by value. scales and spans are by table, then by component."""
+    """Partials added up value by value. noises and spans are by table, then by component."""
 
     def __init__(
-        self, release: ReleaseSpec, partials: Sequence[Sequence[int]], epsilon: int
+        self, release: ReleaseSpec, values: list[int], noises: list[list[TotalNoise]]
     ) -> None:
         self.release = release
-        self.owner_count = len(partials)
-        self.scales = compute_noise_scales(release, epsilon)
+        self.values = values
+        self.noises = noises
         self.spans: list[list[slice]] = []
         end = 0
         for table in release.tables:
@@ -35,9 +40,12 @@ class Totals:
             for component in table.components:
                 start, end = end, end + table.cell_count * component.bin_count
                 self.spans[-1].append(slice(start, end))
-        if set(map(len, partials)) != {end}:
-            raise InvalidRequestError(f"expected one or more partials of {end} values each")
-        self.values: list[int] = list(map(sum, zip(*partials, strict=True)))
+        assert len(values) == end
+
+    def get_heaviest_noise(self) -> TotalNoise:
+        """Return the noise whose tails are heaviest relative to its standard deviation."""
+        noises = (noise for table_noises in self.noises for noise in table_noises)
+        return min(noises, key=lambda noise: noise.sample_count)
 
     def expand_key(self, table_index: int, name: str) -> list[Value]:
         """Return the value of the key called name in each cell of a table."""
@@ -51,8 +59,7 @@ class Totals:
         self, table_index: int, measure: Measure, tail: float = TAIL_PROBABILITY
     ) -> float:
         """Return the margin of a count or a sum, in the representation of its type."""
-        scale = self.scales[table_index][measure.component_indexes[0]]
-        margin = compute_margin(scale, self.owner_count, tail)
+        margin = self.noises[table_index][measure.component_indexes[0]].compute_margin(tail)
         return self._convert_sums(table_index, measure, [margin])[0]
 
     def read_sums(self, table_index: int, measure: Measure) -> ResultColumn:
@@ -74,3 +81,13 @@ class Totals:
         if exponent == 0:
             return sums
         return [(value * multiplier + divisor // 2) // divisor for value in sums]
+
+
+def add_partials(
+    release: ReleaseSpec, partials: Sequence[Sequence[int]], epsilons: Epsilons
+) -> Totals:
+    """Return the totals of one or more partials."""
+    if set(map(len, partials)) != {count := release.value_count}:
+        raise InvalidRequestError(f"expected one or more partials of {count} values each")
+    noises = compute_total_noises(release, list_epsilons(epsilons, len(partials)))
+    return Totals(release, list(map(sum, zip(*partials, strict=True))), noises)

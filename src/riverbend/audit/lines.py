@@ -21,10 +21,10 @@ from riverbend.model.schema import Schema
 from riverbend.protocol import documents
 from riverbend.protocol.budgets import Policy
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.envelope import SALT_BYTES, read_omitted_count
+from riverbend.protocol.envelope import SALT_BYTES
 from riverbend.protocol.ledger import ReceiptDocument
 from riverbend.protocol.owner_calls import LedgerHeadDocument
-from riverbend.protocol.values import pack_values, unpack_values
+from riverbend.protocol.values import Draw, has_draw_list, pack_draws, pack_values, unpack_draws
 from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import Verifier
 
@@ -135,19 +135,38 @@ _decode_json = json.JSONDecoder(object_pairs_hook=_build_object).decode
 
 
 def write_plaintext(plaintext: bytes) -> Line:
-    """Return the values of a partial, and the salt of their commitment."""
-    line = {"values": unpack_values(plaintext[SALT_BYTES:]), "salt": plaintext[:SALT_BYTES].hex()}
-    omitted_count = read_omitted_count(plaintext)
-    return line if omitted_count is None else line | {"noised_omitted_count": omitted_count}
+    """Return the values or the draws of a partial, and the salt of their commitment."""
+    salt, data = {"salt": plaintext[:SALT_BYTES].hex()}, plaintext[SALT_BYTES:]
+    draws = unpack_draws(data)
+    if not has_draw_list(data):
+        return _write_draw(draws[0], salt)
+    fields = ({"id": draw.id, "epsilon": format_epsilon(draw.epsilon)} for draw in draws)
+    return {"draws": list(map(_write_draw, draws, fields)), **salt}
+
+
+def _write_draw(draw: Draw, fields: Line) -> Line:
+    line = {"values": draw.values} | fields
+    count = draw.omitted_count
+    return line if count is None else line | {"noised_omitted_count": count}
 
 
 def read_plaintext(line: Line) -> bytes:
     """Invert write_plaintext."""
+    salt = bytes.fromhex(line["salt"])
+    if "draws" not in line:
+        return salt + pack_values(*_read_numbers(line))
+    items = msgspec.convert(line["draws"], list[Line])
+    return salt + pack_draws(
+        [Draw(item["id"], parse_epsilon(item["epsilon"]), *_read_numbers(item)) for item in items]
+    )
+
+
+def _read_numbers(line: Line) -> tuple[list[int], int | None]:
     values = msgspec.convert(line["values"], list[int])
     omitted_count: int | None = msgspec.convert(line.get("noised_omitted_count"), int | None)
     numbers = (*values, omitted_count or 0)
     require_condition(all(-(2**63) <= item < 2**63 for item in numbers), "a value exceeds 64 bits")
-    return bytes.fromhex(line["salt"]) + pack_values(values, omitted_count)
+    return values, omitted_count
 
 
 class Codec:

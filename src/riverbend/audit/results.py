@@ -15,7 +15,7 @@ from riverbend.aggregator.cutoffs import (
     list_omission_notices,
     list_version_notices,
 )
-from riverbend.aggregator.verification import verify_partial
+from riverbend.aggregator.verification import verify_draws, verify_partial
 from riverbend.audit.lines import (
     MALFORMED_ERRORS,
     Codec,
@@ -32,6 +32,7 @@ from riverbend.audit.lines import (
 from riverbend.audit.reports import ResultReport
 from riverbend.client.result import Result
 from riverbend.model.epsilon import to_decimal
+from riverbend.model.release import ReleaseSpec
 from riverbend.protocol.documents import (
     RequestDocument,
     RunDocument,
@@ -41,7 +42,7 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.envelope import read_omitted_count, read_values
+from riverbend.protocol.values import Draw, merge_draws
 from riverbend.system.errors import RiverbendError
 from riverbend.system.text import format_count
 
@@ -107,7 +108,6 @@ class ResultVerification:
         self._codec = codec
         self._lines = lines
         self._line_number = 1
-        self._omitted_counts: dict[str, int | None] = {}
 
     def verify_result(self) -> ResultReport:
         """Return the report, or raise VerificationError for the first line at fault."""
@@ -146,18 +146,20 @@ class ResultVerification:
         request_id = compute_request_id(signed_request.payload)
         require_condition(run.request_id == request_id, "the run is of another request")
         parameters = RunLimits(request).check_run(run)
-        partials, excluded = self._verify_answers(run, signed_run)
+        partials, excluded = self._verify_answers(request.release, run, signed_run)
+        epsilons = [draw.epsilon for draw in partials.values()]
         table = CombinedTable([column.name for column in request.release.columns], [], [])
-        if values := list(partials.values()):
-            table = combine_partials(request.release, values, run.epsilon, parameters)
-        counts = combine_cutoff_counts(request.release, values, run.epsilon)
+        if values := [draw.values for draw in partials.values()]:
+            table = combine_partials(request.release, values, epsilons, parameters)
+        counts = combine_cutoff_counts(request.release, values, epsilons)
         for count in counts:
             check_rendering(self._read_line("a cut-off count", "cutoff"), _write_cutoff(count))
         intervals = widen_biased_intervals(request.release, counts, table.intervals)
         interval_notes = self._verify_rows(table, intervals)
         table = msgspec.structs.replace(table, intervals=intervals)
         notices = list_version_notices(request.draft.statistic) + list_cutoff_notices(counts)
-        omissions = list_omission_notices(request.release, self._omitted_counts, run.epsilon)
+        omitted_counts = {owner: draw.omitted_count for owner, draw in partials.items()}
+        omissions = list_omission_notices(request.release, omitted_counts, epsilons)
         notices = [*omissions, *notices, *interval_notes]
         note = "Exclusions are not signed: only a hospital's own ledger shows that it sent nothing."
         return ResultReport(
@@ -174,8 +176,8 @@ class ResultVerification:
         )
 
     def _verify_answers(
-        self, run: RunDocument, signed_run: Signed
-    ) -> tuple[dict[str, list[int]], dict[str, str]]:
+        self, release: ReleaseSpec, run: RunDocument, signed_run: Signed
+    ) -> tuple[dict[str, Draw], dict[str, str]]:
         partials, excluded = {}, {}
         for owner in map(get_owner, run.datasets):
             subject = f"the answer of {owner}"
@@ -189,8 +191,7 @@ class ResultVerification:
             signed = self._codec.read_field("partial", line["partial"])
             partial = verify_partial(self._codec.verifier, signed, owner, signed_run)
             plaintext = read_plaintext(line)
-            partials[owner] = read_values(plaintext, partial.commitment)
-            self._omitted_counts[owner] = read_omitted_count(plaintext)
+            partials[owner] = merge_draws(verify_draws(plaintext, partial, release, run))
             check_rendering(line, _write_partial(self._codec, signed, plaintext))
         return partials, excluded
 

@@ -93,6 +93,7 @@ def format_revised_request(draft: RequestDraft) -> str:
         "epsilon": _convert_scalar(to_decimal(draft.epsilon)),
         "max_runs": draft.max_runs,
         "max_rows_per_patient": statistic.max_rows_per_patient,
+        "noise": statistic.noise,
         "sql": f"{statistic.sql}\n",
         "parameters": {name: _convert_parameter(p) for name, p in statistic.parameters.items()},
         "bounds": {
@@ -100,6 +101,7 @@ def format_revised_request(draft: RequestDraft) -> str:
             for name, bounds in statistic.bounds.items()
         },
         "keys": {name: _convert_key(key) for name, key in statistic.keys.items()},
+        "weights": statistic.weights,
     }
     present_fields = {name: value for name, value in fields.items() if value}
     return tomli_w.dumps(present_fields, multiline_strings=True)
@@ -114,7 +116,12 @@ def _convert_domain(domain: ParameterDomain | KeyDomain) -> dict[str, object]:
         return {}
     texts = (domain.minimum, domain.maximum) if domain.values is None else domain.values
     values = [_convert_scalar(parse_scalar(domain.type, text, "a value")) for text in texts]
-    return {"min": values[0], "max": values[1]} if domain.values is None else {"values": values}
+    if domain.values is not None:
+        return {"values": values}
+    table: dict[str, object] = {"min": values[0], "max": values[1]}
+    if step := domain.step:
+        table["step"] = step if step.isalpha() else _convert_scalar(Decimal(step))
+    return table
 
 
 def _convert_parameter(domain: ParameterDomain) -> dict[str, object]:
@@ -128,8 +135,6 @@ def _convert_parameter(domain: ParameterDomain) -> dict[str, object]:
 
 def _convert_key(key: KeyDomain) -> dict[str, object]:
     table = _convert_domain(key)
-    if key.step:
-        table["step"] = key.step if key.step.isalpha() else _convert_scalar(Decimal(key.step))
     if key.includes_null:
         table["includes_null"] = True
     return table

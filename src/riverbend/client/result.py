@@ -2,8 +2,10 @@
 
 import functools
 from collections.abc import Sequence
+from decimal import Decimal
 from typing import TYPE_CHECKING, Any
 
+import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from riverbend.aggregator.combiner import Combination, Combiner
@@ -14,14 +16,16 @@ from riverbend.aggregator.cutoffs import (
     list_omission_notices,
     list_text_notices,
 )
-from riverbend.aggregator.verification import verify_partial
+from riverbend.aggregator.verification import verify_draws, verify_partial
 from riverbend.client.models import Run
+from riverbend.model.epsilon import to_decimal
+from riverbend.privacy.accountant import sum_squared_shares
 from riverbend.protocol.closures import decode_closure
 from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.envelope import open_envelope, read_omitted_count, read_values
+from riverbend.protocol.envelope import open_envelope
 from riverbend.protocol.hub_calls import RunStatus
-from riverbend.system.errors import PermissionDeniedError
+from riverbend.protocol.values import Draw, merge_draws
 from riverbend.transport.identity import Verifier
 from riverbend.views.blocks import Block, Fields
 from riverbend.views.formatting import Table
@@ -38,6 +42,18 @@ from riverbend.views.survival import list_survival_columns
 if TYPE_CHECKING:
     import pandas
     from matplotlib.figure import Figure
+
+
+class DrawCost(msgspec.Struct, frozen=True):
+    """One of a hospital's independently noised copies of its values. The run `id` paid for it.
+
+    Results that share a draw have correlated errors, so averaging them gains less, or nothing.
+    """
+
+    id: str
+    epsilon: Decimal
+    rho: float
+    is_reused: bool
 
 
 class Result:
@@ -75,14 +91,14 @@ class Result:
             status.closure and decode_closure(status.closure, status.run).is_resumed
         )
         self.request = request
-        self.partials: dict[str, list[int]] = {}
+        self._draws: dict[str, list[Draw]] = {}
         self.excluded: dict[str, str] = {}
         # The evidence that an export carries. openings holds (signed partial, plaintext) by owner.
         self.verifier = verifier
         self.signed_request = signed_request
         self.signed_run = status.run
         self.openings: dict[str, tuple[Signed, bytes]] = {}
-        value_count = request.release.value_count
+        document = decode(status.run.payload, RunDocument)
         for (owner, answer), encoded in zip(run.owners.items(), status.partials, strict=True):
             if encoded is None:
                 self.excluded[owner] = answer
@@ -90,39 +106,56 @@ class Result:
             signed = decode(encoded, Signed)
             partial = verify_partial(verifier, signed, owner, status.run)
             plaintext = open_envelope(partial, partial_key)
-            self.partials[owner] = read_values(plaintext, partial.commitment)
+            self._draws[owner] = verify_draws(plaintext, partial, request.release, document)
             self.openings[owner] = (signed, plaintext)
-            if len(self.partials[owner]) != value_count:
-                raise PermissionDeniedError(f"the partial of {owner} has the wrong length")
+        self._merged = {owner: merge_draws(draws) for owner, draws in self._draws.items()}
+        self.partials = {owner: draw.values for owner, draw in self._merged.items()}
         self.contributors = list(self.partials)
         self.columns = [column.name for column in request.release.columns]
         self.rows: list[dict[str, Any]] = []
         self.noise_intervals: list[dict[str, Any]] = []
-        self._epsilon = decode(status.run.payload, RunDocument).epsilon
+        epsilons = [draw.epsilon for draw in self._merged.values()]
         if partials := list(self.partials.values()):
-            table = combiner.combine_partials(self._build_combination(partials))
+            table = combiner.combine_partials(self._build_combination(*self._merged.values()))
             self.rows, self.noise_intervals = table.rows, table.intervals
-        self.cutoff_counts = combine_cutoff_counts(request.release, partials, self._epsilon)
+        self.cutoff_counts = combine_cutoff_counts(request.release, partials, epsilons)
         self.intervals = widen_biased_intervals(
             request.release, self.cutoff_counts, self.noise_intervals
         )
         self._version_notices = list(version_notices) if partials else []
-        counts = {name: read_omitted_count(text) for name, (_, text) in self.openings.items()}
-        self._omission_notices = list_omission_notices(request.release, counts, self._epsilon)
+        counts = {owner: draw.omitted_count for owner, draw in self._merged.items()}
+        self._omission_notices = list_omission_notices(request.release, counts, epsilons)
         notices = self._omission_notices + self._version_notices
         self.cutoff_notices = notices + list_cutoff_notices(self.cutoff_counts)
         self.cutoff_notices += list_text_notices(self.rows, self.intervals)
 
-    def _build_combination(self, partials: list[list[int]]) -> Combination:
+    def _build_combination(self, *draws: Draw) -> Combination:
         release, domains = self.request.release, self.request.draft.statistic.parameters
-        return Combination(release, partials, self._epsilon, domains, self.run.parameters)
+        partials, epsilons = [draw.values for draw in draws], [draw.epsilon for draw in draws]
+        return Combination(release, partials, epsilons, domains, self.run.parameters)
+
+    @property
+    def epsilons(self) -> dict[str, Decimal]:
+        """The epsilon of each contributor's noise. Reuse can raise it past the run's."""
+        return {owner: to_decimal(draw.epsilon) for owner, draw in self._merged.items()}
+
+    @property
+    def draws(self) -> dict[str, list[DrawCost]]:
+        """The draws that each contributor's partial merges."""
+        factor = float(sum_squared_shares(self.request.release)) / 2
+
+        def describe_draw(draw: Draw) -> DrawCost:
+            epsilon = to_decimal(draw.epsilon)
+            return DrawCost(draw.id, epsilon, factor * float(epsilon) ** 2, draw.id != self.run.id)
+
+        return {owner: list(map(describe_draw, draws)) for owner, draws in self._draws.items()}
 
     @functools.cached_property
     def rows_by_owner(self) -> dict[str, list[dict[str, Any]]]:
         """The rows that each contributor's partial gives alone."""
         return {
-            name: Combiner().combine_partials(self._build_combination([values])).rows
-            for name, values in self.partials.items()
+            name: Combiner().combine_partials(self._build_combination(draw)).rows
+            for name, draw in self._merged.items()
         }
 
     @property
@@ -176,10 +209,12 @@ class Result:
     def list_remarks(self) -> list[Block]:
         """Return what was cut off, who contributed and who did not."""
         run = self.run
+        epsilons = sorted(set(self.epsilons.values())) or [run.epsilon]
+        epsilon = f"{epsilons[0]:f}" + (f" to {epsilons[-1]:f}" if epsilons[1:] else "")
         return [
             self.caveats.get_cutoff_section(),
             f"Run {run.id} is {self.state}: {len(self.contributors)} of "
-            f"{len(run.datasets)} hospitals contributed, each at epsilon {run.epsilon:f}.",
+            f"{len(run.datasets)} hospitals contributed, each at epsilon {epsilon}.",
             f"Contributors: {', '.join(self.contributors) or 'none'}",
             *self.caveats.list_exclusions(),
             *self.list_resumption_notices(),

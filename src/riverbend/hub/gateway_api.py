@@ -21,14 +21,22 @@ from riverbend.hub.state.runs import RunEntry
 from riverbend.hub.sync_window import wait_for_access
 from riverbend.node.service import Service
 from riverbend.node.store import Command
-from riverbend.protocol.encoding import encode
-from riverbend.system.errors import NotFoundError, RiverbendError
+from riverbend.protocol.budgets import BudgetStatus
+from riverbend.protocol.encoding import decode, encode
+from riverbend.system.errors import InvalidRequestError, NotFoundError, RiverbendError
 from riverbend.system.text import quote_value
 from riverbend.transport.identity import Identity
 from riverbend.transport.rpc import encode_error
 
 # The limit on each list of an inbox other than its runs.
 _MAX_INBOX_ITEM_COUNT = 256
+
+
+class _ReportedBudget(msgspec.Struct, array_like=True):
+    """The first fields of a DatasetStatus, with the schema left encoded."""
+
+    schema: msgspec.Raw
+    budget: BudgetStatus
 
 
 class GatewayApi:
@@ -61,6 +69,7 @@ class GatewayApi:
         service.register(messages.PassBarrier, ["hub"], lambda _, call: self._pass_barrier())
         service.register(messages.CheckFeed, ["hub"], self._check_feed)
         service.register(messages.FindOwnRuns, ["hub"], self._find_own_runs)
+        service.register(messages.RequireZcdp, ["hub"], self._require_zcdp)
         service.register(messages.AdmitRuns, ["hub"], self._admit_runs)
         service.register(messages.FindRuns, ["hub"], self._find_runs)
         service.register(messages.FindRunEntries, ["hub"], self._find_run_entries)
@@ -98,6 +107,26 @@ class GatewayApi:
                 self._feed.watch_run(run, self._subscription)
             return messages.FoundRun(entry, [])
         return messages.FoundRun(entry, self._state.results.list_awaited_owners(run_id))
+
+    async def _require_zcdp(self, _caller: Identity, call: messages.RequireZcdp) -> None:
+        """Each hospital checks its own accountant. This keeps the others from paying in vain."""
+
+        def list_basic_datasets() -> list[str]:
+            statuses = Catalog(self._state).list_datasets(list(call.datasets), True)
+            budgets = (decode(bytes(item), _ReportedBudget).budget for item in statuses)
+            return [budget.dataset for budget in budgets if budget.policy.accountant != "zcdp"]
+
+        if not list_basic_datasets():
+            return
+        # A refusal takes a linearizable read: this replica may lack the run, or a new policy.
+        await self._pass_barrier()
+        if (names := list_basic_datasets()) and not self._state.runs.find_entry(call.run_id):
+            others = f" and {len(names) - 5} more" if names[5:] else ""
+            raise InvalidRequestError(
+                'noise = "gaussian" needs the zcdp accountant at every dataset, but it is basic at '
+                f"{', '.join(names[:5])}{others}. Nothing was charged. Run on the other datasets, "
+                "or ask the data owners for `riverbend dataset policy --accountant zcdp`"
+            )
 
     async def _admit_runs(self, _caller: Identity, call: messages.AdmitRuns) -> list[object]:
         if self._state.generations.find_access_error():

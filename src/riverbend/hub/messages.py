@@ -183,6 +183,13 @@ class FindOwnRuns(Call[list[tuple[str, Item]]], frozen=True):
     listing: ListRuns
 
 
+class RequireZcdp(Call[None], frozen=True):
+    """Refuse a new run with Gaussian noise if one of its datasets reports another accountant."""
+
+    run_id: str
+    datasets: tuple[str, ...]
+
+
 class CommitReports(Call[list[list[Outcome] | EncodedError]], frozen=True):
     """Apply an encoded ReportGroup. is_urgent shortens its wait for a batch."""
 

@@ -20,6 +20,7 @@ from riverbend.model.bins import MAX_BIN_COUNT, list_bin_starts
 from riverbend.model.expressions import Column, Value, ValueType
 from riverbend.model.relations import Relation, SortKey
 from riverbend.model.scalars import format_scalar
+from riverbend.model.statistic import MAX_WEIGHT
 from riverbend.system.errors import InvalidRequestError
 
 # A component's sensitivity is at most MAX_SENSITIVITY, so that its exact value fits in 64 bits on
@@ -83,6 +84,8 @@ class Component(msgspec.Struct, frozen=True, omit_defaults=True):
     is_rounded: bool = False
     cutoff_cause: CutoffCause | None = None
     affected_columns: tuple[str, ...] = ()
+    # Its share of a run's cost, relative to the other components that are not cut-off counts.
+    weight: int = 1
 
     @property
     def bin_starts(self) -> Sequence[int]:
@@ -223,6 +226,18 @@ class ReleaseSpec(msgspec.Struct, frozen=True):
     term_ranges: tuple[ColumnRange, ...] | msgspec.UnsetType = msgspec.UNSET
     # The ranges of those `columns` that derive from a noised quotient.
     column_ranges: tuple[ColumnRange, ...] | msgspec.UnsetType = msgspec.UNSET
+    # As in Statistic.
+    noise: Literal["gaussian"] | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def mechanism(self) -> Literal["laplace", "gaussian"]:
+        """The distribution of the noise."""
+        return self.noise or "laplace"
+
+    @property
+    def is_gaussian(self) -> bool:
+        """Whether the noise is discrete Gaussian, which only the zcdp accountant can charge."""
+        return self.noise == "gaussian"
 
     @property
     def value_count(self) -> int:
@@ -268,6 +283,7 @@ def _is_valid_component(component: Component) -> bool:
         and component.bin_count <= MAX_BIN_COUNT
         and component.cutoff_cause is None
         and component.max_contributions >= 1
+        and 1 <= component.weight <= MAX_WEIGHT
         and 1 <= component.max_contributions * component.max_magnitude <= MAX_SENSITIVITY
     )
 

@@ -8,6 +8,7 @@ import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 from msgspec import UNSET, UnsetType
@@ -77,7 +78,8 @@ _FLAG_KEYS = ("shared", "paced", "catalog")
 _LABEL_KEYS = ("study", "ethics_reference")
 # Each is the name of a field of RequestDraft that is unset unless the file has the key.
 TERM_KEYS = (*_FLAG_KEYS, *_LABEL_KEYS, "expires_on")
-_OPTIONAL_KEYS = ("collaborators", "revision", *TERM_KEYS, "parameters", "bounds", "keys")
+_SECTIONS = ("parameters", "bounds", "keys", "weights")
+_OPTIONAL_KEYS = ("collaborators", "revision", "noise", *TERM_KEYS, *_SECTIONS)
 
 RequestSource = str | os.PathLike[str] | Mapping[str, object]
 
@@ -193,18 +195,17 @@ def parse_request_text(text: str) -> Mapping[str, object]:
 
 def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
     table = _parse_table(source, "the request")
-    for section in ("parameters", "bounds", "keys"):
+    for section in _SECTIONS:
         for key, value in _parse_table(table.get(section, {}), section).items():
-            # No section takes a scalar, so this is not a column with the name of an optional key.
+            # Only [weights] takes a scalar, where a column with such a name needs another alias.
             is_optional = key in _OPTIONAL_KEYS and isinstance(value, int | str | datetime.date)
             if (key in _REQUIRED_KEYS or is_optional) and key not in table:
                 raise InvalidRequestError(
                     f"{key} is inside [{section}]; move it above the first [section] header"
                 )
     _check_keys(table, "the request", _REQUIRED_KEYS, _OPTIONAL_KEYS)
-    parameters, bounds, keys = (
-        sorted(_parse_table(table.get(section, {}), section).items())
-        for section in ("parameters", "bounds", "keys")
+    parameters, bounds, keys, weights = (
+        sorted(_parse_table(table.get(section, {}), section).items()) for section in _SECTIONS
     )
     statistic = Statistic(
         sql=_parse_string(table["sql"], "sql"),
@@ -213,6 +214,8 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
         bounds={name: _parse_bounds(value, name) for name, value in bounds},
         keys={name: _parse_key(value, name) for name, value in keys},
         version=STATISTIC_VERSION,
+        noise=_parse_noise(table.get("noise", "laplace")),
+        weights={name: _parse_weight(value, name) for name, value in weights} or UNSET,
     )
     collaborators = _parse_collaborators(table.get("collaborators", ()))
     draft = RequestDraft(
@@ -229,6 +232,19 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
     draft = msgspec.structs.replace(draft, **_parse_terms(table))
     validate_draft(draft)
     return draft
+
+
+def _parse_noise(value: object) -> Literal["gaussian"] | UnsetType:
+    name = _parse_string(value, "noise").lower()
+    if name not in ("laplace", "gaussian"):
+        raise InvalidRequestError(
+            f'noise is {quote_value(value)}; expected "laplace" or "gaussian"'
+        )
+    return "gaussian" if name == "gaussian" else UNSET
+
+
+def _parse_weight(value: object, name: str) -> int:
+    return parse_integer(value, f"weights.{escape_for_terminal(name)}")
 
 
 def _parse_collaborators(value: object) -> tuple[str, ...] | None:
@@ -340,16 +356,17 @@ def _parse_parameter_type(value: object, name: str) -> tuple[ScalarType, bool]:
 def _parse_parameter(value: object, name: str) -> ParameterDomain:
     label = f"parameters.{escape_for_terminal(name)}"
     table = _parse_table(value, label)
-    _check_keys(table, label, ["type"], ["min", "max", "values", "scale", "max_items"])
+    _check_keys(table, label, ["type"], ["min", "max", "step", "values", "scale", "max_items"])
     scalar_type, is_list = _parse_parameter_type(table["type"], f"{label}.type")
     if "max_items" in table and not is_list:
         raise InvalidRequestError(f"{label} has max_items, but its type is not a list")
     minimum, maximum, values = _format_domain(table, scalar_type, label)
     if scalar_type == "boolean" and (minimum, maximum, values) == (None, None, None):
         values = ("false", "true")
+    step = _format_step(table["step"], scalar_type, f"{label}.step") if "step" in table else UNSET
     scale = 0
     if scalar_type == "decimal":
-        texts = values or (minimum or "0", maximum or "0")
+        texts = values or (minimum or "0", maximum or "0", step or "0")
         scale = max(count_decimal_places(Decimal(text)) for text in texts)
         scale = scale if values else max(scale, DEFAULT_DECIMAL_SCALE)
     return ParameterDomain(
@@ -360,6 +377,7 @@ def _parse_parameter(value: object, name: str) -> ParameterDomain:
         maximum=maximum,
         values=values,
         scale=parse_integer(table.get("scale", scale), f"{label}.scale"),
+        step=step,
     )
 
 

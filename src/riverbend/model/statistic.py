@@ -9,7 +9,7 @@ import datetime
 import itertools
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from decimal import Decimal
+from decimal import Decimal, localcontext
 from typing import Final, Literal, TypeVar
 
 import msgspec
@@ -38,11 +38,13 @@ MAX_PARAMETERS = 64
 MAX_DOMAIN_VALUES = 10_000
 MAX_LIST_ITEMS = 2_000
 MAX_DECLARATIONS = 128
+MAX_WEIGHT = 10_000
 MAX_DECLARATION_NAME_LENGTH = 1_000
 
 _PARAMETER_NAME_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_]{0,63}")
 _STEP_MONTHS = {"month": 1, "quarter": 3, "year": 12}
 _STEP_DAYS = {"day": 1, "week": 7}
+_STEP_DIGITS = 80
 CALENDAR_STEPS = (*_STEP_DAYS, *_STEP_MONTHS)
 
 _Number = TypeVar("_Number", int, Decimal)
@@ -69,6 +71,8 @@ class ParameterDomain(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     values: tuple[str, ...] | None = None
     # The most decimal places that a value may have. 0 unless type is "decimal".
     scale: int = 0
+    # If set, only minimum plus its multiples are allowed. It has the form of KeyDomain.step.
+    step: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class Bounds(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -105,6 +109,10 @@ class Statistic(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     keys: dict[str, KeyDomain] = {}
     # The rules that gave the request its release. The encoding of version 1 has no such field.
     version: Literal[2, 3, 4] | msgspec.UnsetType = msgspec.UNSET
+    # An unset field is not encoded, so it does not change a request's id. Unset noise is Laplace.
+    noise: Literal["gaussian"] | msgspec.UnsetType = msgspec.UNSET
+    # By output column, the Component.weight of the components that it derives from.
+    weights: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_version_1(self) -> bool:
@@ -146,7 +154,9 @@ def validate_statistic(statistic: Statistic) -> None:
             )
         _validate_parameter_domain(domain, f"parameters.{name}")
     check_distinct((name.lower() for name in statistic.parameters), "parameters")
-    for section, names in (("bounds", statistic.bounds), ("keys", statistic.keys)):
+    weights = statistic.weights or {}
+    sections = ("bounds", statistic.bounds), ("keys", statistic.keys), ("weights", weights)
+    for section, names in sections:
         check_count(len(names), f"the number of {section}", MAX_DECLARATIONS, 0)
         for name in names:
             label = f"the name {quote_value(name)} in {section}"
@@ -160,6 +170,8 @@ def validate_statistic(statistic: Statistic) -> None:
             )
     for name, key in statistic.keys.items():
         expand_key_domain(key, f"keys.{name}")
+    for name, weight in weights.items():
+        check_count(weight, f"weights.{name}", MAX_WEIGHT)
 
 
 def _parse_canonical(scalar_type: ScalarType, text: object, name: str) -> Scalar:
@@ -197,6 +209,38 @@ def _validate_parameter_domain(domain: ParameterDomain, name: str) -> None:
     parse_domain = _parse_range if domain.values is None else _parse_values
     for value in parse_domain(domain, name):
         _check_scale(domain, value, name)
+    if domain.step is not msgspec.UNSET:
+        _validate_parameter_step(domain, domain.step, name)
+
+
+def _validate_parameter_step(domain: ParameterDomain, step: str, name: str) -> None:
+    if domain.values is not None or domain.type in ("text", "boolean"):
+        raise InvalidRequestError(
+            f"{name}.step needs a range of numbers or dates, with min and max"
+        )
+    if domain.type != "date" or step not in CALENDAR_STEPS:
+        _parse_step(parse_decimal, step, name)
+        step_type: ScalarType = "decimal" if domain.type == "decimal" else "int"
+        _check_scale(domain, _parse_canonical(step_type, step, f"{name}.step"), f"{name}.step")
+
+
+def round_down_to_step(domain: ParameterDomain, value: Scalar) -> Scalar:
+    """Return the greatest value up to value that domain.step allows. value is within the range."""
+    if not domain.step:
+        return value
+    start = parse_scalar(domain.type, domain.minimum, "min")
+    if not isinstance(value, datetime.date) or not isinstance(start, datetime.date):
+        numbers = (parse_decimal(item, "a value") for item in (value, start, domain.step))
+        # The default context would round a difference of 18 digits and 18 decimal places.
+        with localcontext(prec=_STEP_DIGITS):
+            number, minimum, step = numbers
+            return parse_scalar(domain.type, number - (number - minimum) % step, "a value")
+    if month_count := _STEP_MONTHS.get(domain.step):
+        distance = (value.year - start.year) * 12 + value.month - start.month
+        distance -= _add_months(start, distance) > value
+        return _add_months(start, distance - distance % month_count)
+    day_count = _STEP_DAYS.get(domain.step) or int(domain.step)
+    return value - datetime.timedelta((value - start).days % day_count)
 
 
 def _check_scale(domain: ParameterDomain, value: Scalar, name: str) -> None:
@@ -250,16 +294,23 @@ def _generate_dates(start: datetime.date, step: str, name: str) -> Iterator[date
         ordinals = range(start.toordinal(), datetime.date.max.toordinal() + 1, day_count)
         yield from map(datetime.date.fromordinal, ordinals)
         return
-    first_month_index = start.year * 12 + start.month - 1
-    for month_index in range(first_month_index, (datetime.MAXYEAR + 1) * 12, _STEP_MONTHS[step]):
-        year, month = month_index // 12, month_index % 12 + 1
-        yield datetime.date(year, month, min(start.day, calendar.monthrange(year, month)[1]))
+    max_month_count = (datetime.MAXYEAR - start.year) * 12 + 12 - start.month
+    for month_count in range(0, max_month_count + 1, _STEP_MONTHS[step]):
+        yield _add_months(start, month_count)
+
+
+def _add_months(start: datetime.date, month_count: int) -> datetime.date:
+    """Return the same day of a later month, or that month's last day if it is shorter."""
+    year, month_index = divmod(start.year * 12 + start.month - 1 + month_count, 12)
+    last_day = calendar.monthrange(year, month_index + 1)[1]
+    return datetime.date(year, month_index + 1, min(start.day, last_day))
 
 
 def describe_domain(domain: ParameterDomain) -> str:
     """Return a parameter's domain in plain words, abbreviated if it has many values."""
     if domain.values is None:
         description = f"from {domain.minimum} to {domain.maximum}"
+        description += f" by {domain.step}" if domain.step else ""
     else:
         description = "one of " + ", ".join(domain.values[:12])
         if len(domain.values) > 12:
@@ -374,6 +425,11 @@ def _decode_items(domain: ParameterDomain, texts: list[str], name: str) -> tuple
             _check_scale(domain, value, name)
             if not is_between(value, minimum, maximum):
                 invalid_texts.add(format_scalar(value))
+            elif (allowed := round_down_to_step(domain, value)) != value:
+                raise InvalidRequestError(
+                    f"{name} is not min plus a multiple of step: got {format_scalar(value)}, "
+                    f"expected {describe_domain(domain)}, such as {format_scalar(allowed)}"
+                )
     if invalid_texts:
         raise InvalidRequestError(
             f"{name} is outside its approved domain: got {quote_value(min(invalid_texts))}, "

@@ -5,7 +5,8 @@ Costs and caps are integers, and the sum of a cap and a cost fits in 63 bits.
 basic: the cost is epsilon and the cap is the budget, both in units of 1e-9.
 zcdp:  an epsilon-DP component is (epsilon^2 / 2)-zCDP. The cost is the sum of the components'
        epsilon^2 and the cap is 2 rho, both in units of 1e-12, where rho-zCDP implies
-       (budget, 1e-9)-DP.
+       (budget, 1e-9)-DP. A run with Gaussian noise is (epsilon^2 / 2)-zCDP as a whole. It is not
+       epsilon-DP, so a hospital declines it under basic.
 
 A year that moves from basic to zcdp keeps the units of basic. rho is then that of the epsilon which
 remained, and a run that takes a share of that rho costs the same share of that epsilon.
@@ -20,7 +21,7 @@ from typing import Literal
 import msgspec
 
 from riverbend.model.release import ReleaseSpec
-from riverbend.privacy.sensitivity import compute_epsilon_shares
+from riverbend.privacy.sensitivity import compute_cost_shares
 from riverbend.protocol.budgets import Policy, ZcdpMove
 
 Accountant = Literal["basic", "zcdp"]
@@ -32,8 +33,10 @@ _CAP_SIGNIFICANT_DIGITS = 3
 
 
 def sum_squared_shares(release: ReleaseSpec) -> Fraction:
-    """Return the sum of the squares of the components' shares of a run's epsilon."""
-    shares = [share for table_shares in compute_epsilon_shares(release) for share in table_shares]
+    """Return 2 rho / epsilon^2 of a run: for Laplace noise, the sum of the squared shares."""
+    if release.is_gaussian:
+        return Fraction(1)
+    shares = [share for table_shares in compute_cost_shares(release) for share in table_shares]
     return Fraction(sum(share * share for share in shares) or 1, sum(shares) ** 2 or 1)
 
 

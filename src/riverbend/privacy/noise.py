@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from numpy.typing import NDArray
 
 from riverbend.model.release import ReleaseSpec
-from riverbend.privacy.sampler import KEY_BYTES, sample_laplace
+from riverbend.privacy.sampler import KEY_BYTES, SAMPLERS
 from riverbend.privacy.sensitivity import compute_noise_scales
 from riverbend.protocol.envelope import SALT_BYTES
 
@@ -25,17 +25,25 @@ class PartialRandomness(NamedTuple):
 
 
 def derive_randomness(
-    noise_secret: bytes, row_digest: bytes, engine_version: bytes, run_payload: bytes
+    noise_secret: bytes,
+    row_digest: bytes,
+    engine_version: bytes,
+    run_payload: bytes,
+    mechanism: str,
+    epsilon: int,
 ) -> PartialRandomness:
     """Return a partial's randomness, from a secret and everything that fixes its exact values.
 
     The same noise on two different exact values would reveal their difference. So run_payload,
     the unsigned RunDocument, covers the code, the parameters and epsilon; row_digest covers the
     data; and engine_version covers the software, with this sampler.
+
+    One key stream at two scales would reveal the exact value. So the key also covers the mechanism
+    and the epsilon of this draw, which fix its rho: a restore can change what a refinement draws.
     """
     if len(noise_secret) != KEY_BYTES:
         raise ValueError(f"noise_secret has {len(noise_secret)} bytes, expected {KEY_BYTES}")
-    inputs = (row_digest, engine_version, run_payload)
+    inputs = (row_digest, engine_version, run_payload, f"{mechanism} {epsilon}".encode())
     key_material = noise_secret + b"".join(hashlib.sha256(item).digest() for item in inputs)
     output = HKDF(SHA256(), KEY_BYTES + SALT_BYTES, None, b"riverbend/2/noise").derive(key_material)
     return PartialRandomness(output[:KEY_BYTES], output[KEY_BYTES:])
@@ -47,7 +55,7 @@ def add_noise(
     epsilon: int,
     noise_key: bytes,
 ) -> list[int]:
-    """Return an epsilon-DP copy of exact_values, saturated to 64 bits. epsilon is in 1e-9."""
+    """Return a noised copy of exact_values, saturated to 64 bits. epsilon is in 1e-9."""
     values = np.asarray(exact_values, np.int64)
     if values.shape != (release.value_count,):
         raise ValueError(f"expected {release.value_count} exact values, got shape {values.shape}")
@@ -57,7 +65,7 @@ def add_noise(
         for table in release.tables
         for component in table.components
     ]
-    noise = sample_laplace(noise_key, scales, counts)
+    noise = SAMPLERS[release.mechanism](noise_key, scales, counts)
     lower, upper = _INT64_MIN - np.minimum(noise, 0), _INT64_MAX - np.maximum(noise, 0)
     saturated = np.where(noise < 0, np.maximum(values, lower), np.minimum(values, upper))
     noised_values: list[int] = (saturated + noise).tolist()

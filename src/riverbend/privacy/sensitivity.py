@@ -1,18 +1,21 @@
-"""The Laplace scale of each component of a release.
+"""The noise scale of each component of a release. docs/privacy.md has the arguments.
 
-A run's epsilon is split among the components of all tables. One patient moves a component's vector,
-over all its cells and bins, by at most its sensitivity in L1 norm, so noise of scale
-sensitivity / e makes that vector e-DP, and the partial is DP at the sum of the components' e.
+Laplace: the components split a run's epsilon. One patient moves a component's vector, over all its
+cells and bins, by at most its L1 sensitivity, so noise of scale sensitivity / e makes it e-DP.
+
+Gaussian: the components split rho = epsilon**2 / 2. Noise of variance L2 sensitivity**2 / (2 r)
+makes a vector r-zCDP.
 """
 
 import math
+from fractions import Fraction
 
 from riverbend.model.epsilon import UNITS_PER_EPSILON, validate_epsilon
 from riverbend.model.release import Component, ReleaseSpec
 from riverbend.system.errors import InvalidRequestError
 
-# The aggregates together get this many times the epsilon of the cut-off counts together.
-_AGGREGATE_WEIGHT = 9
+# The aggregates together get this many times the share of the cut-off counts together.
+_AGGREGATE_WEIGHTS = {"laplace": 9, "gaussian": 49}
 
 
 def compute_sensitivity(component: Component) -> int:
@@ -24,41 +27,85 @@ def compute_sensitivity(component: Component) -> int:
     return component.max_contributions * component.max_magnitude
 
 
-def compute_epsilon_shares(release: ReleaseSpec) -> list[list[int]]:
-    """Return each component's share, by table. It spends epsilon * share / the sum of all shares.
+def compute_squared_sensitivity(component: Component) -> int:
+    """Return the square of the largest L2 change in component that one patient can cause."""
+    sensitivity = compute_sensitivity(component)
+    # She adds at most 1 to each cell of a patient count. Elsewhere all her rows can be in one cell.
+    return sensitivity if component.kind == "patient_count" else sensitivity**2
 
-    The cut-off counts split a tenth of epsilon equally, and the other components the remainder.
+
+def compute_cost_shares(release: ReleaseSpec) -> list[list[int]]:
+    """Return each component's share of epsilon or rho, by table, relative to the sum of all shares.
+
+    The cut-off counts split a tenth of epsilon or 2% of rho equally. The other components split
+    the remainder by their weights.
     """
     tables, cutoff_count = release.aggregate_tables, len(release.cutoff_components)
-    shares = [[_AGGREGATE_WEIGHT * cutoff_count or 1] * len(table.components) for table in tables]
-    return [*shares, [sum(map(len, shares))] * cutoff_count] if cutoff_count else shares
+    weights = [[component.weight for component in table.components] for table in tables]
+    if not cutoff_count:
+        return weights
+    factor = _AGGREGATE_WEIGHTS[release.mechanism] * cutoff_count
+    shares = [[factor * weight for weight in table_weights] for table_weights in weights]
+    return [*shares, [sum(map(sum, weights))] * cutoff_count]
 
 
 def compute_noise_scales(release: ReleaseSpec, epsilon: int) -> list[list[float]]:
-    """Return the scale of each component, by table. epsilon is in units of 1e-9."""
+    """Return each component's Laplace scale or Gaussian sigma, by table. epsilon is in 1e-9."""
     validate_epsilon(epsilon)
-    shares = compute_epsilon_shares(release)
-    multiplier = UNITS_PER_EPSILON * sum(map(sum, shares))
+    shares = compute_cost_shares(release)
+    total = sum(map(sum, shares))
     return [
         [
-            _divide_rounding_up(compute_sensitivity(component) * multiplier, epsilon * share)
+            _compute_sigma(compute_squared_sensitivity(component), epsilon, share, total)
+            if release.is_gaussian
+            else _compute_laplace_scale(compute_sensitivity(component), epsilon, share, total)
             for component, share in zip(table.components, table_shares, strict=True)
         ]
         for table, table_shares in zip(release.tables, shares, strict=True)
     ]
 
 
-def _divide_rounding_up(dividend: int, divisor: int) -> float:
-    """Return the least float that is not below dividend / divisor."""
-    quotient = dividend / divisor
-    numerator, denominator = quotient.as_integer_ratio()
-    if numerator * divisor < dividend * denominator:
-        return math.nextafter(quotient, math.inf)
-    return quotient
+def compute_noise_variances(release: ReleaseSpec, epsilon: int) -> list[list[float]]:
+    """Return the variance of each component's noise in one partial, by table."""
+    return [
+        [
+            scale**2 if release.is_gaussian else 2 * match_continuous_scale(scale) ** 2
+            for scale in scales
+        ]
+        for scales in compute_noise_scales(release, epsilon)
+    ]
+
+
+def match_continuous_scale(scale: float) -> float:
+    """Return the continuous Laplace scale whose variance equals that of discrete scale."""
+    return math.exp(-0.5 / scale) / -math.expm1(-1 / scale)
 
 
 def compute_omission_scale(release: ReleaseSpec, epsilon: int) -> float:
     """Return the noise scale of the number of omitted patients. See privacy/omissions.py."""
-    sensitivity = compute_sensitivity(release.tables[0].components[0])
-    # The rounding of the quotient must not narrow the noise.
-    return compute_noise_scales(release, epsilon)[0][0] / sensitivity * (1 + 1e-9)
+    validate_epsilon(epsilon)
+    shares = compute_cost_shares(release)
+    total = sum(map(sum, shares))
+    if release.is_gaussian:
+        aggregate_share = sum(map(sum, shares[: len(release.aggregate_tables)]))
+        return _compute_sigma(1, epsilon, aggregate_share, total)
+    return _compute_laplace_scale(1, epsilon, shares[0][0], total)
+
+
+def _compute_laplace_scale(sensitivity: int, epsilon: int, share: int, total: int) -> float:
+    """Return the least float scale that costs at most share / total of epsilon."""
+    dividend, divisor = sensitivity * UNITS_PER_EPSILON * total, epsilon * share
+    scale = dividend / divisor
+    numerator, denominator = scale.as_integer_ratio()
+    if numerator * divisor < dividend * denominator:
+        return math.nextafter(scale, math.inf)
+    return scale
+
+
+def _compute_sigma(squared_sensitivity: int, epsilon: int, share: int, total: int) -> float:
+    """Return a float sigma that costs at most share / total of rho, and is least within 2 ulps."""
+    variance = Fraction(squared_sensitivity * UNITS_PER_EPSILON**2 * total, epsilon**2 * share)
+    sigma = math.sqrt(variance)
+    while Fraction(sigma) ** 2 < variance:
+        sigma = math.nextafter(sigma, math.inf)
+    return sigma

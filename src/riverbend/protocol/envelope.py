@@ -8,7 +8,14 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from riverbend.protocol.documents import PartialDocument
-from riverbend.protocol.values import pack_values, unpack_omitted_count, unpack_values
+from riverbend.protocol.values import (
+    Draw,
+    merge_draws,
+    pack_draws,
+    pack_values,
+    unpack_draws,
+    unpack_values,
+)
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
@@ -29,6 +36,19 @@ def seal_values(
 ) -> tuple[PartialDocument, bytes]:
     """Return the unsigned partial of noised values, and its plaintext."""
     plaintext = salt + pack_values(values, omitted_count)
+    return _seal_plaintext(plaintext, run_payload, partial_key, owner)
+
+
+def seal_draws(
+    draws: Sequence[Draw], salt: bytes, run_payload: bytes, partial_key: bytes, owner: str
+) -> tuple[PartialDocument, bytes]:
+    """Return the unsigned partial of a run that reuses draws, and its plaintext."""
+    return _seal_plaintext(salt + pack_draws(draws), run_payload, partial_key, owner)
+
+
+def _seal_plaintext(
+    plaintext: bytes, run_payload: bytes, partial_key: bytes, owner: str
+) -> tuple[PartialDocument, bytes]:
     run_digest = hashlib.sha256(run_payload).digest()
     try:
         public_key = X25519PublicKey.from_public_bytes(partial_key)
@@ -53,13 +73,23 @@ def open_envelope(partial: PartialDocument, private_key: X25519PrivateKey) -> by
         ) from None
 
 
-def read_values(plaintext: bytes, commitment: bytes) -> list[int]:
-    """Return the values in a plaintext that matches commitment."""
+def check_commitment(plaintext: bytes, commitment: bytes) -> None:
+    """Raise PermissionDeniedError unless plaintext matches commitment."""
     if hashlib.sha256(plaintext).digest() != commitment:
         raise PermissionDeniedError("the values of a partial do not match its signed commitment")
+
+
+def read_values(plaintext: bytes, commitment: bytes) -> list[int]:
+    """Return the values in a plaintext that matches commitment. Several draws are merged."""
+    check_commitment(plaintext, commitment)
     return unpack_values(plaintext[SALT_BYTES:])
+
+
+def read_draws(plaintext: bytes, run_id: str = "", run_epsilon: int = 0) -> list[Draw]:
+    """Return the draws in the plaintext of a partial of the run with run_id and run_epsilon."""
+    return unpack_draws(plaintext[SALT_BYTES:], run_id, run_epsilon)
 
 
 def read_omitted_count(plaintext: bytes) -> int | None:
     """Return the noised number of patients whom engine errors left out, or None before 0.3."""
-    return unpack_omitted_count(plaintext[SALT_BYTES:])
+    return merge_draws(read_draws(plaintext)).omitted_count

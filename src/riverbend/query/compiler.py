@@ -67,6 +67,7 @@ from riverbend.query.release_equality import renumber_columns
 from riverbend.query.rewriting import list_expressions, replace_inputs
 from riverbend.query.samples import list_cutoff_components, merge_samples
 from riverbend.query.syntax.parsing import parse_sql
+from riverbend.query.weights import apply_weights
 
 
 def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = True) -> Plan:
@@ -138,7 +139,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     if row_count < limits.MAX_PATIENT_ROW_COUNT:
         patient_bytes = min(patient_bytes, measure_memory(row_count).patient_bytes)
     patient_bytes += memory.table_bytes
-    release = _build_release(output, aggregations, compilation)
+    release = _build_release(output, aggregations, compilation, statistic)
     row_limit = max(table.get_patient_row_limit() for table in schema.list_tables())
     max_relation_rows = max(
         limits.MAX_PATIENT_RELATION_ROWS if item.limits_stored_rows else item.max_row_product
@@ -237,7 +238,10 @@ def _optimize_output(query: BoundQuery, compilation: Compilation) -> BoundQuery:
 
 
 def _build_release(
-    query: BoundQuery, aggregations: Sequence[Aggregation], compilation: Compilation
+    query: BoundQuery,
+    aggregations: Sequence[Aggregation],
+    compilation: Compilation,
+    statistic: Statistic,
 ) -> ReleaseSpec:
     relation, fields = query.relation, query.fields
     flow = NoiseFlow(relation, compilation.noised_names, traces_filters=True)
@@ -265,7 +269,7 @@ def _build_release(
     ranges = OutputRanges(relation, [item for _, item in compilation.aggregations.values()])
     output = optimizer.prune_columns(lower_output_joins(relation, compilation), names)
     return ReleaseSpec(
-        tables,
+        apply_weights(tables, statistic, column_measures),
         output,
         tuple(columns.values()),
         query.order_by,
@@ -276,6 +280,7 @@ def _build_release(
         value_count_indexes=tuple(compilation.value_count_indexes.items()) or UNSET,
         term_ranges=tuple(ranges.term_ranges) or UNSET,
         column_ranges=ranges.list_column_ranges(sources) or UNSET,
+        noise=statistic.noise,
     )
 
 

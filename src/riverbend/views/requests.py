@@ -22,7 +22,7 @@ def build_noise_section(errors: Sequence[ErrorEstimate]) -> Section:
 
 
 def list_declarations(statistic: Statistic) -> list[str]:
-    """Return one line for each declared parameter, bound and key. No value is abbreviated."""
+    """Return one line for each declaration beside the SQL. No value is abbreviated."""
     lines = [
         f"parameter {name}: {_describe_parameter(domain)}"
         for name, domain in sorted(statistic.parameters.items())
@@ -32,7 +32,9 @@ def list_declarations(statistic: Statistic) -> list[str]:
         for name, bounds in sorted(statistic.bounds.items())
     ]
     lines += [f"key {name}: {_describe_key(key)}" for name, key in sorted(statistic.keys.items())]
-    return lines
+    weights = sorted((statistic.weights or {}).items())
+    lines += [f"weight of {name}: {weight}" for name, weight in weights]
+    return [*lines, f"noise: {statistic.noise}"] if statistic.noise else lines
 
 
 def _describe_values(domain: ParameterDomain | KeyDomain) -> str:
@@ -40,7 +42,8 @@ def _describe_values(domain: ParameterDomain | KeyDomain) -> str:
         return "one of " + ", ".join(
             repr(value) if domain.type == "text" else value for value in domain.values
         )
-    return f"from {domain.minimum} to {domain.maximum}" if domain.type else "inferred"
+    step = f" by {domain.step}" if domain.step else ""
+    return f"from {domain.minimum} to {domain.maximum}{step}" if domain.type else "inferred"
 
 
 def _describe_parameter(domain: ParameterDomain) -> str:
@@ -51,5 +54,4 @@ def _describe_parameter(domain: ParameterDomain) -> str:
 
 
 def _describe_key(key: KeyDomain) -> str:
-    step = f" by {key.step}" if key.step else ""
-    return _describe_values(key) + step + (", or NULL" if key.includes_null else "")
+    return _describe_values(key) + (", or NULL" if key.includes_null else "")

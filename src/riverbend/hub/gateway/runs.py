@@ -21,6 +21,7 @@ from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.values import MAX_RESULT_VALUE_COUNT
 from riverbend.system.errors import (
     InvalidRequestError,
     PermissionDeniedError,
@@ -28,8 +29,6 @@ from riverbend.system.errors import (
 )
 from riverbend.transport.identity import Identity
 
-# A result is one message, with 8 bytes for each value of each partial.
-MAX_RESULT_VALUE_COUNT = 16_000_000
 _REASSESSMENT_SECONDS = 0.1
 # The time before admission counts toward a deadline, up to this share. Owners get the rest.
 _MAX_WAITED_SHARE = 0.1
@@ -129,6 +128,8 @@ class RunApi:
         for name in names.intersection(call.non_text_parameters):
             if domains[name].type == "text":
                 raise InvalidRequestError(f"parameter {name} must be text")
+        if limits.request.release.is_gaussian:
+            await self._link.call(messages.RequireZcdp(document.compute_id(), document.datasets))
         while True:
             waited_milliseconds = min(
                 (self._loop.time() - started_at) * 1000,

@@ -249,12 +249,12 @@ class _Worker:
         is_repeatable = set(task.part_versions) <= {ENGINE_VERSION}
         engine_version = ENGINE_VERSION if is_repeatable else os.urandom(len(ENGINE_VERSION))
         candidates = []
+        inputs = task.noise_secret, plans.snapshot.row_digest, engine_version
         for run, values in zip(runs, exact_values, strict=True):
-            key, salt = derive_randomness(
-                task.noise_secret, plans.snapshot.row_digest, engine_version, run.payload
-            )
-            noised_values = add_noise(release, values[:-1], run.document.epsilon, key)
-            omitted_count = noise_omitted_count(release, int(values[-1]), run.document.epsilon, key)
+            epsilon = run.document.epsilon
+            key, salt = derive_randomness(*inputs, run.payload, release.mechanism, epsilon)
+            noised_values = add_noise(release, values[:-1], epsilon, key)
+            omitted_count = noise_omitted_count(release, int(values[-1]), epsilon, key)
             candidates.append(
                 self._seal_candidate(run, noised_values, omitted_count, salt, engine_version)
             )
