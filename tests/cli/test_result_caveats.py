@@ -125,7 +125,7 @@ def test_approval_count_falls_with_each_revocation(cluster, approval_count):
 def test_a_paid_run_follows_the_warnings_of_its_sql(cli, cluster):
     request = submit_study(
         cluster,
-        sql="SELECT COUNT(*) AS visits FROM visits WHERE visit_type = $setting",
+        sql="SELECT COUNT(*) AS visits FROM visits WHERE visit_type IN ($setting, 'inpatient')",
         parameters={"setting": {"type": "text", "values": ["Inpatient", "emergency"]}},
     )
     approve_study(cluster, request)

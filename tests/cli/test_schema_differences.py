@@ -95,6 +95,11 @@ def test_a_check_warns_if_hospitals_spell_a_column_differently(
     assert not researcher.check_request(draft).warnings
     dotless_code = {"code": 'type = "text", pattern = "[A-Z][0-9]{2,3}"'}
     import_columns(1, COLUMNS | THREE_SEXES | dotless_code)
+    with pytest.raises(InvalidRequestError, match="hospital-02/visits: code never matches"):
+        researcher.check_request(draft)
+    draft = build_draft(
+        hospitals, "SELECT COUNT(*) FROM visits WHERE code LIKE ANY ('E11.%', 'I10%')"
+    )
     unmatched, warning = researcher.check_request(draft).warnings
     assert "hospital-02/visits: code never matches 'E11.%'. Import writes 'E11%'." in unmatched
     assert "hospital-02/visits" in warning and "code has another pattern" in warning

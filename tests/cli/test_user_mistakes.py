@@ -56,10 +56,13 @@ def test_unknown_name_is_not_found(cli, get_profile, user, command):
 @pytest.mark.parametrize(
     ("condition", "expected_prefixes"),
     [
-        ("visit_type = 'Inpatient'", ["visit_type is never 'Inpatient'. Its values are 'outp"]),
-        ("'f' <> sex", ["sex is never 'f'"]),
+        (
+            "visit_type IN ('Inpatient', 'emergency')",
+            ["visit_type is never 'Inpatient'. Its values are 'outp"],
+        ),
+        ("'W' <> sex", ["sex is never 'W'"]),
         ("sex IN ('F', 'male', 'X')", ["sex is never 'X'", "sex is never 'male'"]),
-        ("patient_id IN (SELECT patient_id FROM visits WHERE sex = 'W')", ["sex is never 'W'"]),
+        ("patient_id IN (SELECT patient_id FROM visits WHERE sex <> 'W')", ["sex is never 'W'"]),
         ("diagnosis_code IN ('I10', 'e119')", ["diagnosis_code is never 'e119'. Import writes 'E"]),
         ("sex = 'F' AND diagnosis_code = 'any' AND upper(visit_type) = 'INPATIENT'", []),
     ],

@@ -104,7 +104,7 @@ def test_draft_survives_navigation(cluster, open_console, check_page):
 
 def test_request_that_cannot_run_says_so_and_reopens(cluster, open_console, check_page):
     author = cluster.researchers[1]
-    sql = "SELECT COUNT(*) AS visits FROM visits WHERE sex = 'female' OR age > 3"
+    sql = "SELECT COUNT(*) AS visits FROM visits WHERE sex IN ('F', 'female') OR age > 3"
     used, revoked = (
         approve_study(cluster, submit_study(cluster, author, max_runs=1, sql=sql)) for _ in "ab"
     )

@@ -34,7 +34,7 @@ from riverbend.cli.output import (
 )
 from riverbend.cli.results import print_result
 from riverbend.cli.sql_warnings import print_sql_warnings
-from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS
+from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, has_unlisted_texts
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.system.text import parse_assignments
@@ -170,13 +170,13 @@ def _confirm_warnings(
     client: "Client", request_id: str, parameters: dict[str, str], is_confirmed: bool
 ) -> None:
     """The compiler's import doubles the command's time, so a script repeats no check."""
-    from riverbend.client.run_checks import has_unlisted_texts
-
     request = client.get_request(request_id)
     has_new_texts = has_unlisted_texts(request.document.draft.statistic)
     if request.run_count and not is_interactive() and not has_new_texts:
         return
-    has_warnings = print_sql_warnings(client, request, parameters if has_new_texts else None)
+    has_warnings = print_sql_warnings(
+        client, request, parameters if request.document.needs_run_check else None
+    )
     if has_warnings and is_interactive():
         require_confirmation("Spend the budget on this run?", is_confirmed)
 

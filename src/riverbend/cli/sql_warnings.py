@@ -18,7 +18,7 @@ def print_sql_warnings(
     with show_progress("Checking the SQL"):
         review = review_request(request, client.list_datasets(request.datasets), client.group)
         warnings = review.warnings + (
-            client.check_run(request.id, parameters) if parameters else []
+            client.check_run(request.id, parameters) if parameters is not None else []
         )
     for warning in dict.fromkeys(warnings):
         print_note(f"Warning: {warning}")

@@ -2,8 +2,8 @@
 
 from riverbend.client.data_owner import DataOwnerClient
 from riverbend.client.operator import OperatorClient
-from riverbend.client.run_checks import RunCheckClient
+from riverbend.client.researcher import ResearcherClient
 
 
-class AsyncClient(RunCheckClient, DataOwnerClient, OperatorClient):
+class AsyncClient(ResearcherClient, DataOwnerClient, OperatorClient):
     """Every call of every role. Use it as an async context manager, on one event loop."""

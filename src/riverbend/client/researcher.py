@@ -27,6 +27,8 @@ from riverbend.model.request_file import (
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import (
     STATISTIC_VERSION,
+    EncodedParameters,
+    Statistic,
     check_count,
     encode_parameters,
     guess_encoding,
@@ -74,6 +76,11 @@ class ResearcherClient(RunReader):
         return distinct_schemas
 
     def _build_request(self, draft: RequestDraft, schemas: dict[str, Schema]) -> RequestDocument:
+        from riverbend.query.analysis.unmatched_conditions import refuse_unmatched_conditions
+        from riverbend.query.analysis.unmatched_texts import (
+            collect_listed_texts,
+            list_unmatched_parameters,
+        )
         from riverbend.query.compiler import compile_statistic
         from riverbend.query.release_equality import has_same_release
 
@@ -92,11 +99,15 @@ class ResearcherClient(RunReader):
 
                 advice = describe_schema_difference(plan, schemas[draft.datasets[0]], schemas[name])
                 raise InvalidRequestError(f"the schemas of {draft.datasets[0]} and {name} {advice}")
+        texts = collect_listed_texts(draft.statistic.parameters)
+        refuse_unmatched_conditions(plans, schemas, texts)
+        warnings = (list_unmatched_parameters(plans[name], schemas[name], texts) for name in plans)
         return RequestDocument(
             author=self.name,
             draft=draft,
             release=plan.release,
             columns_read=tuple(plan.columns_read),
+            has_unmatched_values=any(warnings) or msgspec.UNSET,
         )
 
     async def check_request(self, source: RequestSource) -> "RequestCheck":
@@ -105,8 +116,7 @@ class ResearcherClient(RunReader):
 
         with locate_sql_errors(source):
             draft, schemas = await self._load_draft(source)
-            if len(schemas) > 1:
-                self._build_request(draft, schemas)
+            await asyncio.to_thread(self._build_request, draft, schemas)
             return await asyncio.to_thread(check_draft, draft, schemas[draft.datasets[0]], schemas)
 
     async def dry_run(
@@ -246,8 +256,33 @@ class ResearcherClient(RunReader):
         limits.check_run(run)
         return run
 
+    async def check_run(
+        self, request_id: str, parameters: Mapping[str, object] | None = None
+    ) -> list[str]:
+        """Return a warning for each text in parameters that no code matches. It spends nothing.
+
+        Like submit_run, raise InvalidRequestError if no text of a condition matches.
+        """
+        draft = (await self.get_request(request_id)).document.draft
+        encoded = encode_parameters(draft.statistic.parameters, parameters or {})
+        return await self._check_texts(draft.statistic, draft.datasets, encoded)
+
+    async def _check_texts(
+        self, statistic: Statistic, datasets: Sequence[str], parameters: EncodedParameters
+    ) -> list[str]:
+        from riverbend.client.run_checks import check_run_texts
+
+        statuses = await self.call_hub(hub_calls.ListDatasets(list(datasets)))
+        schemas = {status.budget.dataset: status.schema for status in statuses}
+        return await asyncio.to_thread(check_run_texts, statistic, schemas, parameters)
+
     async def _send_run(
-        self, run: RunDocument, started_at: float, is_key_new: bool, non_text_names: Sequence[str]
+        self,
+        run: RunDocument,
+        started_at: float,
+        is_key_new: bool,
+        non_text_names: Sequence[str] = (),
+        is_unchecked: bool = False,
     ) -> hub_calls.RunStatus:
         signed = self.credentials.sign("run", run.encode_for_signature())
         waited_milliseconds = int((time.monotonic() - started_at) * 1000)
@@ -259,6 +294,7 @@ class ResearcherClient(RunReader):
             list(non_text_names),
             is_key_new,
             omits_partials=True,
+            is_unchecked=is_unchecked,
         )
         status = await self.call_hub(call)
         self._integrated_request_ids.add(run.request_id)
@@ -282,9 +318,19 @@ class ResearcherClient(RunReader):
             with contextlib.suppress(InvalidRequestError):
                 encoded, non_text_names = guess_encoding(parameters)
                 guess = msgspec.structs.replace(run, parameters=encoded)
-                return await self._send_run(guess, started_at, is_key_new, non_text_names)
+                return await self._send_run(
+                    guess, started_at, is_key_new, non_text_names, is_unchecked=True
+                )
         run = await self._complete_run(run, parameters)
-        return await self._send_run(run, started_at, is_key_new, ())
+        request = await self.get_request_document(run.request_id)
+        if request.needs_run_check:
+            try:
+                await self._check_texts(request.draft.statistic, run.datasets, run.parameters)
+            except InvalidRequestError:
+                # A used idempotency key still returns its run.
+                if is_key_new or not await self.is_key_used(run.request_id, run.idempotency_key):
+                    raise
+        return await self._send_run(run, started_at, is_key_new)
 
     async def submit_run(
         self,

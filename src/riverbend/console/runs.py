@@ -10,7 +10,6 @@ from aiohttp import web
 from riverbend.audit.export import format_result
 from riverbend.client.models import Run
 from riverbend.client.result import Result
-from riverbend.client.run_checks import has_unlisted_texts
 from riverbend.console.pages import (
     PAGE_SIZE,
     Notice,
@@ -18,7 +17,11 @@ from riverbend.console.pages import (
     get_download_headers,
 )
 from riverbend.model.scalars import parse_decimal
-from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, check_deadline
+from riverbend.protocol.documents import (
+    DEFAULT_DEADLINE_SECONDS,
+    check_deadline,
+    has_unlisted_texts,
+)
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError

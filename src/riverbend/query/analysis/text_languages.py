@@ -9,11 +9,13 @@ from riverbend.query.analysis.automata import (
     ANY_CHARACTER,
     Automaton,
     Characters,
+    StepCounter,
     Transducer,
     UndecidableError,
     build_range,
     build_trie,
     parse_regexp,
+    transform_texts,
 )
 
 # Of the other text that a column allows, only numeric codes such as ICD-9's count as expected.
@@ -28,6 +30,17 @@ def build_column_automaton(column: Column) -> Automaton:
     if column.import_rules.allows_other_text:
         return parse_regexp(f"{column.pattern}|{_NUMERIC_CODE_PATTERN}")
     return parse_regexp(column.pattern or ".*")
+
+
+def build_spelling_automaton(column: Column, steps: StepCounter) -> Automaton:
+    """Return the declared texts of column in any letter case, with and without their dots."""
+
+    def transduce(_: int, label: Characters) -> _Outputs:
+        yield from _trim_characters(".")(0, label)
+        yield from _convert_case(str.swapcase)(0, label)
+
+    declared = build_trie(column.values) if column.values else parse_regexp(column.pattern)
+    return transform_texts(declared, transduce, steps)
 
 
 def build_test_automaton(operator: str, arguments: Sequence[Value]) -> Automaton:

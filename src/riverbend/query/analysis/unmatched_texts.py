@@ -4,10 +4,10 @@ The column's texts pass through the SQL's functions as an automaton, which is th
 that of the test. See journal/unmatched-patterns.md.
 """
 
-import contextlib
+import functools
 import re
-from collections.abc import Iterator, Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
@@ -26,16 +26,19 @@ from riverbend.model.expressions import (
 from riverbend.model.relations import Relation, Scan, list_column_sources, walk_relation
 from riverbend.model.schema import Column as SchemaColumn
 from riverbend.model.schema import Schema
+from riverbend.model.statistic import ParameterDomain
 from riverbend.query.analysis.automata import (
     Automaton,
     StepCounter,
     UndecidableError,
     build_trie,
     has_common_text,
+    parse_regexp,
     transform_texts,
 )
 from riverbend.query.analysis.text_languages import (
     build_column_automaton,
+    build_spelling_automaton,
     build_test_automaton,
     build_transducer,
 )
@@ -48,9 +51,11 @@ from riverbend.system.text import quote_value
 _Origin = SchemaColumn | Expression
 # By name, the values of the text parameters whose values are known.
 ParameterTexts = Mapping[str, Sequence[str]]
+# The texts of a column: those of its schema, their spellings in a source file, or any.
+_Domain = Literal["declared", "spellings", "any"]
 _MAX_LISTED_VALUES = 10
 # A few seconds. A list of 2,000 codes takes about a tenth of it.
-_MAX_STEP_COUNT = 2_000_000
+MAX_STEP_COUNT = 2_000_000
 _MIRRORED_OPERATORS = {"less": "greater", "greater": "less"}
 _TEST_FUNCTIONS = (
     *("like_escape", "ilike_escape", "starts_with", "ends_with", "contains"),
@@ -58,7 +63,7 @@ _TEST_FUNCTIONS = (
 )
 
 
-class _Test(NamedTuple):
+class TextTest(NamedTuple):
     """operator(subject, *arguments). The arguments of "between" are its bounds."""
 
     operator: str
@@ -74,16 +79,46 @@ class _Source(NamedTuple):
     sql: str = ""
 
 
+class Mismatch(NamedTuple):
+    """A test that no declared text of its column satisfies.
+
+    misspelled  it is written for another spelling or syntax, so the source rows may satisfy it
+    impossible  no text that the column can store satisfies it
+    unusual     undeclared text, which the column allows, could satisfy it
+    """
+
+    kind: Literal["misspelled", "impossible", "unusual"]
+    # The test's part of the message, which is the same for every schema.
+    summary: str
+    hint: str
+
+    def format_message(self) -> str:
+        """Return the text of a warning."""
+        return f"{self.summary}. {self.hint}"
+
+
 def list_unmatched_texts(plan: Plan, schema: Schema, parameters: ParameterTexts) -> set[str]:
     """Return a warning for each test that no declared text satisfies."""
-    warnings, steps = set(), StepCounter(_MAX_STEP_COUNT)
+    warnings, steps = set(), StepCounter(MAX_STEP_COUNT)
     for aggregation in plan.aggregations:
         relations = list(walk_relation(aggregation.input))
-        checker = _TestChecker(_trace_origins(relations, schema), parameters, steps)
+        checker = TextChecker(relations, schema, parameters, steps)
         for test in dict.fromkeys(_list_tests(aggregation, relations)):
-            with contextlib.suppress(UndecidableError, InvalidRequestError):
-                warnings |= set(checker.list_warnings(test) if test.subject.type == TEXT else ())
+            warnings |= {item.format_message() for item in checker.list_mismatches(test) if item}
     return warnings
+
+
+def list_unmatched_parameters(plan: Plan, schema: Schema, parameters: ParameterTexts) -> set[str]:
+    """Return the warnings of list_unmatched_texts that the values in parameters cause."""
+    warnings = list_unmatched_texts(plan, schema, parameters) if parameters else set()
+    return warnings and warnings - list_unmatched_texts(plan, schema, {})
+
+
+def collect_listed_texts(domains: Mapping[str, ParameterDomain]) -> ParameterTexts:
+    """Return the values of each text parameter that lists them."""
+    return {
+        name: item.values for name, item in domains.items() if item.type == "text" and item.values
+    }
 
 
 def _trace_origins(
@@ -103,56 +138,71 @@ def _trace_origins(
     return origins
 
 
-def _list_tests(aggregation: Aggregation, relations: Sequence[Relation]) -> Iterator[_Test]:
+def _list_tests(aggregation: Aggregation, relations: Sequence[Relation]) -> Iterator[TextTest]:
     """Yield each test and declared key, with every operand that may be its subject."""
     for node in list_distinct_nodes(*list_expressions((aggregation, *relations))):
-        yield from _list_bounds(node)
-        match node:
-            case Operation("equal" | "not_equal" | "in", (subject, *options)):
-                yield from (_Test("equal", subject, (option,)) for option in options)
-                yield from (_Test("equal", option, (subject,)) for option in options[:1])
-            case Operation("like", (subject, pattern)):
-                yield _Test("like", subject, (pattern,))
-            case Call("strpos", (subject, text)):
-                yield _Test("contains", subject, (text,))
-            case Call(function, (subject, *arguments)) if function in _TEST_FUNCTIONS:
-                yield _Test(function, subject, tuple(arguments))
-            case Operation("and", parts):
-                bounds = {test[:2]: test.arguments for part in parts for test in _list_bounds(part)}
-                for (operator, subject), lower in bounds.items():
-                    if operator == "greater" and (upper := bounds.get(("less", subject))):
-                        yield _Test("between", subject, lower + upper)
+        yield from list_node_tests(node)
     for expression, key in zip(aggregation.keys, aggregation.table.keys, strict=True):
         for value in key.values if key.type == TEXT else ():
-            yield _Test("equal", expression, (Constant(value, TEXT),))
+            yield TextTest("equal", expression, (Constant(value, TEXT),))
 
 
-def _list_bounds(node: Expression) -> Iterator[_Test]:
+def list_node_tests(node: Expression) -> Iterator[TextTest]:
+    """Yield the tests of node itself, without those of its arguments."""
+    yield from _list_bounds(node)
+    match node:
+        case Operation("equal" | "not_equal" | "in", (subject, *options)):
+            yield from (TextTest("equal", subject, (option,)) for option in options)
+            yield from (TextTest("equal", option, (subject,)) for option in options[:1])
+        case Operation("like", (subject, pattern)):
+            yield TextTest("like", subject, (pattern,))
+        case Call("strpos", (subject, text)):
+            yield TextTest("contains", subject, (text,))
+        case Call(function, (subject, *arguments)) if function in _TEST_FUNCTIONS:
+            yield TextTest(function, subject, tuple(arguments))
+        case Operation("and", parts):
+            bounds = {test[:2]: test.arguments for part in parts for test in _list_bounds(part)}
+            for (operator, subject), lower in bounds.items():
+                if operator == "greater" and (upper := bounds.get(("less", subject))):
+                    yield TextTest("between", subject, lower + upper)
+
+
+def _list_bounds(node: Expression) -> Iterator[TextTest]:
     if isinstance(node, Operation):
         operator = node.operator.removesuffix("_equal")
         if operator in _MIRRORED_OPERATORS:
             first, second = node.arguments
-            yield _Test(operator, first, (second,))
-            yield _Test(_MIRRORED_OPERATORS[operator], second, (first,))
+            yield TextTest(operator, first, (second,))
+            yield TextTest(_MIRRORED_OPERATORS[operator], second, (first,))
 
 
-class _TestChecker:
-    """Checks the tests of one aggregation. Each method may raise UndecidableError."""
+class TextChecker:
+    """Checks the tests of one aggregation. Each private method may raise UndecidableError."""
 
     def __init__(
         self,
-        origins: dict[Expression, list[_Origin]],
+        relations: Sequence[Relation],
+        schema: Schema,
         parameters: ParameterTexts,
         steps: StepCounter,
     ) -> None:
-        self._origins = origins
+        self._origins = _trace_origins(relations, schema)
         self._parameters = parameters
         self._steps = steps
         self._values: dict[Expression, Sequence[Value]] = {}
         self._sources: dict[object, _Source] = {}
 
-    def list_warnings(self, test: _Test) -> Iterator[str]:
-        """Check test for each value of its one parameter or constant column with several."""
+    def list_mismatches(self, test: TextTest) -> Iterator[Mismatch | None]:
+        """Check test for each value of its one parameter or constant column with several.
+
+        None stands for a value that may match.
+        """
+        try:
+            yield from self._check_values(test) if test.subject.type == TEXT else [None]
+        except (UndecidableError, InvalidRequestError):
+            yield None
+
+    def _check_values(self, test: TextTest) -> Iterator[Mismatch | None]:
         self._steps.count_steps(1)
         row_count = max(len(self._list_values(item)) for item in test.arguments)
         variables = self._list_variables(*test.arguments)
@@ -160,10 +210,11 @@ class _TestChecker:
             raise UndecidableError
         for row_index in range(row_count):
             arguments = [self._get_value(item, row_index) for item in test.arguments]
-            with contextlib.suppress(UndecidableError):
-                sources = self._list_sources(test.subject, variables, row_index)
-                if warning := self._find_warning(sources, test.operator, arguments):
-                    yield warning
+            list_sources = functools.partial(self._list_sources, test.subject, variables, row_index)
+            try:
+                yield self._find_mismatch(list_sources, test.operator, arguments)
+            except UndecidableError:
+                yield None
 
     def _list_variables(self, *nodes: Expression) -> set[Expression]:
         leaves = (n for n in list_distinct_nodes(*nodes) if isinstance(n, Column | Parameter))
@@ -209,20 +260,20 @@ class _TestChecker:
         return evaluate_expression(replace(node, arguments=tuple(arguments)), columns, {})
 
     def _list_sources(
-        self, node: _Origin, variables: set[Expression], row_index: int
+        self, node: _Origin, variables: set[Expression], row_index: int, domain: _Domain
     ) -> list[_Source]:
         self._steps.count_steps(1)
         branches: Sequence[_Origin]
         match node:
             case SchemaColumn(type="text"):
-                if id(node) not in self._sources:
-                    self._sources[id(node)] = _Source(build_column_automaton(node), node, node.name)
-                return [self._sources[id(node)]]
+                if (key := (id(node), domain)) not in self._sources:
+                    self._sources[key] = _Source(self._build_domain(node, domain), node, node.name)
+                return [self._sources[key]]
             case Constant(value):
                 return [_Source(build_trie([] if value is None else [str(value)]))]
             case Call(function, (text, *others)) if self._list_variables(*others) <= variables:
                 arguments = tuple(self._get_value(item, row_index) for item in others)
-                sources = self._list_sources(text, variables, row_index)
+                sources = self._list_sources(text, variables, row_index, domain)
                 return [self._apply_function(item, function, arguments) for item in sources]
             case Column() if self._origins.get(node):
                 branches = self._origins[node]
@@ -232,7 +283,14 @@ class _TestChecker:
                 branches = (*node.arguments[1::2], node.arguments[-1])
             case _:
                 raise UndecidableError
-        return [s for item in branches for s in self._list_sources(item, variables, row_index)]
+        return [
+            s for item in branches for s in self._list_sources(item, variables, row_index, domain)
+        ]
+
+    def _build_domain(self, column: SchemaColumn, domain: _Domain) -> Automaton:
+        if domain == "spellings":
+            return build_spelling_automaton(column, self._steps)
+        return build_column_automaton(column) if domain == "declared" else parse_regexp(".*")
 
     def _apply_function(
         self, source: _Source, function: str, arguments: tuple[Value, ...]
@@ -253,31 +311,44 @@ class _TestChecker:
         self._steps.count_steps(sum(len(item.edges) for item in automata))
         return any(has_common_text([item.automaton, *automata], self._steps) for item in sources)
 
-    def _find_warning(
-        self, sources: list[_Source], operator: str, arguments: list[Value]
-    ) -> str | None:
+    def _find_mismatch(
+        self,
+        list_sources: Callable[[_Domain], list[_Source]],
+        operator: str,
+        arguments: list[Value],
+    ) -> Mismatch | None:
+        sources = list_sources("declared")
         source, text = next((item for item in sources if item.column), None), arguments[0]
         if not source or not source.column or not isinstance(text, str):
             return None
         column, hint = source.column, _find_syntax_hint(operator, text)
         if not column.values and not column.pattern:
-            return hint and f"{source.sql} is compared with {quote_value(text)}. {hint}"
-        if _is_placeholder(column, operator, text) or self._can_match(sources, operator, arguments):
+            summary = f"{source.sql} is compared with {quote_value(text)}"
+            return Mismatch("unusual", summary, hint) if hint else None
+        can_match = functools.partial(self._can_match, operator=operator, arguments=arguments)
+        if _is_placeholder(column, operator, text) or can_match(sources):
             return None
+        is_open = not column.values and column.import_rules.allows_other_text
+        spelling_hint = self._find_spelling_hint(sources, operator, arguments)
+        # A test such as LIKE 'u%' may be meant for words, which import does not respell.
+        is_misspelled = hint or (
+            (spelling_hint or can_match(list_sources("spellings")))
+            and not (is_open and can_match([_Source(parse_regexp(r"\D*"))]))
+        )
         if column.values and not hint:
             listed_values = ", ".join(map(quote_value, column.values[:_MAX_LISTED_VALUES]))
             suffix = ", ..." if len(column.values) > _MAX_LISTED_VALUES else "."
             owner = "Its values" if source.sql == column.name else f"The values of {column.name}"
             hint = f"{owner} are {listed_values}{suffix}"
-        hint = hint or self._find_spelling_hint(sources, operator, arguments)
+        hint = hint or spelling_hint
         if not hint:
             hint = f"Its codes have the pattern {quote_value(column.pattern)}"
-            hint += (
-                ", so only other text could match."
-                if column.import_rules.allows_other_text
-                else "."
-            )
-        return f"{source.sql} {_describe_failure(operator, arguments)}. {hint}"
+            hint += ", so only other text could match." if is_open else "."
+        summary = f"{source.sql} {_describe_failure(operator, arguments)}"
+        if is_misspelled:
+            return Mismatch("misspelled", summary, hint)
+        is_possible = is_open and can_match(list_sources("any"))
+        return Mismatch("unusual" if is_possible else "impossible", summary, hint)
 
     def _find_spelling_hint(
         self, sources: list[_Source], operator: str, arguments: list[Value]

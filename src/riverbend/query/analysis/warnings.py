@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import ParameterDomain
-from riverbend.query.analysis.unmatched_texts import list_unmatched_texts
+from riverbend.query.analysis.unmatched_texts import collect_listed_texts, list_unmatched_texts
 from riverbend.query.plan import Plan
 
 _MAX_WARNING_COUNT = 20
@@ -30,11 +30,7 @@ def list_warnings(
                 "are left out and counted, because the SQL is costly for each row. To raise that "
                 "limit, use fewer sorts and fewer text, date or floating-point functions."
             )
-    texts = {
-        name: domain.values
-        for name, domain in (parameters or {}).items()
-        if domain.type == "text" and domain.values
-    }
+    texts = collect_listed_texts(parameters or {})
     return truncate_warnings(warnings | list_unmatched_texts(plan, schema, texts))
 
 
