@@ -40,6 +40,25 @@ both, a patient with only integers therefore has them by value.
 Ranks have always covered all of a patient's identifier columns together, so `=` and `<>` between
 two of them needed no new import. Such a test never stands for the patient: the check is by name.
 
+One rank cannot always serve both purposes: `9` precedes `10` in a column of integers, and follows it in one with text.
+At first a value in both kinds of column counted as text, which misordered the integers.
+
+| Option | Outcome |
+|---|---|
+| Store a second rank for comparisons | Every dataset with two identifier names, such as OMOP's, doubles their bytes. Not built. |
+| Rank each name alone | Every dataset loses comparisons between names. |
+| Refuse the import | Valid exports would not import. |
+| Decline only the affected runs | One patient would show without noise. |
+| **Merge both orders, and give up comparisons only on a conflict** | Chosen. |
+
+The merge fails only if a patient has two values in both kinds of column, in opposite orders. Each column then keeps its order,
+and the schema gets `compares_identifiers = false`. The rule for shared values applies: two such patients change the schema, and
+one stops the import. The key covers the whole dataset, since one patient could decide a key for each column.
+
+Releases 0.1 to 0.3 documented their order by length, but it is not DuckDB's. Their snapshots of `V9`, `V10` and of `9`, `10` are
+equal, so only the operator knows whether the order is right. A plan that orders by an identifier is declined there until
+`dataset confirm` or an import. A plan that only breaks ties by the stored order runs, since SQL allows any order of ties.
+
 ## Ties
 
 An added identifier could change which of two tied rows came first. SQL allows both, but an approved

@@ -15,10 +15,23 @@ rows. Noise hides such a mistake: `= 'E11%'` gave 23 for a cohort of 11,800. The
 another automaton. An empty intersection is a warning. Whatever cannot be translated gives none, and a step limit bounds
 the time. Regular expressions are read by `re._parser`, which is private, so a test compares 300 random ones with `re`.
 
-**Why a warning and no refusal.** `diagnosis_code` allows other text, so strictly even `$a` can be stored, and a request for
+**Warnings.** `diagnosis_code` allows other text, so strictly even `$a` can be stored, and a request for
 data quality may look for such values. Counting all other text would have silenced `'$a'` and `'E11%'`. Counting none would
 warn of every ICD-9 code. So numeric codes count, as does equality with a word such as `unknown`, and the message says that only other text could match. A column with
 neither `values` nor `pattern` gets only the hints for a quoted parameter and for `%` outside `LIKE`.
 
-**Parameters.** Listed values are checked with the request. Values from a range are known only at the run, so `run submit`
-and the console call `check_run` first. Python's `submit_run` does not, since it would then compile the SQL on the path of a burst.
+**Refusals.** A warning alone was a wrong guess: a script still paid for its 0. Refusing every warning would refuse a pasted list with
+one bad code, and `$sex = 'all' OR sex = $sex`. So the tests of one subject in a condition are alternatives, and a refusal needs all to be unmatched.
+
+| Kind of mismatch | Example | Refused |
+|---|---|---|
+| It matches a spelling that import rewrites, or has a syntax mistake | `LIKE 'I214%'`, `= 'E11%'` | In any schema, also if negated |
+| No storable text matches | `sex = 'female'` | If so in every schema, unless negated |
+| Only other text could match | `= 'E849.0'`, `LIKE 'u%'` | No |
+
+`LIKE '%I214%'` passes, since the default pattern allows `A00.I214`.
+
+**Where.** The client checks a request at submission. Over 153 statistics, that took a median of 0.8 ms of CPU time and at most 4.3 ms,
+beside 13 ms to compile. Checking every run would put a compilation on the path of a burst, and a hospital cannot tell whether
+another's schema has the value. So `submit_run` checks only requests with a text range, with `has_unmatched_values`, or of an earlier release.
+A client's first submission precedes its fetch of the request. The hub refuses that one for such a request, and the client then checks and repeats it.
