@@ -50,7 +50,7 @@ def build_request(
             "max_runs": max_runs,
             "max_rows_per_patient": 1,
             "sql": sql,
-            "collaborators": list(collaborators),
+            "collaborators": collaborators,
             **keys,
         }
     )

@@ -49,6 +49,7 @@ class RunLimits(NamedTuple):
     squared_shares: Fraction
     is_paced: bool
     expires_on: datetime.date
+    is_library: bool
 
 
 def read_limits(request: RequestDocument) -> RunLimits:
@@ -63,6 +64,7 @@ def read_limits(request: RequestDocument) -> RunLimits:
         sum_squared_shares(request.release),
         bool(draft.paced),
         draft.expires_on or datetime.date.max,
+        bool(draft.all_researchers),
     )
 
 
@@ -83,7 +85,7 @@ def check_limits(entry: _DebitTerms, limits: RunLimits, debit_count: int) -> Non
     """Require that the debit_count-th debit of a request stays within limits."""
     run = f"run {entry.run_id}"
     require_condition(
-        entry.researcher in limits.researchers,
+        limits.is_library or entry.researcher in limits.researchers,
         f"{entry.researcher}, who submitted {run}, is not an author or a collaborator",
     )
     require_condition(0 < entry.epsilon <= limits.epsilon, f"{run} exceeds the approved epsilon")
@@ -98,7 +100,17 @@ class _RequestState:
     approval_position: int = 0
     block_position: int = 0
     limits: RunLimits | None = None
-    debit_count: int = 0
+    # By get_quota_key.
+    debit_counts: collections.Counter[str] = dataclasses.field(default_factory=collections.Counter)
+
+    @property
+    def is_library(self) -> bool:
+        """Whether every researcher may run it."""
+        return bool(self.limits and self.limits.is_library)
+
+    def get_quota_key(self, entry: ledger.DebitEntry) -> str:
+        """Return a key that is equal for the debits that share a max_runs."""
+        return entry.researcher if self.is_library else ""
 
 
 @dataclasses.dataclass(slots=True)
@@ -355,7 +367,7 @@ class LedgerRules:
         options = ledger.DebitOptions(is_paced=entry.options.is_paced)
         require_condition(entry.options == options, "the debit has unknown options")
         state = self._request_states[entry.request_id, entry.dataset]
-        state.debit_count += 1
+        state.debit_counts[state.get_quota_key(entry)] += 1
         budget = self._get_budget(entry.dataset, entry.year)
         # A repeated debit passed its checks in another history.
         if not record.is_recovered:
@@ -406,7 +418,7 @@ class LedgerRules:
         self, entry: ledger.DebitEntry, state: _RequestState, budget: BudgetStatus
     ) -> None:
         assert state.limits
-        check_limits(entry, state.limits, state.debit_count)
+        check_limits(entry, state.limits, state.debit_counts[state.get_quota_key(entry)])
         last_day = (state.limits.expires_on - datetime.date(1970, 1, 1)).days
         require_condition(self._day <= last_day, f"request {entry.request_id} had expired")
         cost = compute_cost(budget.policy, entry.epsilon, state.limits.squared_shares)
@@ -440,9 +452,11 @@ class LedgerRules:
         budget = self._budgets[entry.dataset, entry.year]
         is_within = charges.is_within_budget(charges.add_reserve(budget))
         require_condition(is_within, f"the debit exceeds the budget of {entry.dataset}")
+        is_library = self._request_states[entry.request_id, entry.dataset].is_library
         for scope, key, cap in (
             ("request", entry.request_id, budget.policy.request_cap),
             ("researcher", entry.researcher, budget.policy.get_researcher_cap(entry.researcher)),
+            ("library", entry.researcher, budget.policy.get_library_cap() if is_library else None),
         ):
             is_within = cap is None or self._spending[entry.dataset, entry.year, scope, key] <= cap
             require_condition(is_within, f"the debit exceeds the {scope} cap")
@@ -460,6 +474,8 @@ class LedgerRules:
         amount = sign * entry.charge * (debit.state != "refunded")
         self._spending[*key, "request", entry.request_id] += amount
         self._spending[*key, "researcher", entry.researcher] += amount
+        if self._request_states[entry.request_id, entry.dataset].is_library:
+            self._spending[*key, "library", entry.researcher] += amount
         if entry.options.is_paced:
             self._budgets[key] = pacing.add_paced_charge(self._budgets[key], amount)
             self._spending[*key, "paced_researcher", entry.researcher] += amount

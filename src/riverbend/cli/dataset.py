@@ -191,6 +191,11 @@ def list_debits(
 @click.option("--request-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')
 @click.option("--researcher-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')
 @click.option(
+    "--library-cap",
+    metavar="EPSILON",
+    help='Per researcher, for requests open to all. "default" is a twentieth of the budget.',
+)
+@click.option(
     "--named-cap",
     "assignments",
     multiple=True,
@@ -216,6 +221,7 @@ def set_policy(
     escrow_allowance: str | None,
     request_cap: str | None,
     researcher_cap: str | None,
+    library_cap: str | None,
     assignments: Sequence[str],
     paced_share: str | None,
     preset: str | None,
@@ -228,6 +234,7 @@ def set_policy(
         "escrow_allowance": escrow_allowance,
         "request_cap": request_cap,
         "researcher_cap": researcher_cap,
+        "library_cap": library_cap,
         "paced_share": paced_share,
         "preset": preset,
     }

@@ -220,7 +220,8 @@ class DataOwnerClient(BaseClient):
             approvals += (
                 item
                 for item in page
-                if item.state in ("pending", "integrated") and item.run_count < item.max_runs
+                if item.state in ("pending", "integrated")
+                and (item.is_library or item.run_count < item.max_runs)
             )
             if len(page) < MAX_PAGE_SIZE:
                 return approvals
@@ -251,6 +252,7 @@ class DataOwnerClient(BaseClient):
         escrow_allowance: PolicyAmount = None,
         request_cap: PolicyAmount = None,
         researcher_cap: PolicyAmount = None,
+        library_cap: PolicyAmount = None,
         named_caps: Mapping[str, PolicyAmount] | None = None,
         paced_share: PolicyAmount = None,
         preset: str | None = None,
@@ -284,6 +286,7 @@ class DataOwnerClient(BaseClient):
             "escrow_allowance": escrow_allowance,
             "request_cap": request_cap,
             "researcher_cap": researcher_cap,
+            "library_cap": library_cap,
             "paced_share": paced_share,
         } | {NAMED_CAP_PREFIX + name: cap for name, cap in (named_caps or {}).items()}
         changes: owner_calls.PolicyChanges = {

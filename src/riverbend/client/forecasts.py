@@ -23,6 +23,8 @@ class UnusedRuns(NamedTuple):
     epsilon: Decimal
     run_count: int
     document: RequestDocument | None
+    # Any number of researchers may run it, so only a cap or the budget limits its runs.
+    is_library: bool = False
 
 
 class ApprovalPreview(NamedTuple):
@@ -67,7 +69,8 @@ def get_unused_runs(
     request: Request | RequestSummary, document: RequestDocument | None = None
 ) -> UnusedRuns:
     """Return the runs that request has left."""
-    return UnusedRuns(request.id, request.epsilon, request.max_runs - request.run_count, document)
+    run_count = request.max_runs - request.run_count
+    return UnusedRuns(request.id, request.epsilon, run_count, document, request.is_library)
 
 
 def build_preview(
@@ -85,6 +88,8 @@ def build_preview(
 
 def _compute_uncapped_charge(spending: Spending, runs: UnusedRuns) -> Decimal:
     """Return what runs cost if no cap or budget stops them."""
+    if runs.is_library:
+        return spending.budget.remaining
     release = runs.document.release if runs.document else None
     return spending.budget.compute_charge(runs.epsilon, runs.run_count, release)
 
@@ -94,7 +99,7 @@ def compute_max_charge(spending: Spending, requests: Iterable[UnusedRuns]) -> De
     budget = spending.budget
     charges: dict[frozenset[str], Decimal] = collections.defaultdict(Decimal)
     for runs in requests:
-        document = runs.document
+        document = None if runs.is_library else runs.document
         researchers = (document.author, *document.draft.collaborators) if document else ()
         limit = _subtract_spending(budget.request_cap, spending.by_request.get(runs.request_id))
         charges[frozenset(researchers)] += min(_compute_uncapped_charge(spending, runs), limit)

@@ -70,6 +70,11 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
         return sum(item.state == "approved" for item in self.decisions.values())
 
     @property
+    def is_library(self) -> bool:
+        """Whether every researcher may run it. A researcher's run_count is then her own."""
+        return bool(self.document.draft.all_researchers)
+
+    @property
     def unknown_decision_count(self) -> int:
         """The number of hospitals that have not reported since the hub may have lost decisions."""
         return sum(item.state == "unknown" for item in self.decisions.values())
@@ -132,6 +137,10 @@ class RequestSummary(msgspec.Struct, frozen=True, kw_only=True):
     dataset: str | None
     decision: hub_calls.DecisionState | None
     unknown_decision_count: int
+    study: str = ""
+    ethics_reference: str = ""
+    is_library: bool = False
+    is_catalog: bool = False
 
 
 def build_request_summary(row: hub_calls.RequestRow) -> RequestSummary:
@@ -218,6 +227,9 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     is_escrow_low: bool
     request_cap: Decimal | None
     researcher_cap: Decimal | None
+    # The most that one researcher may spend on all requests with collaborators = "all".
+    library_cap: Decimal
+    has_default_library_cap: bool = False
     # By researcher, in place of researcher_cap.
     named_caps: dict[str, Decimal]
     # What was spent and what remained when the year moved to zCDP, if it did after a debit.
@@ -302,6 +314,7 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
         """Return the fields that commands and notebooks show."""
         fields = msgspec.structs.asdict(self)
         del fields["policy_version"], fields["has_default_allowance"]
+        del fields["has_default_library_cap"]
         return fields
 
     def _repr_html_(self) -> str:
@@ -335,6 +348,8 @@ def build_budget(status: BudgetStatus) -> Budget:
         is_escrow_low=charges.is_reserve_high(status),
         request_cap=None if policy.request_cap is None else to_decimal(policy.request_cap),
         researcher_cap=None if policy.researcher_cap is None else to_decimal(policy.researcher_cap),
+        library_cap=to_decimal(policy.get_library_cap()),
+        has_default_library_cap=policy.library_cap is msgspec.UNSET,
         spent_at_move=to_decimal(policy.zcdp_move.spent) if policy.zcdp_move else None,
         remaining_at_move=to_decimal(policy.zcdp_move.remaining) if policy.zcdp_move else None,
         held_at_move=to_decimal(policy.zcdp_move.held) if policy.zcdp_move else None,

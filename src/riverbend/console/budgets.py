@@ -20,7 +20,7 @@ routes = web.RouteTableDef()
 
 _TOP_REQUEST_COUNT = 10
 _RECENT_DEBIT_COUNT = 50
-_AMOUNT_FIELDS = ("budget", "escrow_allowance", "request_cap", "researcher_cap")
+_AMOUNT_FIELDS = ("budget", "escrow_allowance", "request_cap", "researcher_cap", "library_cap")
 
 
 async def choose_dataset(page: Page) -> tuple[str, dict[str, Budget]]:
@@ -98,6 +98,7 @@ async def change_policy(request: web.Request) -> web.Response:
     # The page has several forms, and what she typed in another was not sent.
     labels = {"named_caps": f"cap of {researcher}", "request_cap": "cap per request"}
     labels |= {"researcher_cap": "cap per researcher", "escrow_allowance": "escrow allowance"}
+    labels["library_cap"] = "library cap"
     subjects = " and the ".join(labels.get(name, name) for name in changes)
     notice = Notice("success", f"The new policy is in force. You changed only the {subjects}.")
     if "cap" in form and not await page.client.list_debits(dataset, researcher=researcher, limit=1):
@@ -142,6 +143,8 @@ def _get_shown_values(budget: Budget) -> dict[str, str]:
     values["accountant"] = budget.accountant
     if budget.has_default_allowance:
         values["escrow_allowance"] = None
+    if budget.has_default_library_cap:
+        values["library_cap"] = None
     return {f"shown:{name}": format_value(value) for name, value in values.items()}
 
 

@@ -16,7 +16,11 @@ CREATE TABLE requests (
     id TEXT, dataset TEXT, approval_position INTEGER DEFAULT 0, block_position INTEGER DEFAULT 0,
     integration_position INTEGER DEFAULT 0, epsilon INTEGER DEFAULT 0, max_runs INTEGER DEFAULT 0,
     debit_count INTEGER DEFAULT 0, is_paced INTEGER DEFAULT 0, expiry_day INTEGER,
-    PRIMARY KEY (id, dataset)
+    is_library INTEGER DEFAULT 0, PRIMARY KEY (id, dataset)
+) WITHOUT ROWID;
+CREATE TABLE library_debit_counts (
+    id TEXT, dataset TEXT, researcher TEXT, debit_count INTEGER,
+    PRIMARY KEY (id, dataset, researcher)
 ) WITHOUT ROWID;
 CREATE INDEX requests_by_integration ON requests (integration_position);
 CREATE TABLE debits (

@@ -56,6 +56,8 @@ class Policy(msgspec.Struct, frozen=True):
     paced_share: Annotated[int, msgspec.Meta(gt=0, le=UNITS_PER_SHARE)] | msgspec.UnsetType = (
         msgspec.UNSET
     )
+    # The most that one researcher may spend on all requests with collaborators = "all".
+    library_cap: Count | msgspec.UnsetType = msgspec.UNSET
 
     def clear_move(self) -> "Policy":
         """Return the policy that a later year continues."""
@@ -69,6 +71,10 @@ class Policy(msgspec.Struct, frozen=True):
     def get_researcher_cap(self, researcher: str) -> int | None:
         """Return the cap that applies to researcher."""
         return (self.named_caps or {}).get(researcher, self.researcher_cap)
+
+    def get_library_cap(self) -> int:
+        """Return library_cap. No data owner chose those researchers, so it has a default."""
+        return self.budget // 20 if self.library_cap is msgspec.UNSET else self.library_cap
 
     def get_field(self, name: str) -> object:
         """Return the value of a field, or of one named cap, by its name in apply_changes."""
@@ -94,6 +100,8 @@ class Policy(msgspec.Struct, frozen=True):
             fields["named_caps"] = caps
         if fields["paced_share"] in (0, None, msgspec.UNSET):
             del fields["paced_share"]
+        if fields["library_cap"] in (None, msgspec.UNSET):
+            del fields["library_cap"]
         try:
             policy = msgspec.convert(fields, Policy)
         except msgspec.ValidationError as error:

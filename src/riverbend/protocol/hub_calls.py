@@ -80,6 +80,11 @@ class RequestRow(msgspec.Struct, frozen=True, array_like=True):
     dataset: str | None
     decision: DecisionState | None
     unknown_decision_count: int
+    study: str = ""
+    ethics_reference: str = ""
+    # With collaborators = "all". A researcher's run_count is then her own, also in RequestStatus.
+    is_library: bool = False
+    is_catalog: bool = False
 
 
 class RunStatus(msgspec.Struct, frozen=True, array_like=True):
@@ -173,7 +178,7 @@ class ListRequests(Call[list[RequestRow]], frozen=True):
     # The id of a request: only older ones are listed.
     before: Name | None
     limit: PageSize
-    # A part of the author's name or of the title, in any case of ASCII letters, or an id's prefix.
+    # A part of the author, title, study or ethics_reference, in any ASCII case, or an id's prefix.
     search: Name | None = None
     # Only the requests that name all of these are listed.
     datasets: list[Name] | None = None

@@ -29,6 +29,8 @@ _EXCLUSION_DESCRIPTIONS = {
     "researcher_cap": "The run would pass its spending cap for one researcher.",
     "pace_limit": "The run costs more than its paced budget allows today.",
     "expired": "The request's last day has passed.",
+    "library_cap": "The run would pass its cap for one researcher's runs of requests open to all.",
+    "unknown": "It has not confirmed its approval since a power loss or a restore of the hub.",
     "revoked": "Its data owner has revoked the approval.",
     "removed": "It has left the network.",
     "not_upgraded": "It has not upgraded from release 0.1 yet.",

@@ -46,7 +46,7 @@ NEEDS_IMPORT = "needs_import"
 RUN_RESULTS = (
     release.HELD,
     release.NOT_INTEGRATED,
-    *("budget_unconfirmed", "expired", "needs_approval", "pace_limit"),
+    *("budget_unconfirmed", "expired", "library_cap", "needs_approval", "pace_limit"),
     NEEDS_IMPORT,
     *("already_answered", "budget_exhausted", "deadline", "failed", "invalid_run", "max_runs"),
     *("needs_revision", "request_cap", "researcher_cap", "restored", "revoked", "unknown_dataset"),

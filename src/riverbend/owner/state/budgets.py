@@ -34,6 +34,7 @@ class Budgets:
         self.statuses = store.open_table("budgets", BudgetStatus)
         # Charges by dataset, year, scope ("day", "request" or "researcher") and the key in it.
         # The scopes "reserved_request" and "reserved_researcher" have the reserves; see charges.py.
+        # "library" and "reserved_library" have each researcher's charges for library requests.
         # "paced_researcher" has what is spent or reserved of the paced share.
         self.spending = store.open_table("spending", int, is_lazy=True)
 
@@ -228,3 +229,9 @@ class Budgets:
         ):
             if multiple:
                 self.spending[debit.dataset, debit.year, scope, key] += multiple * debit.charge
+
+    def add_library_charge(self, debit: entries.DebitEntry, spent: int, reserved: int) -> None:
+        """Add multiples of a debit's charge to what its researcher has used of the library cap."""
+        for scope, multiple in (("library", spent), ("reserved_library", reserved)):
+            key = (debit.dataset, debit.year, scope, debit.researcher)
+            self.spending[key] += multiple * debit.charge

@@ -89,7 +89,7 @@ class Debits:
                 self.outbox[record.position] = debit
                 self._governance.count_debit(entry)
                 self._budgets.count_debit(entry)
-                self._budgets.add_charge(entry, debit.held_at, *_MULTIPLES["held"])
+                self._add_charge(debit, *_MULTIPLES["held"])
                 self._budgets.mark_changed(entry.dataset, record.position)
             case VerdictEntry():
                 for run_id in entry.settled:
@@ -100,12 +100,18 @@ class Debits:
                     self._set_state(run_id, "refunded", record.position)
                     self.run_records.erase_values(run_id)
 
+    def _add_charge(self, debit: Debit, spent: int, held: int, reserved: int) -> None:
+        entry = debit.entry
+        self._budgets.add_charge(entry, debit.held_at, spent, held, reserved)
+        if self._governance.requests[entry.request_id, entry.dataset].is_library:
+            self._budgets.add_library_charge(entry, spent, reserved)
+
     def _set_state(self, run_id: str, state: State, verdict_position: int) -> None:
         debit = self.find_debit(run_id)
         assert debit and debit.state != "refunded", f"run {run_id} has no debit to make {state}"
         old, new = _MULTIPLES[debit.state], _MULTIPLES[state]
         changes = (new.spent - old.spent, new.held - old.held, new.reserved - old.reserved)
-        self._budgets.add_charge(debit.entry, debit.held_at, *changes)
+        self._add_charge(debit, *changes)
         if (new.spent, new.reserved) != (old.spent, old.reserved):
             self._budgets.mark_changed(debit.entry.dataset, verdict_position)
         self._store.execute(

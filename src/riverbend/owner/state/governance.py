@@ -29,6 +29,8 @@ class RequestRecord(NamedTuple):
     is_paced: bool = False
     # The first day on which it may not run, as in Budgets.day.
     expiry_day: int | None = None
+    # Whether it has collaborators = "all".
+    is_library: bool = False
 
 
 def _read_terms(request: RequestDocument) -> dict[str, object]:
@@ -41,6 +43,7 @@ def _read_terms(request: RequestDocument) -> dict[str, object]:
         "max_runs": draft.max_runs,
         "is_paced": bool(draft.paced),
         "expiry_day": expiry_day,
+        "is_library": bool(draft.all_researchers),
     }
 
 
@@ -55,6 +58,8 @@ class Governance:
         self.data_owners = store.open_table("data_owners", DataOwnerEntry)
         # By request id and dataset.
         self.requests = store.open_table("requests", RequestRecord, is_lazy=True)
+        # By request id, dataset and researcher, for the requests with is_library.
+        self._library_debit_counts = store.open_table("library_debit_counts", int, is_lazy=True)
         # The current import of each dataset.
         self.publications = store.open_table("publications", entries.PublicationEntry)
         # Those of publications whose snapshot id the noise secret decrypts.
@@ -102,6 +107,14 @@ class Governance:
         """Count a new debit toward its request's max_runs."""
         key = (debit.request_id, debit.dataset)
         self._update_request(key, debit_count=self.requests[key].debit_count + 1)
+        if self.requests[key].is_library:
+            self._library_debit_counts[*key, debit.researcher] += 1
+
+    def get_debit_count(self, request_id: str, dataset: str, researcher: str) -> int:
+        """Return the number of debits that count toward max_runs for a run of researcher."""
+        if (request := self.requests[request_id, dataset]).is_library:
+            return self._library_debit_counts[request_id, dataset, researcher]
+        return request.debit_count
 
     def _update_request(self, key: tuple[str, str], **fields: Any) -> None:
         self.requests[key] = self.requests[key]._replace(**fields)
@@ -200,7 +213,8 @@ class Governance:
         self._store.flush_tables()
         rows = self._store.execute(
             "SELECT id, dataset FROM requests INDEXED BY requests_by_integration"
-            " WHERE integration_position > 0 AND NOT block_position AND debit_count < max_runs"
+            " WHERE integration_position > 0 AND NOT block_position"
+            " AND (debit_count < max_runs OR is_library)"
             " ORDER BY integration_position DESC LIMIT ?",
             (limit,),
         )

@@ -31,6 +31,7 @@ UNCONFIRMED_MESSAGE = (
 _REBUILT_TABLES = (
     *("derived_values", "budgets", "spending", "data_owners", "publications", "requests"),
     *("debits", "incomplete_runs", "changes", "outbox", "refused_envelopes"),
+    "library_debit_counts",
 )
 # One command applies at most this many records, so that the replica keeps answering its peers.
 _MAX_RECORD_COUNT, _MAX_RECORD_BYTES = 2000, 2**18

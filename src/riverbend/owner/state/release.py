@@ -105,7 +105,8 @@ class ReleaseRule:
             return "expired"
         if not 0 < run.epsilon <= request.epsilon:
             return "invalid_run"
-        if request.debit_count >= request.max_runs:
+        debit_count = self._governance.get_debit_count(run.request_id, run.dataset, run.researcher)
+        if debit_count >= request.max_runs:
             return "max_runs"
         return self.find_exceeded_limit(run)
 
@@ -120,9 +121,11 @@ class ReleaseRule:
         total = charges.add_reserve(charges.add_charge(budget, charge, spent=1))
         if not charges.is_within_budget(total):
             return "budget_exhausted"
+        is_library = self._governance.requests[run.request_id, run.dataset].is_library
         for scope, key, cap in (
             ("request", run.request_id, policy.request_cap),
             ("researcher", run.researcher, policy.get_researcher_cap(run.researcher)),
+            ("library", run.researcher, policy.get_library_cap() if is_library else None),
         ):
             keys = ((run.dataset, budget.year, name, key) for name in (scope, f"reserved_{scope}"))
             amounts = (self._budgets.spending[item] for item in keys)
