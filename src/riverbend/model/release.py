@@ -28,9 +28,9 @@ from riverbend.system.errors import InvalidRequestError
 MAX_SENSITIVITY = 2**36 - 1
 MAX_PATIENT_COUNT = 2**27
 MAX_BOUND_MAGNITUDE = 2**30
-# These three do not include the cut-off counts.
+# These limits do not include the cut-off counts.
 MAX_CELL_TABLES = 32
-MAX_COMPONENTS = 128
+MAX_COMPONENTS, MAX_MODEL_COMPONENTS = 128, 384
 MAX_PARTIAL_VALUES = 100_000
 _MAX_CUTOFF_COUNTS = 3 * MAX_COMPONENTS + 2 * MAX_CELL_TABLES
 _MAX_SCALE_MAGNITUDE = 30
@@ -264,7 +264,7 @@ def validate_release(release: ReleaseSpec) -> None:
     tables = release.aggregate_tables
     components = [component for table in tables for component in table.components]
     if not (
-        len(components) <= MAX_COMPONENTS
+        len(components) <= MAX_MODEL_COMPONENTS
         and 1 <= len(tables) <= MAX_CELL_TABLES
         and all(map(_is_valid_component, components))
         and all(map(_is_valid_table, tables))

@@ -13,7 +13,9 @@ from typing import Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
+from riverbend.model.design import split_epsilon, validate_model
 from riverbend.model.epsilon import parse_epsilon, validate_epsilon
+from riverbend.model.formula import DEFAULT_ROUND_COUNT, FAMILIES, Model
 from riverbend.model.scalars import (
     Scalar,
     ScalarType,
@@ -79,7 +81,7 @@ _LABEL_KEYS = ("study", "ethics_reference")
 # Each is the name of a field of RequestDraft that is unset unless the file has the key.
 TERM_KEYS = (*_FLAG_KEYS, *_LABEL_KEYS, "expires_on")
 _SECTIONS = ("parameters", "bounds", "keys", "weights")
-_OPTIONAL_KEYS = ("collaborators", "revision", "noise", *TERM_KEYS, *_SECTIONS)
+_OPTIONAL_KEYS = ("collaborators", "revision", "noise", "model", *TERM_KEYS, *_SECTIONS)
 
 RequestSource = str | os.PathLike[str] | Mapping[str, object]
 
@@ -154,6 +156,11 @@ def validate_draft(draft: RequestDraft) -> None:
     check_count(draft.max_runs, "max_runs", MAX_RUNS)
     check_count(draft.revision, "revision", MAX_REVISION, 0)
     validate_statistic(draft.statistic)
+    if draft.statistic.model:
+        validate_model(draft.statistic.model)
+        validate_epsilon(split_epsilon(draft.statistic, draft.epsilon)[0], "each round's epsilon")
+        if draft.shared or draft.catalog or draft.statistic.weights:
+            raise InvalidRequestError("a model cannot have shared, catalog or [weights]")
     check_count(len(msgspec.msgpack.encode(draft)), "the request's byte count", MAX_REQUEST_BYTES)
 
 
@@ -195,7 +202,7 @@ def parse_request_text(text: str) -> Mapping[str, object]:
 
 def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
     table = _parse_table(source, "the request")
-    for section in _SECTIONS:
+    for section in (*_SECTIONS, "model"):
         for key, value in _parse_table(table.get(section, {}), section).items():
             # Only [weights] takes a scalar, where a column with such a name needs another alias.
             is_optional = key in _OPTIONAL_KEYS and isinstance(value, int | str | datetime.date)
@@ -203,6 +210,8 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
                 raise InvalidRequestError(
                     f"{key} is inside [{section}]; move it above the first [section] header"
                 )
+    if "model" in table:
+        table.setdefault("max_rows_per_patient", 1)
     _check_keys(table, "the request", _REQUIRED_KEYS, _OPTIONAL_KEYS)
     parameters, bounds, keys, weights = (
         sorted(_parse_table(table.get(section, {}), section).items()) for section in _SECTIONS
@@ -216,6 +225,7 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
         version=STATISTIC_VERSION,
         noise=_parse_noise(table.get("noise", "laplace")),
         weights={name: _parse_weight(value, name) for name, value in weights} or UNSET,
+        model=_parse_model(table["model"]) if "model" in table else UNSET,
     )
     collaborators = _parse_collaborators(table.get("collaborators", ()))
     draft = RequestDraft(
@@ -232,6 +242,19 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
     draft = msgspec.structs.replace(draft, **_parse_terms(table))
     validate_draft(draft)
     return draft
+
+
+def _parse_model(value: object) -> Model:
+    table = _parse_table(value, "model")
+    _check_keys(table, "model", ["family", "formula"], ["rounds"])
+    name = _parse_string(table["family"], "model.family").lower()
+    if (family := next((item for item in FAMILIES if item == name), None)) is None:
+        raise InvalidRequestError(
+            f"model.family is {quote_value(name)}; expected one of {', '.join(FAMILIES)}"
+        )
+    rounds = table.get("rounds", 1 if family == "linear" else DEFAULT_ROUND_COUNT)
+    formula = " ".join(_parse_string(table["formula"], "model.formula").split())
+    return Model(family=family, formula=formula, round_count=parse_integer(rounds, "model.rounds"))
 
 
 def _parse_noise(value: object) -> Literal["gaussian"] | UnsetType:

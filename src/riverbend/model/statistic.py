@@ -14,6 +14,7 @@ from typing import Final, Literal, TypeVar
 
 import msgspec
 
+from riverbend.model.formula import FIT_PREFIX, Model
 from riverbend.model.scalars import (
     MAX_DECIMAL_PLACES,
     Scalar,
@@ -113,6 +114,13 @@ class Statistic(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     noise: Literal["gaussian"] | msgspec.UnsetType = msgspec.UNSET
     # By output column, the Component.weight of the components that it derives from.
     weights: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    # With a model, sql gives one row per patient, and bounds and keys describe its columns.
+    model: Model | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def own_parameters(self) -> dict[str, ParameterDomain]:
+        """The parameters that its author declared, without those of a model's rounds."""
+        return {k: v for k, v in self.parameters.items() if not k.startswith(FIT_PREFIX)}
 
     @property
     def is_version_1(self) -> bool:
@@ -154,6 +162,8 @@ def validate_statistic(statistic: Statistic) -> None:
             )
         _validate_parameter_domain(domain, f"parameters.{name}")
     check_distinct((name.lower() for name in statistic.parameters), "parameters")
+    if not statistic.model and len(statistic.own_parameters) < len(statistic.parameters):
+        raise InvalidRequestError(f"a parameter's name cannot start with {FIT_PREFIX}")
     weights = statistic.weights or {}
     sections = ("bounds", statistic.bounds), ("keys", statistic.keys), ("weights", weights)
     for section, names in sections:

@@ -27,7 +27,6 @@ from riverbend.model.relations import (
 )
 from riverbend.model.release import (
     MAX_CELL_TABLES,
-    MAX_COMPONENTS,
     MAX_PARTIAL_VALUES,
     CellTable,
     OutputColumn,
@@ -35,7 +34,7 @@ from riverbend.model.release import (
 )
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, validate_statistic
-from riverbend.query import limits
+from riverbend.query import limits, regression
 from riverbend.query.analysis.costs import CostAnalysis
 from riverbend.query.analysis.identifier_uses import refuse_mixed_comparisons
 from riverbend.query.analysis.kernel_memory import KernelMemory, bound_duckdb_bytes
@@ -78,12 +77,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     """
     validate_statistic(statistic)
     limits.raise_recursion_limit()
-    root = normalize_query(parse_sql(statistic.sql))
-    check_table_names(root, schema)
-    binders = Binders(bind_expression, bind_query, bind_subquery)
-    table_names = {table.name.lower() for table in root.find_all(exp.Table)}
-    compilation = Compilation(schema, Declarations(statistic), binders, table_names)
-    query = bind_query(root, Environment(compilation))
+    root, compilation, query = _bind_statistic(*regression.lower_statistic(statistic), schema)
     if query.level != "cells":
         raise RefusalError(
             "the result must be aggregated across patients, with COUNT, SUM, AVG, VARIANCE or a "
@@ -110,7 +104,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
             compilation.checks.overflow.check_operator_casts(aggregation.input)
         if compilation.exact_forms:
             aggregation = _apply_exact_forms(aggregation, compilation)
-        aggregations.append(aggregation)
+        aggregations.append(regression.assign_weights(aggregation, statistic))
     parts += list_expressions(tuple(walk_relation(query.relation)))
     with locate_refusals(root):
         quotients = flow.list_quotients(parts)
@@ -162,6 +156,31 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     return plan
 
 
+def complete_statistic(statistic: Statistic, schema: Schema) -> Statistic:
+    """Return a request file's statistic as it is submitted. Only a model changes.
+
+    A model gets the bounds and levels that follow from the schema, and its rounds' parameters.
+    """
+    if not statistic.model:
+        return statistic
+    limits.raise_recursion_limit()
+    rows = regression.remove_model(statistic)
+    return regression.declare_columns(
+        statistic, *_bind_statistic(rows, parse_sql(rows.sql), schema)
+    )
+
+
+def _bind_statistic(
+    statistic: Statistic, root: exp.Expr, schema: Schema
+) -> tuple[exp.Expr, Compilation, BoundQuery]:
+    root = normalize_query(root)
+    check_table_names(root, schema)
+    binders = Binders(bind_expression, bind_query, bind_subquery)
+    table_names = {table.name.lower() for table in root.find_all(exp.Table)}
+    compilation = Compilation(schema, Declarations(statistic), binders, table_names)
+    return root, compilation, bind_query(root, Environment(compilation))
+
+
 def _list_columns_read(aggregations: Iterable[Aggregation], schema: Schema) -> tuple[str, ...]:
     scans = list_scans(*(aggregation.input for aggregation in aggregations))
     # With several tables, the privacy unit shows that a table is read even if no other column is.
@@ -179,9 +198,10 @@ def _check_size(compilation: Compilation, output: Relation) -> None:
     aggregations = [aggregation for _, aggregation in compilation.aggregations.values()]
     tables = [aggregation.table for aggregation in aggregations]
     roots = [output, *(aggregation.input for aggregation in aggregations)]
+    max_component_count = compilation.declarations.max_component_count
     counts = (
         (len(tables), MAX_CELL_TABLES, "aggregations across patients"),
-        (sum(len(t.components) for t in tables), MAX_COMPONENTS, "noised components"),
+        (sum(len(t.components) for t in tables), max_component_count, "noised components"),
         (sum(table.value_count for table in tables), MAX_PARTIAL_VALUES, "noised values"),
         (sum(1 for root in roots for _ in walk_relation(root)), limits.MAX_OPERATORS, "operators"),
     )

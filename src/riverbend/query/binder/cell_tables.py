@@ -26,7 +26,6 @@ from riverbend.model.expressions import (
 from riverbend.model.relations import Scan
 from riverbend.model.release import (
     MAX_BOUND_MAGNITUDE,
-    MAX_COMPONENTS,
     MAX_PARTIAL_VALUES,
     MAX_ROUNDING_PERCENT,
     MAX_SENSITIVITY,
@@ -397,8 +396,8 @@ class CellTableBuilder:
             condition = clamped.entry_condition if clamped else contribution.condition
             self._samples.append(Sample(condition, indexes, tuple(tests)))
         self._components.setdefault(key, component)
-        if len(self._components) > MAX_COMPONENTS:
-            raise RefusalError(f"a statistic has at most {MAX_COMPONENTS} components; split it")
+        if len(self._components) > (limit := self._compilation.declarations.max_component_count):
+            raise RefusalError(f"a statistic has at most {limit} components; split it")
         return list(self._components).index(key)
 
     def _may_drop_cells(self) -> bool:

@@ -1,0 +1,1 @@
+"""Estimators, tests and models on released values. See docs/studies.md."""

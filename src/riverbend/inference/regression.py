@@ -1,0 +1,150 @@
+"""A model's estimate from the rounds of its fit, and the cohort size that a fit needs."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from riverbend.inference.newton import correct_step
+from riverbend.inference.rounds import Array, PooledRounds, Round
+from riverbend.model.design import TERM_UNITS, Design, Sum
+
+INTERCEPT = "intercept"
+# A fit has converged if noise leaves each coefficient's variance this relative error at most,
+_MAX_INFORMATION_ERROR = 0.35
+# and if the curvature that its last step met moved each by at most this many standard errors.
+_MAX_STEP_ERROR = 0.5
+# The variance of a feature for which a cohort is sized: that of a binary term that 10% have.
+_ASSUMED_VARIANCE = 0.36
+
+
+class NoisedCount(NamedTuple):
+    """A number of patients, with the standard deviation of its noise."""
+
+    value: float
+    deviation: float
+
+
+@dataclass(frozen=True)
+class ModelEstimate:
+    """Coefficients in the units of the columns, or the `failure` because of which there are none.
+
+    `covariance` is that of sampling error and noise together. `counts` has the patients in the
+    model, those who are "incomplete" and left out, and those with a "clamped" value.
+    """
+
+    counts: dict[str, NoisedCount]
+    failure: str | None = None
+    terms: list[str] = field(default_factory=list)
+    coefficients: Array = field(default_factory=lambda: np.zeros(0))
+    covariance: Array = field(default_factory=lambda: np.zeros((0, 0)))
+    noise_covariance: Array = field(default_factory=lambda: np.zeros((0, 0)))
+    dispersion: float = 1.0
+
+
+def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
+    """Return the estimate after one more Newton step from the last of `rounds`."""
+    pooled = PooledRounds(design, rounds)
+    counts: dict[str, NoisedCount] = {
+        item.kind: NoisedCount(pooled.get_sum(item), pooled.get_deviation(item))
+        for item in (Sum("patients"), Sum("incomplete"), Sum("clamped"))
+    }
+    information = pooled.estimate_information(1)
+    inverse = np.linalg.inv(information)
+    step = inverse @ pooled.score
+    terms, transform, offsets = _build_unit_transform(design)
+    if weak_terms := _list_weak_terms(pooled, inverse):
+        return ModelEstimate(
+            counts,
+            f"noise hides the information on {', '.join(weak_terms)}: the cohort has too few "
+            "patients or events for this epsilon, or those terms are rare, constant or collinear, "
+            "or their bounds are much wider than their values",
+        )
+    dispersion = _estimate_dispersion(pooled, step)
+    noise = inverse @ (pooled.score_covariance + pooled.compute_step_covariance(step)) @ inverse
+    covariance = transform @ (dispersion * inverse + noise) @ transform.T
+    corrected = correct_step(pooled, information, step)
+    if design.model.family != "linear":
+        # The second term is the curvature of numeric terms, which correct_step leaves.
+        errors = np.abs(transform @ (corrected - step))
+        curvature = step @ information @ step / math.sqrt(information[0, 0]) / 4
+        errors = np.maximum(errors, curvature * np.sqrt(np.diag(transform @ inverse @ transform.T)))
+        is_moving = ~(errors <= _MAX_STEP_ERROR * np.sqrt(np.diag(covariance)))
+        if moving_terms := [term for term, flag in zip(terms, is_moving, strict=True) if flag]:
+            return ModelEstimate(
+                counts,
+                f"the last round still moved {', '.join(moving_terms)}: the model needs more "
+                "rounds or a larger epsilon, or a term predicts the outcome perfectly",
+            )
+    coefficients = transform @ (pooled.last.coefficients + corrected) + offsets
+    noise = transform @ noise @ transform.T
+    return ModelEstimate(counts, None, terms, coefficients, covariance, noise, dispersion)
+
+
+def _list_weak_terms(pooled: PooledRounds, inverse: Array) -> list[str]:
+    """Return the covariates whose variance noise leaves too uncertain for an interval."""
+    names = []
+    for index, covariate in enumerate(pooled.design.covariates, 1):
+        column = inverse[index]
+        error = math.sqrt(column @ pooled.compute_step_covariance(column) @ column) / column[index]
+        if not 0 <= error <= _MAX_INFORMATION_ERROR:
+            names.append(covariate.name)
+    return names
+
+
+def _estimate_dispersion(pooled: PooledRounds, step: Array) -> float:
+    """Return the residuals' variance over the one that the information matrix assumes."""
+    family = pooled.design.model.family
+    if family not in ("linear", "poisson"):
+        return 1.0
+    squares = pooled.get_sum(Sum("squares"))
+    total = max(pooled.get_sum(Sum("information")), 1)
+    if family == "poisson":
+        return max(squares / total, 1.0)
+    squares = max(squares - float(step @ pooled.score), pooled.get_deviation(Sum("squares")))
+    return float(squares / max(total - step.size, 1))
+
+
+def _build_unit_transform(design: Design) -> tuple[list[str], Array, Array]:
+    """Return the terms, and the matrix and offsets that give them in the columns' units."""
+    formula, size = design.formula, len(design.covariates) + 1
+    transform, offsets = np.eye(size, design.feature_count), np.zeros(size)
+    for index, covariate in enumerate(design.covariates, 1):
+        low, high = design.get_range(covariate.column) if covariate.level is None else (0, 1)
+        transform[index, index] = 2 / (high - low)
+        transform[0, index] = -(high + low) / (high - low)
+    if design.model.family == "linear":
+        low, high = design.get_range(formula.outcome)
+        transform, offsets[0] = transform * (high - low) / 2, (high + low) / 2
+    if formula.exposure:
+        offsets[0] = -math.log(design.get_range(formula.exposure)[1])
+    start = int(design.model.family == "cox")
+    terms = [INTERCEPT, *(covariate.name for covariate in design.covariates)]
+    return terms[start:], transform[start:], offsets[start:]
+
+
+class CohortSize(NamedTuple):
+    """How many `unit` a fit needs to converge, and for noise no larger than its sampling error."""
+
+    unit: str
+    minimum: int
+    recommended: int
+
+
+def estimate_cohort_size(design: Design, noise_variances: Sequence[Sequence[float]]) -> CohortSize:
+    """Return the size for the variances of the released integers' totals, by round."""
+    # The first two of several rounds are too far from the estimate to be pooled.
+    precisions = 1 / np.array(noise_variances[2:] or noise_variances)
+    variances = 1 / precisions.sum(0) / TERM_UNITS**2
+    family = design.model.family
+    scale = design.get_range(design.formula.outcome)[1] if family == "poisson" else 1
+    information_noise = math.sqrt(variances[design.sums.index(Sum("information", 0, 1))])
+    information_noise *= 0.25 if family == "logistic" else scale
+    minimum = 4 * information_noise / _MAX_INFORMATION_ERROR / _ASSUMED_VARIANCE
+    # A linear model's residuals are assumed to deviate by a fifth of the outcome's bounds.
+    recommended = variances[0] * scale**2 / _ASSUMED_VARIANCE / (0.16 if family == "linear" else 1)
+    sizes = np.maximum.accumulate([10 * len(design.covariates), minimum, recommended])[1:]
+    unit = "patients" if family == "linear" else "events"
+    return CohortSize(unit, *(int(float(f"{size:.2g}")) for size in sizes))

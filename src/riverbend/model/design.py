@@ -1,0 +1,238 @@
+"""What each round of a model's fit takes and releases. See docs/privacy.md#models.
+
+A patient has features from -1 to 1: first the constant 1, and then one for each numeric term and
+for each level of a categorical term but its first. A Cox model then has one for each knot of its
+baseline hazard, which is 1 until that time and 0 after it.
+"""
+
+import itertools
+import math
+from collections import Counter
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Literal, NamedTuple
+
+from riverbend.model.formula import (
+    FIT_PREFIX,
+    MAX_ROUND_COUNT,
+    MIN_ROUND_COUNT,
+    Formula,
+    Model,
+    parse_formula,
+)
+from riverbend.model.scalars import MAX_DECIMAL_PLACES, Scalar, format_scalar
+from riverbend.model.statistic import (
+    Bounds,
+    ParameterDomain,
+    Statistic,
+    check_count,
+    check_distinct,
+    expand_key_domain,
+)
+from riverbend.system.errors import InvalidRequestError
+
+FIT_ID, FIT_ROUND = f"{FIT_PREFIX}id", f"{FIT_PREFIX}round"
+# A patient's residual and information are divided by these before they are clamped.
+RESIDUAL_SCALE, INFORMATION_SCALE = f"{FIT_PREFIX}residual_scale", f"{FIT_PREFIX}information_scale"
+# The most events that are expected of one patient. Past it, a Poisson model reduces her weight,
+# and a Cox model censors her. Neither depends on her outcome, so neither biases the estimate.
+MEAN_LIMIT = f"{FIT_PREFIX}mean_limit"
+MAX_COEFFICIENT_COUNT = 20
+MAX_PARAMETER_MAGNITUDE = 10**6
+KNOT_COUNT = 5
+# A patient adds an integer from -TERM_UNITS to TERM_UNITS to each sum.
+TERM_UNITS = 10**8
+
+SumKind = Literal["score", "information", "squares", "patients", "incomplete", "clamped"]
+# The shares of a round's cost, by a sum's kind and whether it involves a knot.
+_SHARES: dict[tuple[SumKind, bool], int] = {
+    ("score", False): 5600,
+    ("score", True): 400,
+    ("information", False): 4000,
+    ("information", True): 1000,
+    ("squares", False): 300,
+    ("patients", False): 100,
+    ("incomplete", False): 100,
+    ("clamped", False): 100,
+}
+
+
+class Covariate(NamedTuple):
+    """A numeric term, or the indicator of one `level` of a categorical term."""
+
+    column: str
+    level: Scalar | None
+    is_binary: bool
+
+    @property
+    def name(self) -> str:
+        """The name of its coefficient."""
+        return self.column if self.level is None else f"{self.column}[{format_scalar(self.level)}]"
+
+
+class Sum(NamedTuple):
+    """One released sum: a patient's value of `kind`, times her features at the two indexes."""
+
+    kind: SumKind
+    first_index: int = 0
+    second_index: int = 0
+
+
+@dataclass(frozen=True)
+class Design:
+    """A model with the bounds of its numeric columns, and the levels of its categorical ones."""
+
+    model: Model
+    formula: Formula
+    bounds: dict[str, Bounds]
+    levels: dict[str, list[Scalar]]
+
+    @cached_property
+    def covariates(self) -> list[Covariate]:
+        """The features from index 1 on."""
+        return [
+            Covariate(name, level, level is not None or name in self.model.binary_columns)
+            for name in self.formula.terms
+            for level in (self.levels[name][1:] if name in self.levels else [None])
+        ]
+
+    @property
+    def knot_indexes(self) -> range:
+        """The indexes of the knots' features."""
+        start = len(self.covariates) + 1
+        return range(start, start + KNOT_COUNT * (self.model.family == "cox"))
+
+    @property
+    def feature_count(self) -> int:
+        """The number of features."""
+        return self.knot_indexes.stop
+
+    @cached_property
+    def sums(self) -> list[Sum]:
+        """The released sums in order, without the products that follow from other sums."""
+        first_knot = self.knot_indexes.start
+        pairs = itertools.combinations_with_replacement(range(self.feature_count), 2)
+        has_dispersion = self.model.family in ("linear", "poisson")
+        return [
+            *(Sum("score", 0, index) for index in range(self.feature_count)),
+            *(
+                Sum("information", first, second)
+                for first, second in pairs
+                if first < first_knot and not self._is_implied(first, second)
+            ),
+            *[Sum("squares")] * has_dispersion,
+            *(Sum("patients"), Sum("incomplete"), Sum("clamped")),
+        ]
+
+    def _is_implied(self, first_index: int, second_index: int) -> bool:
+        if first_index == 0 or second_index in self.knot_indexes:
+            return False
+        first, second = self.covariates[first_index - 1], self.covariates[second_index - 1]
+        return first.is_binary and first.column == second.column
+
+    def compute_weights(self) -> list[int]:
+        """Return each sum's share of a round's cost."""
+        groups = [(item.kind, item.second_index in self.knot_indexes) for item in self.sums]
+        sizes = Counter(groups)
+        return [_SHARES[group] // sizes[group] for group in groups]
+
+    def get_range(self, column: str) -> tuple[float, float]:
+        """Return the bounds of a numeric column."""
+        return float(self.bounds[column].low), float(self.bounds[column].high)
+
+    def list_coefficient_parameters(self) -> list[str]:
+        """Return the parameter for each feature's coefficient. A linear model needs none."""
+        count = self.feature_count * (self.model.family != "linear")
+        return [f"{FIT_PREFIX}coefficient_{index}" for index in range(count)]
+
+    def list_knot_parameters(self) -> list[str]:
+        """Return the parameter for each knot's time, as a fraction of the time's bounds."""
+        return [f"{FIT_PREFIX}knot_{index}" for index in range(len(self.knot_indexes))]
+
+    def list_numeric_parameters(self) -> list[str]:
+        """Return the parameters that the SQL of a round reads, beside those of the request."""
+        scales = {"linear": [], "logistic": [INFORMATION_SCALE]}.get(
+            self.model.family, [INFORMATION_SCALE, RESIDUAL_SCALE, MEAN_LIMIT]
+        )
+        return [*self.list_coefficient_parameters(), *self.list_knot_parameters(), *scales]
+
+    def build_parameter_domains(self) -> dict[str, ParameterDomain]:
+        """Return the domains of all parameters that start with FIT_PREFIX."""
+        limit, round_count = str(MAX_PARAMETER_MAGNITUDE), str(self.model.round_count)
+        number = ParameterDomain(
+            type="decimal", minimum=f"-{limit}", maximum=limit, scale=MAX_DECIMAL_PLACES
+        )
+        return dict.fromkeys(self.list_numeric_parameters(), number) | {
+            FIT_ID: ParameterDomain(type="text", minimum="0", maximum="~"),
+            FIT_ROUND: ParameterDomain(type="int", minimum="1", maximum=round_count),
+        }
+
+
+def validate_model(model: Model) -> Formula:
+    """Check the limits that need no schema, and return the parsed formula."""
+    formula = parse_formula(model)
+    check_distinct((name.lower() for name in formula.list_columns()), "model.formula")
+    limits = (1, 1) if model.family == "linear" else (MAX_ROUND_COUNT, MIN_ROUND_COUNT)
+    check_count(model.round_count, f"rounds of a {model.family} model", *limits)
+    if not set(model.binary_columns) <= set(formula.terms):
+        raise InvalidRequestError("the model has a binary column that is not in its formula")
+    return formula
+
+
+def build_design(statistic: Statistic) -> Design:
+    """Return the design of a statistic that query.regression.complete_model has returned."""
+    if not (model := statistic.model):
+        raise InvalidRequestError("the request has no [model]; use submit_run or `run submit`")
+    formula = validate_model(model)
+    levels = {name: expand_key_domain(key, name) or [] for name, key in statistic.keys.items()}
+    numeric_columns = set(formula.list_columns()).difference(levels.keys() & formula.terms)
+    for section, names in (
+        ("keys", levels.keys() - formula.terms),
+        ("bounds", statistic.bounds.keys() - numeric_columns),
+    ):
+        if names:
+            raise InvalidRequestError(
+                f"[{section}] has the entry {min(names)!r}, which the formula does not use; "
+                "[keys] lists the levels of categorical terms, and [bounds] covers other columns"
+            )
+    if names := numeric_columns - statistic.bounds.keys():
+        raise InvalidRequestError(
+            f"{min(names)} has no known range; add under [bounds]: {min(names)} = [low, high]"
+        )
+    for name, values in levels.items():
+        check_count(len(values), f"the number of levels of {name}", MAX_COEFFICIENT_COUNT + 1, 2)
+    design = Design(model, formula, statistic.bounds, levels)
+    check_count(len(design.covariates), "the number of coefficients", MAX_COEFFICIENT_COUNT)
+    _check_response(design)
+    return design
+
+
+def _check_response(design: Design) -> None:
+    family, formula = design.model.family, design.formula
+    low, high = design.get_range(formula.outcome)
+    if family in ("logistic", "cox") and (low, high) != (0, 1):
+        raise InvalidRequestError(
+            f"the outcome {formula.outcome} of a {family} model must be a Boolean, or 0 or 1; "
+            f"its range is {low:g} to {high:g}"
+        )
+    if family == "poisson" and not (low >= 0 and 1 <= high <= 1000):
+        raise InvalidRequestError(
+            f"the outcome {formula.outcome} of a poisson model needs [bounds] within 0 to 1000; "
+            f"its range is {low:g} to {high:g}"
+        )
+    if formula.exposure and design.get_range(formula.exposure)[1] <= 0:
+        raise InvalidRequestError(f"bounds.{formula.exposure} must have high > 0")
+
+
+def split_epsilon(statistic: Statistic, epsilon: int) -> list[int]:
+    """Return the epsilon of each round of a fit. Without a model, the one run has all of it.
+
+    Laplace rounds compose by their sum, and Gaussian rounds by the sum of their squares. The
+    last two rounds get most, since the earlier ones only have to approach the estimate.
+    """
+    if not statistic.model or (count := statistic.model.round_count) == 1:
+        return [epsilon]
+    shares = [*[1] * (count - 2), 2, count]
+    if statistic.noise == "gaussian":
+        return [math.isqrt(epsilon**2 * share // sum(shares)) for share in shares]
+    return [epsilon * share // sum(shares) for share in shares]

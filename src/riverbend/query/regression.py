@@ -1,0 +1,290 @@
+"""Lowers a model to the ordinary statistic that one round of its fit runs.
+
+Privacy rests on the last SELECT alone. Each of its sums takes one row of a patient, and an integer
+that is clamped to TERM_UNITS. An overflow or a division by zero is NULL, and so adds 0.
+"""
+
+import math
+from decimal import Decimal
+from typing import NamedTuple
+
+from msgspec import UNSET
+from msgspec.structs import replace
+from sqlglot import exp
+
+from riverbend.model.design import (
+    FIT_ID,
+    FIT_ROUND,
+    INFORMATION_SCALE,
+    MEAN_LIMIT,
+    RESIDUAL_SCALE,
+    TERM_UNITS,
+    Covariate,
+    Design,
+    Sum,
+    build_design,
+)
+from riverbend.model.expressions import ValueType, decode_value
+from riverbend.model.formula import FIT_PREFIX, parse_formula
+from riverbend.model.scalars import MAX_INTEGER_DIGITS, Scalar, ScalarType, format_scalar
+from riverbend.model.statistic import Bounds, KeyDomain, Statistic
+from riverbend.query.analysis.domains import Domain
+from riverbend.query.binder.scopes import BoundQuery, Compilation
+from riverbend.query.plan import Aggregation
+from riverbend.query.refusals import RefusalError
+from riverbend.query.syntax.parsing import parse_sql
+from riverbend.system.errors import InvalidRequestError
+
+_NUMERIC_KINDS = ("boolean", "integer", "decimal", "double")
+_LEVEL_TYPES: dict[str, ScalarType] = {
+    "boolean": "boolean",
+    "integer": "int",
+    "decimal": "decimal",
+    "text": "text",
+}
+# Follow-up starts this long before time 0, so that a knot at 0 gives events at 0 their own hazard.
+_START_TIME = "-0.000001"
+
+
+class _ColumnFacts(NamedTuple):
+    """What the compiler infers about a column of a model's SQL."""
+
+    type: ValueType
+    domain: Domain
+
+
+def remove_model(statistic: Statistic) -> Statistic:
+    """Return the statistic of the patients' rows alone, with only the author's parameters."""
+    return replace(statistic, parameters=statistic.own_parameters, bounds={}, keys={}, model=UNSET)
+
+
+def declare_columns(
+    statistic: Statistic, root: exp.Expr, compilation: Compilation, query: BoundQuery
+) -> Statistic:
+    """Return a model with its inferred bounds and levels, and the parameters of its rounds.
+
+    The other arguments are the result of binding the SQL of remove_model(statistic).
+    """
+    if query.level != "patient" or (
+        statistic.max_rows_per_patient > 1
+        and compilation.cardinalities.get_cardinality(query.relation).row_count > 1
+    ):
+        raise RefusalError(
+            f"a model needs one row per patient; add GROUP BY {compilation.schema.privacy_unit}",
+            root,
+        )
+    columns = {
+        item.name.lower(): _ColumnFacts(
+            item.expression.type,
+            compilation.inference.infer_domain(item.expression, query.relation),
+        )
+        for item in query.fields
+    }
+    assert statistic.model
+    formula = parse_formula(statistic.model)
+    bounds, keys, binary_columns = dict(statistic.bounds), dict(statistic.keys), []
+    durations = formula.time, formula.exposure
+    for name in formula.list_columns():
+        if (facts := columns.get(name.lower())) is None:
+            raise InvalidRequestError(
+                f"model.formula has {name}, but the columns of sql are {', '.join(columns)}"
+            )
+        kind = facts.type.kind
+        is_factor = name in formula.factors or name in keys or kind == "text"
+        if name in formula.terms and is_factor and kind in (*_NUMERIC_KINDS, "text"):
+            keys[name] = _declare_levels(name, facts, keys.get(name))
+        elif kind not in _NUMERIC_KINDS:
+            raise InvalidRequestError(f"{name} has the type {kind}; convert it to a number in sql")
+        elif limits := bounds.get(name) or _infer_bounds(facts, name in durations):
+            bounds[name] = limits
+            is_integral = kind in ("boolean", "integer") and limits.low % 1 == 0
+            if is_integral and limits.high - limits.low == 1 and name in formula.terms:
+                binary_columns.append(name)
+    statistic = replace(
+        statistic,
+        bounds=dict(sorted(bounds.items())),
+        keys=dict(sorted(keys.items())),
+        model=replace(statistic.model, binary_columns=tuple(binary_columns)),
+    )
+    domains = statistic.own_parameters | build_design(statistic).build_parameter_domains()
+    return replace(statistic, parameters=dict(sorted(domains.items())))
+
+
+def _infer_bounds(facts: _ColumnFacts, is_duration: bool) -> Bounds | None:
+    if facts.type.kind == "boolean":
+        return Bounds(Decimal(0), Decimal(1))
+    low, high = (end / 10**facts.type.scale for end in (facts.domain.low, facts.domain.high))
+    low = max(low, 0) if is_duration else low
+    if not -(limit := 10**MAX_INTEGER_DIGITS - 1) < low < high < limit:
+        return None
+    return Bounds(Decimal(math.floor(low)), Decimal(math.ceil(high)))
+
+
+def _declare_levels(name: str, facts: _ColumnFacts, declared: KeyDomain | None) -> KeyDomain:
+    if declared and declared.includes_null:
+        raise InvalidRequestError(
+            f"keys.{name} has includes_null; in a model, give NULL a level with coalesce in sql"
+        )
+    if declared and declared.type:
+        if (declared.type == "text") != (facts.type.kind == "text") or declared.type == "date":
+            raise InvalidRequestError(f"keys.{name} must list values of the type {facts.type.kind}")
+        return declared
+    values = facts.domain.list_values(facts.type)
+    if values is None or facts.type.kind not in _LEVEL_TYPES:
+        raise InvalidRequestError(
+            f"the levels of {name} do not follow from the schema; list them under [keys], with "
+            f"the reference level first: {name} = [...]"
+        )
+    levels = (decode_value(value, facts.type) for value in values)
+    texts = tuple(format_scalar(level) for level in levels if isinstance(level, Scalar))
+    return KeyDomain(type=_LEVEL_TYPES[facts.type.kind], values=texts)
+
+
+def lower_statistic(statistic: Statistic) -> tuple[Statistic, exp.Expr]:
+    """Return the declarations and the syntax tree that a run executes: for a model, a round."""
+    if not statistic.model:
+        return statistic, parse_sql(statistic.sql)
+    design = build_design(statistic)
+    parameters = statistic.own_parameters | design.build_parameter_domains()
+    if parameters != statistic.parameters:
+        raise InvalidRequestError("the model does not declare the parameters of its rounds")
+    del parameters[FIT_ID], parameters[FIT_ROUND]
+    root = parse_sql(format_round_sql(design))
+    # The author's SQL is parsed alone, so that it cannot close the parenthesis around it.
+    root.args["with_"].expressions[0].set("this", parse_sql(statistic.sql))
+    return replace(
+        statistic, parameters=parameters, bounds={}, keys={}, max_rows_per_patient=1
+    ), root
+
+
+def assign_weights(aggregation: Aggregation, statistic: Statistic) -> Aggregation:
+    """Return `aggregation`, whose components have their shares of the cost if it is a round."""
+    if not statistic.model:
+        return aggregation
+    table, weights = aggregation.table, build_design(statistic).compute_weights()
+    if len(table.components) != len(weights):
+        raise InvalidRequestError("model.formula has a constant or repeated column; remove it")
+    components = (
+        replace(item, weight=w) for item, w in zip(table.components, weights, strict=True)
+    )
+    return replace(aggregation, table=replace(table, components=tuple(components)))
+
+
+def format_round_sql(design: Design) -> str:
+    """Return the SQL of a round. Its first CTE is a placeholder for the patients' rows."""
+    steps = [_select_columns(design), *_select_residuals(design)]
+    # In units, and 0 for a patient who lacks a value.
+    steps.append(
+        {
+            f"{name}_units": f"greatest(least(coalesce({name} * patients, 0), 1), -1)"
+            f" * {TERM_UNITS}"
+            for name in dict.fromkeys(_split_sum(design, item)[0] for item in design.sums)
+        }
+        | {"incomplete_units": f"(1 - patients) * {TERM_UNITS}"}
+    )
+    ctes = [f"{FIT_PREFIX}0 AS (SELECT 1)"]
+    for index, step in enumerate(steps):
+        items = ", ".join(["*"] * bool(index) + [f"{sql} AS {name}" for name, sql in step.items()])
+        ctes.append(f"{FIT_PREFIX}{index + 1} AS (SELECT {items} FROM {FIT_PREFIX}{index})")
+    sums = []
+    for item in design.sums:
+        name, indexes = _split_sum(design, item)
+        product = " * ".join([f"{name}_units", *(f"x{index}" for index in indexes)])
+        sums.append(f"sum(coalesce(({product})::BIGINT, 0)) AS {'_'.join(map(str, item))}")
+    return f"WITH {', '.join(ctes)} SELECT {', '.join(sums)} FROM {FIT_PREFIX}{len(steps)}"
+
+
+def _split_sum(design: Design, item: Sum) -> tuple[str, list[int]]:
+    """Return the column that a sum adds, and the indexes of the covariates that multiply it."""
+    name, indexes = str(item.kind), [item.first_index, item.second_index]
+    if item.second_index in design.knot_indexes:
+        name += str(indexes.pop())
+    return name, [index for index in indexes if index]
+
+
+def _format_level(level: Scalar) -> str:
+    return (
+        exp.Literal.string(level).sql("duckdb") if isinstance(level, str) else format_scalar(level)
+    )
+
+
+def _clamp_column(design: Design, name: str) -> str:
+    low, high = design.bounds[name].low, design.bounds[name].high
+    return f'greatest(least("{name}"::DOUBLE, {high:f}), {low:f})'
+
+
+def _scale_column(design: Design, name: str) -> str:
+    """Return a column as a fraction of its bounds."""
+    low, high = design.bounds[name].low, design.bounds[name].high
+    return f"({_clamp_column(design, name)} - ({low:f})) / {high - low:f}"
+
+
+def _format_covariate(design: Design, covariate: Covariate) -> str:
+    if covariate.level is None:
+        return f"{_scale_column(design, covariate.column)} * 2 - 1"
+    return f'if("{covariate.column}" = {_format_level(covariate.level)}, 1, -1)::DOUBLE'
+
+
+def _select_columns(design: Design) -> dict[str, str]:
+    formula = design.formula
+    tests = [f'"{name}" IS NOT NULL' for name in design.bounds]
+    for name, levels in design.levels.items():
+        tests.append(f'"{name}" IN ({", ".join(map(_format_level, levels))})')
+    columns = {"outcome": _clamp_column(design, formula.outcome)}
+    if design.model.family == "linear":
+        columns["outcome"] = f"{_scale_column(design, formula.outcome)} * 2 - 1"
+    if formula.time:
+        columns["duration"] = _scale_column(design, formula.time)
+    if formula.exposure:
+        tests.append(f'"{formula.exposure}"::DOUBLE > 0')
+        high = design.bounds[formula.exposure].high
+        columns["exposure"] = f"{_clamp_column(design, formula.exposure)} / {high:f}"
+    is_clamped = " OR ".join(
+        f'"{name}"::DOUBLE NOT BETWEEN {bounds.low:f} AND {bounds.high:f}'
+        for name, bounds in design.bounds.items()
+    )
+    for index, covariate in enumerate(design.covariates, 1):
+        columns[f"x{index}"] = _format_covariate(design, covariate)
+    return columns | {
+        "patients": f"if({' AND '.join(tests)}, 1, 0)",
+        "clamped": f"if({is_clamped}, 1, 0)",
+    }
+
+
+def _select_residuals(design: Design) -> list[dict[str, str]]:
+    """Return the steps that give each patient's score, information and squares."""
+    family = design.model.family
+    if family == "linear":
+        return [{"score": "outcome", "information": "1", "squares": "outcome * outcome"}]
+    coefficients = [f"${name}::DOUBLE" for name in design.list_coefficient_parameters()]
+    products = (
+        f"{coefficients[index]} * x{index}" for index in range(1, design.knot_indexes.start)
+    )
+    steps = [{"risk": f"exp(least({' + '.join([coefficients[0], *products])}, 50))"}]
+    information_scale, residual_scale = f"${INFORMATION_SCALE}", f"${RESIDUAL_SCALE}"
+    if family == "logistic":
+        information = f"mean * (1 - mean) / {information_scale}"
+        steps += [{"mean": "risk / (1 + risk)"}]
+        return [*steps, {"score": "outcome - mean", "information": information}]
+    if family == "poisson":
+        score = f"(outcome - mean) * weight / {residual_scale}"
+        return [
+            *steps,
+            {"mean": "risk * exposure" if design.formula.exposure else "risk"},
+            {"weight": f"${MEAN_LIMIT} / greatest(mean, ${MEAN_LIMIT})"},
+            {"score": score, "information": f"mean * weight / {information_scale}"},
+            {"squares": "score * score"},
+        ]
+    # A patient's cumulative hazard up to each knot, and then up to the end of her follow-up.
+    knots = [_START_TIME, *(f"${name}::DOUBLE" for name in design.list_knot_parameters()), "1"]
+    suffixes, previous, columns = [*map(str, design.knot_indexes), ""], "0", {}
+    for index, suffix in enumerate(suffixes):
+        start, end = knots[index : index + 2]
+        exponent = " + ".join(coefficients[design.knot_indexes.start + index :]) or "0"
+        fraction = f"greatest(least((duration - ({start})) / ({end} - ({start})), 1), 0)"
+        steps.append({f"hazard{suffix}": f"{previous} + risk * exp({exponent}) * {fraction}"})
+        previous, mean = f"hazard{suffix}", f"least(hazard{suffix}, ${MEAN_LIMIT})"
+        event = f"if(hazard <= ${MEAN_LIMIT} AND duration <= {end}, outcome, 0)"
+        columns[f"score{suffix}"] = f"({event} - {mean}) / {residual_scale}"
+        columns[f"information{suffix}"] = f"{mean} / {information_scale}"
+    return [*steps, columns]
