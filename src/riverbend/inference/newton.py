@@ -16,8 +16,8 @@ from riverbend.model.design import (
     Sum,
 )
 
-# A Cox model's knots and each model's mean limit follow the data until this many rounds are done.
-_ADAPTIVE_ROUND_COUNT = 2
+# A Cox model's knots and each model's mean limit are fixed for this many last rounds.
+POOLED_ROUND_COUNT = 3
 _FIRST_KNOTS = (0, 0.02, 0.08, 0.25, 0.55)
 # Events are interpolated between knots on the scale log(time + _TIME_OFFSET).
 _TIME_OFFSET = 0.005
@@ -37,9 +37,9 @@ def plan_round(design: Design, rounds: Sequence[Round]) -> dict[str, str]:
         pooled = PooledRounds(design, rounds)
         information = pooled.estimate_information(1.5 * math.sqrt(len(design.covariates) + 1))
         step = np.linalg.solve(information, pooled.score)
-        coefficients = pooled.last.coefficients + correct_step(pooled, information, step)
+        coefficients: Array = pooled.last.coefficients + correct_step(pooled, information, step)
         knots, mean_limit = pooled.last.knots, pooled.last.mean_limit
-        if len(rounds) <= _ADAPTIVE_ROUND_COUNT:
+        if len(rounds) <= design.model.round_count - POOLED_ROUND_COUNT:
             mean_limit = max(max_outcome, _find_affordable_limit(design, rounds[0]))
             if knots.size:
                 knots, coefficients = _move_knots(pooled, coefficients)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from riverbend.inference.newton import correct_step
+from riverbend.inference.newton import POOLED_ROUND_COUNT, correct_step
 from riverbend.inference.rounds import Array, PooledRounds, Round
 from riverbend.model.design import TERM_UNITS, Design, Sum
 
@@ -135,8 +135,7 @@ class CohortSize(NamedTuple):
 
 def estimate_cohort_size(design: Design, noise_variances: Sequence[Sequence[float]]) -> CohortSize:
     """Return the size for the variances of the released integers' totals, by round."""
-    # The first two of several rounds are too far from the estimate to be pooled.
-    precisions = 1 / np.array(noise_variances[2:] or noise_variances)
+    precisions = 1 / np.array(noise_variances[-POOLED_ROUND_COUNT:])
     variances = 1 / precisions.sum(0) / TERM_UNITS**2
     family = design.model.family
     scale = design.get_range(design.formula.outcome)[1] if family == "poisson" else 1
