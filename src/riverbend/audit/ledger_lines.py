@@ -74,5 +74,5 @@ def read_record(
         is_recovered=codec.read_field("is_recovered", line["is_recovered"], bool),
         entry=entry,
     )
-    has_values = "values" in line and line["type"].endswith("debit")
+    has_values = "salt" in line and line["type"].endswith("debit")
     return decode_record(encode(record), is_earlier), read_plaintext(line) if has_values else None

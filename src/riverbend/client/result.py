@@ -64,6 +64,9 @@ class Result:
     had opened it. If the hub lost an earlier result before that, other_generations lists those
     that it has since recovered.
 
+    charges is what the result took of each contributor's budget: 0 if it only reused values.
+    Results of releases before 0.4 do not have them.
+
     cutoff_counts estimates how many patients each limit of the request affected, and
     cutoff_notices says so in sentences. Both are empty if no limit can affect any patient.
     cutoff_notices also says if the request keeps SQL rules that a later release corrected.
@@ -111,6 +114,11 @@ class Result:
         self._merged = {owner: merge_draws(draws) for owner, draws in self._draws.items()}
         self.partials = {owner: draw.values for owner, draw in self._merged.items()}
         self.contributors = list(self.partials)
+        self.charges = {
+            owner: to_decimal(charge)
+            for owner, charge in zip(run.owners, status.charges, strict=False)
+            if charge is not None and owner in self.partials
+        }
         self.columns = [column.name for column in request.release.columns]
         self.rows: list[dict[str, Any]] = []
         self.noise_intervals: list[dict[str, Any]] = []

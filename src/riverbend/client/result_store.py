@@ -41,6 +41,7 @@ def build_status(record: RunRecord) -> RunStatus:
         list(map(index_partials(record).get, owners)),
         generation=closure.generation,
         closure=record.closure,
+        charges=closure.charges,
     )
 
 

@@ -164,6 +164,7 @@ def _store_interrupted_run(new: HubState, run: Run, may_resume: bool) -> None:
         phase=Phase.INTERRUPTED,
         commitments=[b""] * len(run.owners),
         publication_ids=[""] * len(run.owners),
+        charges=[None] * len(run.owners),
         may_resume=may_resume,
     )
     reset_answers(run)

@@ -45,6 +45,8 @@ class ClosureDocument(Document, frozen=True, kw_only=True):
     commitments: list[bytes]
     # Empty if excluded.
     publication_ids: list[str]
+    # Each Answer.charge. None if excluded, and the list is empty in generation 0.
+    charges: list[Count | None] = []
 
 
 def decode_closure(closure: Signed, run: Signed) -> ClosureDocument:
@@ -59,6 +61,7 @@ def decode_closure(closure: Signed, run: Signed) -> ClosureDocument:
         or document.run_id != run_document.compute_id()
         or PENDING in document.answers
         or any(len(items) != len(run_document.datasets) for items in lists)
+        or len(document.charges) not in (0, len(run_document.datasets))
     ):
         raise PermissionDeniedError(f"the closure is not that of run {run_document.compute_id()}")
     return document
@@ -71,5 +74,6 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True):
     closure: Signed | None = None
     # The encoded, signed partials that the holder has, in any order.
     partials: list[bytes] = []
-    # In a hospital's record without a closure: the Answer.publication_id of its partial.
+    # In a hospital's record without a closure: these fields of the Answer with its partial.
     publication_id: str = ""
+    charge: Count | None = None

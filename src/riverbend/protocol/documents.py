@@ -25,6 +25,7 @@ MAX_DEADLINE_SECONDS = 86_400
 MAX_RUN_BYTES = 64 * 1024
 
 DecisionKind = Literal["approve", "reject", "revoke"]
+Reuse = Literal["never", "allowed", "required"]
 RunField = Literal["datasets", "epsilon"]
 _EMPTY_RUN_FIELDS: dict[str, object] = {"datasets": (), "epsilon": 0}
 
@@ -86,6 +87,14 @@ class EndorsementDocument(Document, frozen=True, kw_only=True):
     decision: Signed
 
 
+def normalize_parameters(parameters: EncodedParameters) -> dict[str, str | list[str]]:
+    """No SQL can observe the order of a list parameter's items, or their repetition."""
+    return {
+        name: value if isinstance(value, str) else sorted(set(value))
+        for name, value in parameters.items()
+    }
+
+
 class RunDocument(Document, frozen=True, kw_only=True):
     """One execution of a request.
 
@@ -109,6 +118,9 @@ class RunDocument(Document, frozen=True, kw_only=True):
     # deadline, it is in neither the id nor the fingerprint, so a repetition may differ in it.
     # Versions 1 and 2 have none.
     revocation_digest: Name | msgspec.UnsetType = msgspec.UNSET
+    # Whether hospitals answer from values that they have released. With "required", one that
+    # would be charged declines. UNSET is "allowed" for a shared request, and otherwise "never".
+    reuse: Reuse | msgspec.UnsetType = msgspec.UNSET
 
     def encode_for_signature(self) -> bytes:
         """Return the bytes that the researcher signs."""
@@ -121,14 +133,8 @@ class RunDocument(Document, frozen=True, kw_only=True):
         return hashlib.sha256(encode(fields)).hexdigest()[:32]
 
     def compute_fingerprint(self) -> bytes:
-        """Return a digest that is equal for runs that ask the same question.
-
-        No SQL can observe the order of a list parameter's items, or their repetition.
-        """
-        parameters = {
-            name: value if isinstance(value, str) else sorted(set(value))
-            for name, value in sorted(self.parameters.items())
-        }
+        """Return a digest that is equal for runs that ask the same question."""
+        parameters = normalize_parameters(self.parameters)
         fields = (self.request_id, parameters, self.datasets, self.epsilon, self.partial_key)
         return hashlib.sha256(encode((self.researcher, *fields))).digest()[:16]
 

@@ -109,6 +109,8 @@ class RunStatus(msgspec.Struct, frozen=True, array_like=True):
     other_generations: list[Count] = []
     # The publication that each delivered partial has read, or "" if that is not known.
     publication_ids: list[str] = []
+    # As in ClosureDocument.
+    charges: list[Count | None] = []
     # The contributors whose partial the hub has lost.
     missing_owners: list[str] = []
     # True if the run awaits only silent owners, and partials has those accepted so far.
@@ -421,6 +423,8 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     partial: bytes = b""
     commitment: Digest = b""
     publication_id: PublicationId = ""
+    # What the debit of partial takes from the budget.
+    charge: Count | None = None
     # The hub drops it. An owner measures its link with it.
     padding: bytes = b""
 

@@ -4,13 +4,15 @@ from riverbend.protocol.documents import (
     DecisionDocument,
     EndorsementDocument,
     RequestDocument,
+    RunDocument,
     compute_request_id,
+    extract_signed_part,
     get_owner,
 )
-from riverbend.protocol.encoding import decode
+from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.ledger import IntegrationEntry
 from riverbend.system.errors import PermissionDeniedError
-from riverbend.transport.identity import Verifier
+from riverbend.transport.identity import Credentials, Identity, Verifier
 
 
 def verify_integration(verifier: Verifier, integration: IntegrationEntry) -> RequestDocument:
@@ -31,3 +33,13 @@ def verify_integration(verifier: Verifier, integration: IntegrationEntry) -> Req
     if unapproved_datasets:
         raise PermissionDeniedError(f"{min(unapproved_datasets)} has not approved {request_id}")
     return request
+
+
+def verify_run(credentials: Credentials, signed: Signed) -> tuple[RunDocument, Identity]:
+    """Return a run and its signer, if its researcher signed it with a valid certificate."""
+    signer = credentials.verifier.verify("run", extract_signed_part(signed))
+    credentials.revocations.check_identity(signer)
+    run = decode(signed.payload, RunDocument)
+    if signer.name != run.researcher:
+        raise PermissionDeniedError(f"{signer.name} signed a run in another's name")
+    return run, signer

@@ -107,6 +107,7 @@ class ResultReader:
                 may_resume=run.phase == Phase.INTERRUPTED and run.may_resume,
                 other_generations=other_generations,
                 publication_ids=run.publication_ids or [""] * len(answers),
+                charges=run.charges,
                 missing_owners=run.list_missing_owners() if omits_partials else [],
             )
 

@@ -85,13 +85,13 @@ def verify_record(credentials: Credentials, record: RunRecord) -> commands.Retur
         run.phase, run.closure, run.generation = Phase.FINAL, record.closure, closure.generation
         run.admitted_at, run.is_resumed = closure.admitted_at, closure.is_resumed
         run.answers, run.commitments = closure.answers, closure.commitments
-        run.publication_ids = closure.publication_ids
+        run.publication_ids, run.charges = closure.publication_ids, closure.charges
     for encoded in record.partials:
-        _add_partial(verifier, run, encoded, record.publication_id)
+        _add_partial(verifier, run, encoded, record)
     return commands.ReturnedRun(run, document.request_id, admission.fingerprint, is_signer_revoked)
 
 
-def _add_partial(verifier: Verifier, run: Run, encoded: bytes, publication_id: str) -> None:
+def _add_partial(verifier: Verifier, run: Run, encoded: bytes, record: RunRecord) -> None:
     signed = decode(encoded, Signed)
     partial, owner = (
         decode(signed.payload, PartialDocument),
@@ -103,7 +103,7 @@ def _add_partial(verifier: Verifier, run: Run, encoded: bytes, publication_id: s
     index = run.get_owner_index(owner)
     if not run.closure:
         run.answers[index], run.commitments[index] = DELIVERED, partial.commitment
-        run.publication_ids[index] = publication_id
+        run.publication_ids[index], run.charges[index] = record.publication_id, record.charge
     is_listed = matches_commitment(run.commitments[index], partial.commitment)
     if run.answers[index] != DELIVERED or not is_listed:
         raise PermissionDeniedError(f"the closure of run {run.id} lacks the partial of {owner}")

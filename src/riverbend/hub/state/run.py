@@ -99,6 +99,7 @@ class Run(msgspec.Struct, array_like=True, gc=False):
     is_resumed: bool = False
     # False once a known loss may have taken a closure of this attempt.
     may_resume: bool = True
+    charges: list[int | None] = []
 
     @property
     def state(self) -> RunState:
@@ -143,4 +144,5 @@ class Run(msgspec.Struct, array_like=True, gc=False):
             answers=self.answers,
             commitments=self.commitments or [b""] * len(self.owners),
             publication_ids=self.publication_ids or [""] * len(self.owners),
+            charges=self.charges,
         )

@@ -15,7 +15,7 @@ from riverbend.protocol.closures import DELIVERED, PENDING
 from riverbend.protocol.encoding import decode, decode_union, encode
 
 # (attempt sequence, owner index, answer, partial, commitment, publication id)
-_RecordedAnswer = tuple[int, int, str, Item | None, bytes, str]
+_RecordedAnswer = tuple[int, int, str, Item | None, bytes, str, int | None]
 
 
 class FinalAttempt(msgspec.Struct, array_like=True, gc=False):
@@ -40,8 +40,8 @@ class RunEntry(msgspec.Struct, array_like=True, gc=False):
 
 
 def _set_answer(run: Run, recorded: _RecordedAnswer) -> None:
-    _, index, answer, partial, commitment, publication_id = recorded
-    run.answers[index], run.partials[index] = answer, partial
+    _, index, answer, partial, commitment, publication_id, charge = recorded
+    run.answers[index], run.partials[index], run.charges[index] = answer, partial, charge
     run.commitments[index], run.publication_ids[index] = commitment, publication_id
 
 
@@ -173,12 +173,13 @@ class RunTable:
         partial: Item | None = None,
         commitment: bytes = b"",
         publication_id: str = "",
+        charge: int | None = None,
     ) -> None:
         """Set the first answer of owner to a running run, and close the run if it was the last."""
         assert (answer == DELIVERED) == (partial is not None)
         del self.inboxes[owner][run.id]
         index = run.get_owner_index(owner)
-        recorded = (run.sequence, index, answer, partial, commitment, publication_id)
+        recorded = (run.sequence, index, answer, partial, commitment, publication_id, charge)
         _set_answer(run, recorded)
         self._unsaved_answers.append(recorded)
         if PENDING not in run.answers:

@@ -31,6 +31,7 @@ def build_run(admission: Admission, phase: Phase) -> Run:
         phase=phase,
         commitments=[b""] * owner_count,
         publication_ids=[""] * owner_count,
+        charges=[None] * owner_count,
     )
 
 
@@ -96,9 +97,8 @@ class VerdictRule:
                 self._runs.record_answer(run, owner, "declined" if is_reserved else reason)
                 return Outcome.REFUSED, False
             if partial is not None:
-                self._runs.record_answer(
-                    run, owner, DELIVERED, partial, answer.commitment, answer.publication_id
-                )
+                fields = (answer.commitment, answer.publication_id, answer.charge)
+                self._runs.record_answer(run, owner, DELIVERED, partial, *fields)
                 return Outcome.ACCEPTED, True
         return derive_verdict(self._runs.find_entry(answer.run_id), owner), False
 

@@ -160,6 +160,7 @@ def build_task(batch: Batch) -> tasks.Task:
     task = replace(
         run_tasks[0],
         runs=[item.runs[0] for item in run_tasks],
+        draw_epsilons=dict(pair for item in run_tasks for pair in item.draw_epsilons.items()),
         plan_generation=statistic.plan_generation if statistic else 0,
     )
     if not padding:

@@ -121,6 +121,8 @@ class ComputePartials(Call[Computed], frozen=True):
     returns_exact_values: bool = False
     # The CPU time that compiling the plan may take, or 0 for no limit. The other tasks have it too.
     max_compilation_seconds: _Seconds = 0.0
+    # By run id: the epsilon of the noise, for each run that refines stored draws.
+    draw_epsilons: dict[Name, Count] = {}
 
     def __post_init__(self) -> None:
         if self.part_index >= self.part_count:

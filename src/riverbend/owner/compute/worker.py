@@ -33,7 +33,7 @@ from riverbend.owner.compute.scan_verifier import ScanVerifier
 from riverbend.owner.state.commands import Candidate
 from riverbend.privacy.noise import add_noise, derive_randomness
 from riverbend.privacy.omissions import noise_omitted_count
-from riverbend.protocol.documents import RunDocument, extract_signed_part
+from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import seal_values
 from riverbend.query.limits import raise_recursion_limit
@@ -43,11 +43,10 @@ from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import lower_priority, read_core_wait_seconds
 from riverbend.system.errors import (
     NeedsRevisionError,
-    PermissionDeniedError,
     RiverbendError,
     UnavailableError,
 )
-from riverbend.transport.approvals import verify_integration
+from riverbend.transport.approvals import verify_integration, verify_run
 from riverbend.transport.identity import Credentials, Identity
 from riverbend.transport.rpc import Connection
 
@@ -252,6 +251,8 @@ class _Worker:
         inputs = task.noise_secret, plans.snapshot.row_digest, engine_version
         for run, values in zip(runs, exact_values, strict=True):
             epsilon = run.document.epsilon
+            if task.draw_epsilons:
+                epsilon = task.draw_epsilons.get(run.document.compute_id(), epsilon)
             key, salt = derive_randomness(*inputs, run.payload, release.mechanism, epsilon)
             noised_values = add_noise(release, values[:-1], epsilon, key)
             omitted_count = noise_omitted_count(release, int(values[-1]), epsilon, key)
@@ -262,11 +263,7 @@ class _Worker:
 
     def _check_run(self, signed: Signed, code: tasks.Code) -> _CheckedRun:
         """The node has checked the run against its request."""
-        signer = self._credentials.verifier.verify("run", extract_signed_part(signed))
-        self._credentials.revocations.check_identity(signer)
-        run = decode(signed.payload, RunDocument)
-        if signer.name != run.researcher:
-            raise PermissionDeniedError(f"{signer.name} signed a run in another's name")
+        run, signer = verify_run(self._credentials, signed)
         parameters = decode_parameters(code.statistic.parameters, run.parameters)
         return _CheckedRun(signed.payload, run, signer, parameters)
 

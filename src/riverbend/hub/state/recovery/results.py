@@ -54,7 +54,7 @@ def reset_answers(run: Run) -> None:
     for index, partial in enumerate(run.partials):
         if partial is None:
             run.answers[index], run.commitments[index] = PENDING, b""
-            run.publication_ids[index] = ""
+            run.publication_ids[index], run.charges[index] = "", None
 
 
 class ResultRecovery:
@@ -195,6 +195,7 @@ class ResultRecovery:
         if run.phase == Phase.INTERRUPTED:
             run.answers[index], run.commitments[index] = DELIVERED, source.commitments[index]
             run.publication_ids[index] = source.publication_ids[index]
+            run.charges[index] = source.charges[index] if source.charges else None
         elif not lists_partial(run, source, owner):
             return False
         run.partials[index] = source.partials[index]
