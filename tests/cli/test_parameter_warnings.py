@@ -20,7 +20,6 @@ def request_id(cluster, request):
     return approve_study(cluster, submit_study(cluster, sql=sql, parameters=parameters)).id
 
 
-@pytest.mark.xfail(strict=True, reason="the hub admits an unchecked first submission")
 def test_python_refuses_only_an_unmatched_value(cluster, request_id):
     with cluster.connect("rika") as rika:
         # The first call precedes the client's fetch of the request.
@@ -31,7 +30,6 @@ def test_python_refuses_only_an_unmatched_value(cluster, request_id):
         assert rika.get_request(request_id).run_count == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the hub admits an unchecked first submission")
 def test_a_list_is_refused_only_if_no_item_matches(cluster):
     sql = "SELECT count(*) AS n FROM visits WHERE diagnosis_code IN $codes"
     parameters = {"codes": {"type": "text[]", "values": ["I10", "I214"]}}

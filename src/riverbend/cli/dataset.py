@@ -76,10 +76,10 @@ command.add_command(import_dataset)
 @profile_option
 @dataset_argument
 def confirm_dataset(profile: Path, name: str | None) -> None:
-    """Declare that release 0.1 or 0.2 imported a dataset correctly.
+    """Declare that an earlier release imported a dataset correctly.
 
-    Runs exclude such a dataset until you confirm it or import it again. The changelog lists the
-    files that those releases misread.
+    Import it again instead if it has text identifiers of different lengths, such as V9 and V10, or
+    if the changelog lists its files among those that 0.1 and 0.2 misread.
     """
     with connect(profile) as client, show_progress("Calling the hospital"):
         name = resolve_dataset_name(client, name)
