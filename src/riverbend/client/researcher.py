@@ -253,6 +253,9 @@ class ResearcherClient(RunReader):
         _, limits = await self._load_request(run.request_id)
         encoded = encode_parameters(limits.request.draft.statistic.parameters, parameters)
         run = limits.fill_defaults(msgspec.structs.replace(run, parameters=encoded))
+        if limits.request.draft.catalog:
+            run = replace(run, has_own_key=True)
+            run = replace(run, partial_key=self._get_run_key(run).public_key().public_bytes_raw())
         limits.check_run(run)
         return run
 

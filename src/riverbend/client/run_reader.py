@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import hmac
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -20,6 +21,7 @@ from riverbend.client.result_store import ResultStore, build_status, index_parti
 from riverbend.client.revoked_signers import check_partial_signers
 from riverbend.model.relations import Join, walk_relation
 from riverbend.protocol import hub_calls
+from riverbend.protocol.calls import Call
 from riverbend.protocol.closures import DELIVERED, RunRecord, decode_closure
 from riverbend.protocol.documents import RunDocument, extract_signed_part
 from riverbend.protocol.encoding import Signed, decode
@@ -75,6 +77,14 @@ class RunReader(BaseClient):
         if not isinstance(key, X25519PrivateKey):
             raise InvalidRequestError("the profile's partial_key is not an X25519 private key")
         return key
+
+    def _get_run_key(self, run: RunDocument) -> X25519PrivateKey:
+        """Return the key that opens run's partials. A derived one reveals nothing of any other."""
+        if not run.has_own_key:
+            return self._partial_key
+        message = b"riverbend/1/run-key\0" + run.compute_id().encode()
+        secret = hmac.digest(self._partial_key.private_bytes_raw(), message, "sha256")
+        return X25519PrivateKey.from_private_bytes(secret)
 
     @functools.cached_property
     def _store(self) -> ResultStore:
@@ -159,7 +169,8 @@ class RunReader(BaseClient):
             ) from None
         if status is stored:
             return await self._build_result(run_id, status)
-        await self._check_signers(run_id, status, transfer_seconds)
+        call = GetRunStatus(run_id, generation=status.generation)
+        await self._check_signers(call, status, transfer_seconds)
         result = await self._build_result(run_id, status)
         await self._store_status(result.run, status)
         return result
@@ -203,8 +214,10 @@ class RunReader(BaseClient):
             f"with `riverbend run resume {run_id}` or resume_run, which charges no hospital twice"
         )
 
-    async def _check_signers(self, run_id: str, status: RunStatus, transfer_seconds: float) -> None:
-        call = GetRunStatus(run_id, generation=status.generation)
+    async def _check_signers(
+        self, call: Call[RunStatus], status: RunStatus, transfer_seconds: float
+    ) -> None:
+        """call is the one that gave status."""
         addresses = self.profile.hub_addresses
         # Every address sends the result again, over the same link.
         call_seconds = self._timeout_seconds + 2 * len(addresses) * transfer_seconds
@@ -225,8 +238,9 @@ class RunReader(BaseClient):
         document = decode(status.run.payload, RunDocument)
         if document != limits.fill_defaults(document):
             raise PermissionDeniedError(f"the hub changed the datasets or epsilon of run {run_id}")
+        key = self._get_run_key(document)
         notices = list_version_notices(limits.request.draft.statistic)
-        arguments = signed_request, limits.request, verifier, self._partial_key, self.combiner
+        arguments = signed_request, limits.request, verifier, key, self.combiner
         build_result = functools.partial(Result, run, status, *arguments, notices)
         if not any(isinstance(item, Join) for item in walk_relation(limits.request.release.output)):
             return build_result()

@@ -121,6 +121,8 @@ class RunDocument(Document, frozen=True, kw_only=True):
     # Whether hospitals answer from values that they have released. With "required", one that
     # would be charged declines. UNSET is "allowed" for a shared request, and otherwise "never".
     reuse: Reuse | msgspec.UnsetType = msgspec.UNSET
+    # Set if no other run has partial_key, so that its private key can be published.
+    has_own_key: bool | msgspec.UnsetType = msgspec.UNSET
 
     def encode_for_signature(self) -> bytes:
         """Return the bytes that the researcher signs."""
@@ -135,7 +137,8 @@ class RunDocument(Document, frozen=True, kw_only=True):
     def compute_fingerprint(self) -> bytes:
         """Return a digest that is equal for runs that ask the same question."""
         parameters = normalize_parameters(self.parameters)
-        fields = (self.request_id, parameters, self.datasets, self.epsilon, self.partial_key)
+        partial_key = b"" if self.has_own_key else self.partial_key
+        fields = (self.request_id, parameters, self.datasets, self.epsilon, partial_key)
         return hashlib.sha256(encode((self.researcher, *fields))).digest()[:16]
 
 
@@ -195,6 +198,8 @@ class RunLimits:
             )
         if not run.datasets or len(set(run.datasets)) != len(run.datasets):
             raise InvalidRequestError("datasets must list at least one dataset, and each only once")
+        if draft.catalog and not run.has_own_key:
+            raise InvalidRequestError("a run of a catalog needs a partial_key of its own")
         validate_epsilon(run.epsilon)
         if run.epsilon > draft.epsilon:
             raise InvalidRequestError(
