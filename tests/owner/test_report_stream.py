@@ -8,8 +8,8 @@ from unittest import mock
 import pytest
 
 from riverbend.owner.leader import reports
-from riverbend.owner.leader.delivery_time import DeliveryTimer
 from riverbend.owner.leader.hub_link import HubLink
+from riverbend.owner.leader.link_estimator import LinkEstimator
 from riverbend.protocol.hub_calls import Report
 from riverbend.system.errors import OverloadedError
 from tests.owner.state_harness import SENDER, UNIT, OwnerHarness
@@ -23,7 +23,7 @@ class ScriptedHub:
         self.replies = {}
         self._numbers = []
 
-    def call(self, report, timeout_seconds):
+    def call(self, report, timeout_seconds, hedge_seconds):
         self._numbers.append(report.number)
         self.replies[report.number] = asyncio.Future()
         return self.replies[report.number]
@@ -95,7 +95,7 @@ def test_no_envelope_overtakes_one_that_waits_for_the_window():
     owner.integrate()
     for run_id, epsilon in {"first": 1000, "large": UNIT * 6 // 10, "later": 1000}.items():
         assert owner.hold(run_id, epsilon) == "held"
-    link = mock.Mock(get_time=lambda: 0.0)
+    link = mock.Mock(get_time=lambda: 0.0, estimator=LinkEstimator())
     queue = mock.Mock(verdicts={})
     queue.sender.id = SENDER
     queue.sender.may_have_left.return_value = False
@@ -107,7 +107,7 @@ def test_no_envelope_overtakes_one_that_waits_for_the_window():
 
 @pytest.mark.parametrize(("byte_count", "expected"), [(2000, True), (50_000, False)])
 def test_only_a_large_outstanding_envelope_prevents_a_new_measurement(byte_count, expected):
-    timer = DeliveryTimer()
-    timer.record_duration(3, 47_000)
-    timer.outstanding_byte_count = byte_count
-    assert timer.may_send_padding(now=0) == expected
+    estimator = LinkEstimator()
+    estimator.record_report(0, 3, 47_000)
+    estimator.outstanding_byte_count = byte_count
+    assert estimator.may_send_padding(now=0) == expected

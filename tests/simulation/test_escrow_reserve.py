@@ -132,7 +132,7 @@ def test_a_slow_hub_gets_no_envelope_that_it_would_refuse(scenario):
 
 
 def test_a_slow_link_loses_one_envelope_and_is_measured_again(scenario, monkeypatch):
-    monkeypatch.setattr("riverbend.owner.leader.delivery_time._MIN_MEASURED_BYTES", 1)
+    monkeypatch.setattr("riverbend.owner.leader.link_estimator._MIN_MEASURED_BYTES", 1)
     scenario.checker.is_hub_healthy, transfer_seconds = False, 6.5
     delay_reports(scenario, 0, lambda: transfer_seconds)
     for _ in range(4):

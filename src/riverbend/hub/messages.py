@@ -86,12 +86,14 @@ class OpenedRun(msgspec.Struct, array_like=True, gc=False):
     signed: bytes
 
 
-def take_page(runs: Iterable[OpenedRun]) -> tuple[list[OpenedRun], bool]:
+def take_page(
+    runs: Iterable[OpenedRun], max_byte_count: int = MAX_PULL_BYTES
+) -> tuple[list[OpenedRun], bool]:
     """Return the first of runs, up to the size of one pull, and whether any are left."""
     page: list[OpenedRun] = []
     byte_count = 0
     for run in runs:
-        if byte_count >= MAX_PULL_BYTES:
+        if byte_count >= min(max_byte_count, MAX_PULL_BYTES):
             return page, True
         page.append(run)
         byte_count += len(run.signed)
@@ -115,6 +117,8 @@ class Feed(_NodeMessage):
     final_runs: list[Run]
     # True if changes are missing, so that nothing derived from earlier messages is valid.
     is_reset: bool
+    # The runs that this gateway has read, and that now await only silent owners.
+    stalled_run_ids: list[str] = []
 
 
 class AnnounceProgress(_NodeMessage):
@@ -130,6 +134,8 @@ class FoundRun(msgspec.Struct, array_like=True, gc=False):
 
     entry: RunEntry
     awaited_owners: list[str]
+    # True if the run has a partial, and awaits only silent owners.
+    is_stalled: bool = False
 
 
 class CheckFeed(Call[None], frozen=True):

@@ -176,10 +176,8 @@ class OwnerNode(Node):
         ]
         if not self.workers.is_ready():
             problems.append("no worker is running")
-        if (silence_seconds := self.get_hub_silence_seconds() or 0) > _MAX_HUB_SILENCE_SECONDS:
-            problems.append(f"the hub has not answered for {silence_seconds:.0f} s")
-        elif self._leader_tasks:
-            problems += self._session.list_problems()
+        if (silence_seconds := self.get_hub_silence_seconds()) is not None:
+            problems += self._link.list_problems(silence_seconds) or self._session.list_problems()
         if not self.state.ledger.is_confirmed:
             problems.append("the ledger has not been compared with the hub's receipts")
         elif self.state.recovery.needs_fetch():
@@ -194,6 +192,7 @@ class OwnerNode(Node):
         """Add what a data owner or an operator should do about each dataset."""
         warnings = super().get_warnings() + list_escrow_warnings(self._list_current_budgets())
         warnings += list_upgrade_warnings(self.state)
+        warnings += self._link.list_warnings() if self._leader_tasks else []
         budgets, names = self.state.budgets, self.state.governance.list_dataset_names()
         warnings += [
             f"the hospital and the hub may both have lost debits of {name}, so its runs are "
@@ -276,10 +275,11 @@ class OwnerNode(Node):
             self._leader_tasks = []
 
     def _create_session(self, answered_at: float) -> HubSession:
+        self._link = HubLink(self.hub)
         return HubSession(
             self.state,
             self.replica,
-            HubLink(self.hub),
+            self._link,
             self.credentials,
             self.compute,
             self.debit_queue,

@@ -97,6 +97,13 @@ class Endpoint:
         connection = self._connection
         return connection.transfer_time + _TRANSFER_TIMEOUT_SECONDS if connection else -math.inf
 
+    def estimate_queue_seconds(self) -> float:
+        """Return the round trip of a ping behind the queued bytes, or 0 for a silent replica."""
+        if not self.is_responsive:
+            return 0.0
+        ping_seconds = asyncio.get_running_loop().time() - self._ping_time if self._ping else 0.0
+        return max(self.round_trip_seconds, ping_seconds - self.get_silence_seconds())
+
     def get_silence_seconds(self) -> float:
         """Return how long calls have been outstanding without any byte from the replica."""
         return self._connection.get_silence_seconds() if self._connection else 0.0

@@ -8,7 +8,8 @@ client's. See journal/one-handshake.md.
 A call that fails moves on to the next address at once. A call to a replica that leaves a ping
 unanswered, or the call itself for hedge_seconds, stays outstanding while it is repeated at the next
 address. A busy replica sends progress notices, which postpone the repetition: it would multiply the
-load of a group that is already saturated.
+load of a group that is already saturated. So does the time that pings spend in the queues of a
+slow link, which the repetition would share.
 
 A refusal tells the caller that the call had no effect. So it is raised only if it is final for
 every copy of the call, or if every attempt was refused.
@@ -383,7 +384,8 @@ async def _wait_for_attempts(
     """Return the finished attempts: none after silence, or hedge_seconds without progress."""
     loop = asyncio.get_running_loop()
     futures: list[asyncio.Future[Any]] = [*attempts, silence] if silence else [*attempts]
-    hedge_time, is_extended = loop.time() + hedge_seconds, False
+    start_time = loop.time()
+    hedge_time, is_extended = start_time + hedge_seconds, False
     max_expiry_time = expires_at + max_extension_seconds
     while True:
         timeout_seconds = min(hedge_time, expires_at) - loop.time()
@@ -397,8 +399,10 @@ async def _wait_for_attempts(
         if done or now >= expires_at:
             return [attempt for attempt in attempts if attempt.done()]
         notice_time = max(endpoint.get_progress_notice_time() for endpoint in attempts.values())
-        if notice_time + hedge_seconds > hedge_time:
-            hedge_time = notice_time + hedge_seconds
+        queue_seconds = max(endpoint.estimate_queue_seconds() for endpoint in attempts.values())
+        due_time = max(notice_time, start_time + queue_seconds) + hedge_seconds
+        if due_time > max(hedge_time, now):
+            hedge_time = due_time
         elif not is_extended and (extension_seconds := compute_lag_extension(now - hedge_time)):
             hedge_time, is_extended = now + extension_seconds, True
         else:

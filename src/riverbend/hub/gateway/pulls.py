@@ -156,13 +156,14 @@ class PullStreams:
     ) -> hub_calls.Work:
         now, previous_sequence = self._loop.time(), stream.sent_sequence
         unsent_runs = (run for run in stream.runs.values() if run.sequence > previous_sequence)
+        page, _ = messages.take_page(unsent_runs if stream.is_synced else (), call.max_byte_count)
         runs = [
             hub_calls.OpenRun(
                 run.sequence,
                 run.expiry_time - now,
                 cast(Signed, msgspec.Raw(run.signed)),
             )
-            for run in messages.take_page(unsent_runs if stream.is_synced else ())[0]
+            for run in page
         ]
         if runs:
             stream.sent_sequence = runs[-1].sequence

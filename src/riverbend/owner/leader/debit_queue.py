@@ -13,8 +13,8 @@ from typing import NamedTuple
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import commit_command, get_unix_milliseconds
 from riverbend.node.store import Command
-from riverbend.owner.leader.delivery_time import DeliveryTimer
 from riverbend.owner.leader.envelopes import Sender
+from riverbend.owner.leader.link_estimator import LinkEstimator
 from riverbend.owner.state import release
 from riverbend.owner.state.commands import DebitBatch, Hold, Resume, Settle
 from riverbend.owner.state.debits import Debit
@@ -54,7 +54,7 @@ class DebitQueue:
         self.can_report: Callable[[], bool] = lambda: False
         # Set by the session. Only the debits that can still be delivered fill the escrow window.
         self.is_deliverable: Callable[[Debit], bool] = lambda _: True
-        self.delivery_timer = DeliveryTimer()
+        self.estimator = LinkEstimator()
         self._commit_seconds = 0.0
         # Set by the session while a run has no result.
         self.expects_holds = False
@@ -185,7 +185,7 @@ class DebitQueue:
     def _may_be_late(self, queued: _QueuedHold, held_byte_count: int) -> bool:
         candidate = queued.hold.candidate
         byte_count = held_byte_count + (len(candidate.partial) if candidate else 0)
-        seconds = self._commit_seconds + self.delivery_timer.estimate_seconds(byte_count)
+        seconds = self._commit_seconds + self.estimator.estimate_delivery_seconds(byte_count)
         return self._get_time() + _LATENESS_FACTOR * seconds > queued.deadline
 
     def _sum_held_charges(self) -> collections.Counter[str]:

@@ -5,14 +5,23 @@ import math
 from collections.abc import Iterable, Iterator
 from typing import TypeVar
 
+from riverbend.owner.leader.link_estimator import LinkEstimator
 from riverbend.protocol.calls import Call, Reply
+from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS
 from riverbend.protocol.encoding import encode
 from riverbend.system.retries import retry_while_unavailable
-from riverbend.transport.group import GroupClient
+from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, GroupClient
 
 CALL_TIMEOUT_SECONDS = 10.0
-# An answer of the hub is evidence for this long after the hub can have written it.
+# An answer of the hub is evidence for this long after the hub can have written it, plus the
+# transit times of its own pull and of the next.
 FRESHNESS_SECONDS = 1.0
+# Without an answer for this much longer, the hospital is unhealthy.
+_MAX_STALE_SECONDS = 2.0
+# A run needs a pull, a receipt, and the margin of two reports for its envelope.
+_REPORTS_PER_RUN = 3
+# A link that alone takes this share of the default deadline causes a warning.
+_WARNING_DEADLINE_SHARE = 0.2
 _PURGE_INTERVAL_SECONDS = 10.0
 _BATCH_BYTES = 2**18
 _Item = TypeVar("_Item")
@@ -35,6 +44,7 @@ class HubLink:
 
     def __init__(self, client: GroupClient) -> None:
         self.client = client
+        self.estimator = LinkEstimator()
         self.get_time = asyncio.get_running_loop().time
         # The session ends when one of these fails.
         self.tasks = asyncio.TaskGroup()
@@ -46,7 +56,23 @@ class HubLink:
 
     async def call_hub(self, call: Call[Reply]) -> Reply:
         """Call the hub until it answers."""
-        return await retry_while_unavailable(lambda: self.client.call(call, CALL_TIMEOUT_SECONDS))
+        return await retry_while_unavailable(lambda: self._attempt_call(call))
+
+    async def _attempt_call(self, call: Call[Reply]) -> Reply:
+        expected_seconds = self.estimator.report_seconds
+        return await self.call_once(call, CALL_TIMEOUT_SECONDS, expected_seconds)
+
+    async def call_once(
+        self,
+        call: Call[Reply],
+        timeout_seconds: float,
+        expected_seconds: float,
+        hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
+        max_timeout_seconds: float = math.inf,
+    ) -> Reply:
+        """Call the hub. timeout_seconds and hedge_seconds grow with expected_seconds."""
+        timeout_seconds = min(timeout_seconds + 2 * expected_seconds, max_timeout_seconds)
+        return await self.client.call(call, timeout_seconds, hedge_seconds + expected_seconds)
 
     def record_answer(self, answered_at: float) -> None:
         """Note a reply that the hub wrote no earlier than answered_at."""
@@ -58,8 +84,34 @@ class HubLink:
 
     def is_hub_fresh(self) -> bool:
         """Tell whether the hub has just answered, and some replica of it still answers pings."""
-        is_connected = any(endpoint.is_responsive for endpoint in self.client.endpoints)
-        return is_connected and self.get_time() - self._answered_at <= FRESHNESS_SECONDS
+        is_connected = self.client.has_responsive_endpoint()
+        return is_connected and self.get_time() - self._answered_at <= self._freshness_seconds
+
+    @property
+    def _freshness_seconds(self) -> float:
+        return FRESHNESS_SECONDS + 2 * self.estimator.transit_seconds
+
+    def list_problems(self, silence_seconds: float) -> list[str]:
+        """Return why this link cannot serve runs. The hub last answered silence_seconds ago."""
+        if silence_seconds > self._freshness_seconds + _MAX_STALE_SECONDS:
+            return [f"the hub has not answered for {silence_seconds:.0f} s"]
+        return self._describe_slowness(DEFAULT_DEADLINE_SECONDS)
+
+    def list_warnings(self) -> list[str]:
+        """Return why this link cannot serve runs with a short deadline."""
+        return self._describe_slowness(_WARNING_DEADLINE_SHARE * DEFAULT_DEADLINE_SECONDS)
+
+    def _describe_slowness(self, deadline_seconds: float) -> list[str]:
+        transit_seconds, report_seconds = (
+            self.estimator.transit_seconds,
+            self.estimator.report_seconds,
+        )
+        run_seconds = transit_seconds + _REPORTS_PER_RUN * report_seconds
+        message = (
+            f"the round trip to the hub takes {transit_seconds:.1f} s and a report "
+            f"{report_seconds:.1f} s, so a run needs a deadline of over {run_seconds:.0f} s"
+        )
+        return [message] if run_seconds > deadline_seconds else []
 
     def is_run_open(self, run_id: str, margin_seconds: float = 0.0) -> bool:
         """Tell whether an envelope that is sent now can be expected to be accepted."""

@@ -1,7 +1,8 @@
 """A session's stream of work from the hub.
 
 A pull returns as soon as there is a run. While runs keep arriving from a distant hub, several pulls
-are outstanding, so that the next run does not wait a round trip for one.
+are outstanding, so that the next run does not wait a round trip for one. Together they ask for
+little more than the link carries in a round trip, so that no reply waits long behind another.
 """
 
 import math
@@ -11,6 +12,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from riverbend.owner.leader.hub_link import HubLink
+from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import PullWork, Work
 from riverbend.system.retries import retry_while_unavailable
 
@@ -22,6 +24,8 @@ _CALL_INTERVAL_SECONDS = 0.005
 _MAX_WINDOW_SIZE = 8
 # Only one pull is outstanding once no run has arrived for this long.
 _IDLE_SECONDS = 1.0
+# The outstanding pulls ask for the bytes of two round trips and this long, or else for the minimum.
+_QUEUE_SECONDS, _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 0.5, 2**15, 2**30
 
 
 @dataclass
@@ -37,7 +41,6 @@ class PullStream:
     _run_sequence = _integration_sequence = _pull_count = 0
     # True if a reply was lost, so that the hub must go back to the cursor.
     _needs_rewind = True
-    _round_trip_seconds = math.inf
     _last_run_time = -math.inf
 
     def start_pulls(self) -> None:
@@ -50,12 +53,9 @@ class PullStream:
         # Unequal waits keep the pulls from all expiring together.
         link, wait_seconds = self._link, _WAIT_SECONDS * (1 - index / (2 * _MAX_WINDOW_SIZE))
         while not index or link.get_time() < self._last_run_time + _IDLE_SECONDS:
-            sent_at, work = await retry_while_unavailable(lambda: self._send_pull(wait_seconds))
-            now = link.get_time()
-            answered_at = min(sent_at + work.waited_seconds, now)
+            work, answered_at = await retry_while_unavailable(lambda: self._send_pull(wait_seconds))
             link.record_answer(answered_at)
-            self._round_trip_seconds = min(self._round_trip_seconds, now - answered_at)
-            call_count = 1 + int(self._round_trip_seconds / _CALL_INTERVAL_SECONDS)
+            call_count = 1 + int(link.estimator.round_trip_seconds / _CALL_INTERVAL_SECONDS)
             link.window_size = min(call_count, _MAX_WINDOW_SIZE)
             # A late reply is used too: its deadlines count from answered_at.
             if work.previous_sequence > self._run_sequence:
@@ -64,7 +64,11 @@ class PullStream:
                 await self._handle_work(self._advance_cursors(work), answered_at)
         self._pull_count -= 1
 
-    async def _send_pull(self, wait_seconds: float) -> tuple[float, Work]:
+    async def _send_pull(self, wait_seconds: float) -> tuple[Work, float]:
+        """Return a reply, and the earliest time at which the hub can have written it."""
+        link, estimator = self._link, self._link.estimator
+        window_seconds = 2 * estimator.round_trip_seconds + _QUEUE_SECONDS
+        window_bytes = max(estimator.estimate_download_bytes(window_seconds), _MIN_WINDOW_BYTES)
         pull = PullWork(
             run_sequence=self._run_sequence,
             integration_sequence=self._integration_sequence,
@@ -72,9 +76,18 @@ class PullStream:
             wait_seconds=wait_seconds,
             session=self._session,
             is_pipelined=self._pull_count > 1 and not self._needs_rewind,
+            max_byte_count=int(min(window_bytes, _MAX_WINDOW_BYTES) / link.window_size),
         )
-        self._needs_rewind, sent_at = False, self._link.get_time()
-        return sent_at, await self._link.client.call(pull, _TIMEOUT_SECONDS, _HEDGE_SECONDS)
+        self._needs_rewind, sent_at = False, link.get_time()
+        work = await link.call_once(
+            pull, _TIMEOUT_SECONDS, estimator.transit_seconds, _HEDGE_SECONDS
+        )
+        now = link.get_time()
+        answered_at = min(sent_at + work.waited_seconds, now)
+        if work.runs:
+            estimator.record_download(len(encode(work.runs)), answered_at, now)
+        estimator.record_pull(sent_at, answered_at, now)
+        return work, answered_at
 
     def _advance_cursors(self, work: Work) -> Work:
         """Return the part of work that no earlier reply had."""

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import heapq
-import math
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -32,8 +31,8 @@ _POLL_SECONDS, _MAX_RETRY_SECONDS = 0.2, 300.0
 _RETRY_SHARE = 0.1
 _MAX_OPEN_RETRY_SECONDS = 1.0
 _MAX_CLOSURE_COUNT = 128
-_MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 2**14, 2**21
-# Pulls and reports share the connection. The window shrinks if it delays them by more than this.
+_MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 2**13, 2**21
+# Pulls and reports share the connection, and a reply delays them by about this long.
 _MAX_DELAY_SECONDS = 0.1
 _REQUEST_TIMEOUT_SECONDS = 10.0
 
@@ -58,9 +57,6 @@ class RecordFetcher:
     # The schedule has the runs whose verdict is at most here.
     _position = 0
     _is_returning = False
-    # The bytes that one call asks for.
-    _window_bytes = _MIN_WINDOW_BYTES
-    _min_reply_seconds = math.inf
     # Whether the hub has been asked for each run that was incomplete when the session started.
     has_caught_up = False
 
@@ -146,7 +142,7 @@ class RecordFetcher:
         self, run_ids: list[str], with_partials: bool
     ) -> list[RunRecord | None]:
         """Return the records of a prefix of run_ids. A short slice is the last of its partial."""
-        call = hub_calls.FetchRunRecords(run_ids, with_partials, self._window_bytes)
+        call = hub_calls.FetchRunRecords(run_ids, with_partials, self._compute_window_bytes())
         records = (await self._measure_call(call))[: len(run_ids)]
         # A whole slice fills a reply, so only the last record can be incomplete.
         if not (records and (last := records[-1]) and last.partials):
@@ -154,22 +150,22 @@ class RecordFetcher:
         slices, run_ids = last.partials[:1], [run_ids[len(records) - 1]]
         while len(slices[-1]) == call.max_byte_count:
             offset = call.offset + call.max_byte_count
-            call = hub_calls.FetchRunRecords(run_ids, True, self._window_bytes, offset)
+            call = hub_calls.FetchRunRecords(run_ids, True, self._compute_window_bytes(), offset)
             reply = filter(None, await self._measure_call(call))
             slices.append(b"".join(item for record in reply for item in record.partials))
         return [*records[:-1], replace(last, partials=[b"".join(slices)])]
 
     async def _measure_call(self, call: hub_calls.FetchRunRecords) -> list[RunRecord | None]:
-        """Return the reply to call, and adapt the window to its duration."""
         started_at = self._link.get_time()
         reply = await self._link.call_hub(call)
-        seconds = self._link.get_time() - started_at
-        self._min_reply_seconds = min(self._min_reply_seconds, seconds)
-        if seconds > self._min_reply_seconds + _MAX_DELAY_SECONDS:
-            self._window_bytes = max(self._window_bytes // 2, _MIN_WINDOW_BYTES)
-        elif len(encode(reply)) >= self._window_bytes:
-            self._window_bytes = min(2 * self._window_bytes, _MAX_WINDOW_BYTES)
+        self._link.estimator.record_download(len(encode(reply)), started_at, self._link.get_time())
         return reply
+
+    def _compute_window_bytes(self) -> int:
+        estimator = self._link.estimator
+        seconds = estimator.round_trip_seconds + _MAX_DELAY_SECONDS
+        byte_count = max(estimator.estimate_download_bytes(seconds), _MIN_WINDOW_BYTES)
+        return int(min(byte_count, _MAX_WINDOW_BYTES))
 
     def _get_deadline_seconds(self, run_id: str) -> float:
         debit = self._state.debits.find_debit(run_id)

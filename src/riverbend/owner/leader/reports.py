@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from riverbend.owner.leader.debit_queue import DebitQueue
-from riverbend.owner.leader.delivery_time import DeliveryTimer
 from riverbend.owner.leader.hub_link import CALL_TIMEOUT_SECONDS, HubLink
 from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.state.debits import Debit
@@ -22,7 +21,8 @@ from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 _MAX_PARTIAL_BYTES, _MAX_CLAIM_COUNT = 2 * 2**20, 4096
 # A debit without a verdict is asked about again after this long, unless its envelope can be sent.
 _QUERY_INTERVAL_SECONDS = 0.25
-# A report's first attempt repeats its envelopes for this long. Then their runs are checked again.
+# A report's first attempt repeats its envelopes for this long on a fast link. Then their runs are
+# checked again.
 _ENVELOPE_TIMEOUT_SECONDS = 2.0
 # A report also waits for the hub's disks, so its window is about twice that of pulls. A reply that
 # takes longer than this shows an overloaded hub, for which fewer and larger reports are cheaper.
@@ -59,7 +59,6 @@ class ReportStream:
     _number = _extra_window_size = 0
     # The charges of the first envelopes in outstanding reports, by dataset.
     _sent_charges: collections.Counter[str] = field(default_factory=collections.Counter)
-    _timer: DeliveryTimer = field(default_factory=DeliveryTimer)
     # From this time on, no receipt is deferred.
     _receipt_time = -math.inf
     _has_sent_ledger = False
@@ -67,6 +66,7 @@ class ReportStream:
     is_complete: asyncio.Event = field(default_factory=asyncio.Event)
 
     def __post_init__(self) -> None:
+        self._estimator = self._link.estimator
         # The hub has every record up to this position.
         self.receipted_position = self._receipts.position
 
@@ -84,7 +84,7 @@ class ReportStream:
         """Send whatever is new, until cancelled."""
         self._receipt_timer = Timer(self._queue.needs_report.set)
         self._queue.can_report = lambda: self._has_capacity() and self._link.is_hub_fresh()
-        self._queue.is_deliverable, self._queue.delivery_timer = self._is_deliverable, self._timer
+        self._queue.is_deliverable, self._queue.estimator = self._is_deliverable, self._estimator
         while True:
             self._queue.needs_report.clear()
             if not (self._has_capacity() and self._start_report()):
@@ -139,7 +139,7 @@ class ReportStream:
             claim = release.build_claim(debit, self.receipted_position, self._queue.sender.id)
             may_send = bool(claim.partial) and self._may_send(debit)
             if may_send and self._risks_reserve(debit):
-                earlier_byte_count = self._timer.outstanding_byte_count + byte_count
+                earlier_byte_count = self._estimator.outstanding_byte_count + byte_count
                 if not self._is_deliverable(debit, earlier_byte_count):
                     continue
                 # Later, smaller charges would keep the window from ever having room for this one.
@@ -153,7 +153,7 @@ class ReportStream:
                 claims[position] = Answer(claim.run_id) if is_withheld else claim
                 byte_count += len(claims[position].partial)
         self._claimed_positions.update(claims)
-        self._timer.outstanding_byte_count += byte_count
+        self._estimator.outstanding_byte_count += byte_count
         return claims, self._sent_charges - earlier_charges
 
     def _risks_reserve(self, debit: Debit) -> bool:
@@ -168,7 +168,7 @@ class ReportStream:
 
     def _is_deliverable(self, debit: Debit, earlier_byte_count: int = 0) -> bool:
         """Tell whether the run is open, and would be when an envelope first sent now arrives."""
-        seconds = self._timer.estimate_seconds(earlier_byte_count + len(debit.partial))
+        seconds = self._estimator.estimate_delivery_seconds(earlier_byte_count + len(debit.partial))
         return self._link.is_run_open(debit.entry.run_id, seconds * self._risks_reserve(debit))
 
     def _may_send(self, debit: Debit) -> bool:
@@ -176,13 +176,13 @@ class ReportStream:
 
     def _add_padding(self, claims: dict[int, Answer]) -> None:
         """Give one query the length of its envelope, if only the estimated time withholds that."""
-        for position in claims if self._timer.may_send_padding(self._link.get_time()) else ():
+        for position in claims if self._estimator.may_send_padding(self._link.get_time()) else ():
             debit = self._state.debits.outbox[position]
             is_query = not (claims[position].partial or claims[position].decline_reason)
             is_open_query = is_query and self._link.is_run_open(debit.entry.run_id)
             if is_open_query and not self._is_deliverable(debit):
                 claims[position] = replace(claims[position], padding=bytes(len(debit.partial)))
-                self._timer.outstanding_byte_count += len(debit.partial)
+                self._estimator.outstanding_byte_count += len(debit.partial)
                 return
 
     async def _deliver_report(
@@ -217,18 +217,18 @@ class ReportStream:
 
     async def _measure_report(self, report: Report, claims: dict[int, Answer]) -> list[Outcome]:
         """Time all attempts together, since a slow transfer can outlast the first."""
-        timer, started_at = self._timer, self._link.get_time()
+        estimator, started_at = self._estimator, self._link.get_time()
         byte_count = sum(len(claim.partial or claim.padding) for claim in claims.values())
         has_padding = any(claim.padding for claim in claims.values())
-        outstanding_byte_count = timer.outstanding_byte_count
+        outstanding_byte_count = estimator.outstanding_byte_count
         outcomes = await self._repeat_report(report, claims)
         now = self._link.get_time()
-        timer.outstanding_byte_count -= byte_count
+        estimator.outstanding_byte_count -= byte_count
         # A report without bytes may have waited for those of others, or overtaken them.
         if byte_count or not outstanding_byte_count:
-            timer.record_duration(now - started_at, outstanding_byte_count)
+            estimator.record_report(started_at, now, outstanding_byte_count)
         if has_padding:
-            timer.record_padding(min(now - started_at, CALL_TIMEOUT_SECONDS), now)
+            estimator.record_padding(min(now - started_at, CALL_TIMEOUT_SECONDS), now)
         return outcomes
 
     async def _repeat_report(self, report: Report, claims: dict[int, Answer]) -> list[Outcome]:
@@ -261,14 +261,18 @@ class ReportStream:
                     claims[position] = Answer(claim.run_id)
         sender.record_sent(sent_positions)
         call = replace(report, answers=[*report.answers, *claims.values()])
-        timeout_seconds = _ENVELOPE_TIMEOUT_SECONDS if sent_positions else CALL_TIMEOUT_SECONDS
-        sent_at = self._link.get_time()
-        if sent_positions and self._has_failed[report.number]:
-            # A slow hub may need longer for every attempt. Hedges still end with the first run.
-            run_ids = [claims[position].run_id for position in sent_positions]
-            open_seconds = min(self._link.expiry_times[run_id] for run_id in run_ids) - sent_at
-            timeout_seconds = min(max(timeout_seconds, open_seconds), CALL_TIMEOUT_SECONDS)
-        outcomes = await self._link.client.call(call, timeout_seconds)
+        link, sent_at = self._link, self._link.get_time()
+        is_first_envelope = sent_positions and not self._has_failed[report.number]
+        expiry_times = (link.expiry_times[claims[position].run_id] for position in sent_positions)
+        # Hedges end with the first run.
+        open_seconds = min(expiry_times, default=math.inf) - sent_at
+        outcomes = await link.call_once(
+            call,
+            _ENVELOPE_TIMEOUT_SECONDS if is_first_envelope else CALL_TIMEOUT_SECONDS,
+            # An envelope also waits for the sync of its blob, and of the one before it.
+            self._estimator.report_seconds * (3 if sent_positions else 1),
+            max_timeout_seconds=max(open_seconds, _ENVELOPE_TIMEOUT_SECONDS),
+        )
         self._link.record_answer(sent_at)
         is_overloaded = self._link.get_time() - sent_at > _OVERLOAD_SECONDS
         self._extra_window_size = 0 if is_overloaded else self._link.window_size - 1

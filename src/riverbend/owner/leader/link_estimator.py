@@ -1,0 +1,135 @@
+"""Measures a hospital's link to the hub. Every timeout and batch size of a session follows it.
+
+Pulls give the round trip and the download rate. Reports give the upload rate and the hub's commit
+time, which includes its fsyncs. See journal/measured-timeouts.md.
+"""
+
+import collections
+import math
+
+from riverbend.system.timers import TIMER_RESOLUTION_SECONDS
+
+# The hub syncs a blob and its log for an envelope, and only its log for other reports.
+_COMMIT_COUNT = 2
+_TRANSFER_FACTOR = 1.5
+# A smaller report measures only the latency.
+_MIN_MEASURED_BYTES = 2**15
+# Padding takes at most one part in this many of the link's time.
+_PADDING_INTERVAL_FACTOR = 10
+# Queues and scheduling only ever add delay, so the best sample of these periods is the estimate.
+_ROUND_TRIP_PERIOD_SECONDS, _RATE_PERIOD_SECONDS = 10.0, 2.0
+_MAX_OVERLAPPING_REPLY_COUNT = 16
+
+
+class _WindowedMinimum:
+    """The least sample within period_seconds of the latest, or 0 without any."""
+
+    def __init__(self, period_seconds: float) -> None:
+        self.value = 0.0
+        self._period_seconds = period_seconds
+        # (time, value), with both increasing.
+        self._samples: collections.deque[tuple[float, float]] = collections.deque()
+
+    def add_sample(self, now: float, value: float) -> None:
+        samples = self._samples
+        while samples and samples[-1][1] >= value:
+            samples.pop()
+        samples.append((now, value))
+        while samples[0][0] < now - self._period_seconds:
+            samples.popleft()
+        self.value = samples[0][1]
+
+
+class _SustainedDuration:
+    """The shorter of the last two calls that did not overlap. A single pause cannot raise it."""
+
+    def __init__(self) -> None:
+        self.seconds = self._last_seconds = 0.0
+        self.sample_time = -math.inf
+
+    def add_sample(self, sent_at: float, now: float, seconds: float) -> None:
+        if sent_at >= self.sample_time:
+            self.seconds = min(self._last_seconds, seconds)
+            self._last_seconds, self.sample_time = seconds, now
+
+
+class LinkEstimator:
+    """Measures the calls of one session. Times are on the event loop's clock."""
+
+    def __init__(self) -> None:
+        # Of the envelopes and the padding in outstanding reports.
+        self.outstanding_byte_count = 0
+        # The (arrival time, byte count) of the latest replies with runs or records.
+        self._downloads = collections.deque[tuple[float, int]](maxlen=_MAX_OVERLAPPING_REPLY_COUNT)
+        self._round_trip = _WindowedMinimum(_ROUND_TRIP_PERIOD_SECONDS)
+        self._download_seconds_per_byte = _WindowedMinimum(_RATE_PERIOD_SECONDS)
+        self._pulls, self._reports = _SustainedDuration(), _SustainedDuration()
+        self._commit_seconds = self._upload_seconds_per_byte = 0.0
+        self._padding_time = -math.inf
+
+    @property
+    def round_trip_seconds(self) -> float:
+        """The round trip of the idle link."""
+        return self._round_trip.value
+
+    @property
+    def transit_seconds(self) -> float:
+        """The round trip of recent pulls, with their transfer and the link's queues."""
+        return self._pulls.seconds
+
+    @property
+    def report_seconds(self) -> float:
+        """The duration of recent reports. An idle hospital forgets it, since it sends none."""
+        is_recent = self._pulls.sample_time < self._reports.sample_time + _ROUND_TRIP_PERIOD_SECONDS
+        return max(self._reports.seconds * is_recent, self.transit_seconds)
+
+    def record_pull(self, sent_at: float, answered_at: float, now: float) -> None:
+        """Note a reply that the hub wrote no earlier than answered_at, after its download."""
+        self._pulls.add_sample(sent_at, now, now - answered_at)
+        # The session's own queues must not count as distance, since that would enlarge them.
+        is_idle = not (self.outstanding_byte_count or self._count_downloaded_bytes(answered_at))
+        if is_idle or now - answered_at < self.round_trip_seconds:
+            self._round_trip.add_sample(now, now - answered_at)
+
+    def record_download(self, byte_count: int, started_at: float, now: float) -> None:
+        """Note a reply of byte_count bytes, which shared the link with those since started_at."""
+        self._downloads.append((now, byte_count))
+        seconds = max(now - started_at, TIMER_RESOLUTION_SECONDS)
+        seconds_per_byte = seconds / self._count_downloaded_bytes(started_at)
+        self._download_seconds_per_byte.add_sample(now, seconds_per_byte)
+
+    def _count_downloaded_bytes(self, start_time: float) -> int:
+        return sum(byte_count for time, byte_count in self._downloads if time >= start_time)
+
+    def estimate_download_bytes(self, seconds: float) -> float:
+        """Return how many bytes the link is known to download in seconds, or 0 before any has."""
+        seconds_per_byte = self._download_seconds_per_byte.value
+        return seconds / seconds_per_byte if seconds_per_byte else 0.0
+
+    def record_report(self, sent_at: float, now: float, byte_count: int) -> None:
+        """Note a report's reply. byte_count is what was outstanding at sent_at, with the report."""
+        seconds = now - sent_at
+        if byte_count < _MIN_MEASURED_BYTES:
+            self._reports.add_sample(sent_at, now, seconds)
+            self._commit_seconds = seconds
+            if byte_count:
+                seconds_per_byte = seconds / byte_count
+                self._upload_seconds_per_byte = min(self._upload_seconds_per_byte, seconds_per_byte)
+        else:
+            self._commit_seconds = min(self._commit_seconds, seconds)
+            self._upload_seconds_per_byte = (seconds - self._commit_seconds) / byte_count
+
+    def estimate_delivery_seconds(self, byte_count: int) -> float:
+        """Return the time that a report needs if byte_count bytes must be transferred first."""
+        transfer_seconds = _TRANSFER_FACTOR * self._upload_seconds_per_byte * byte_count
+        return _COMMIT_COUNT * self._commit_seconds + transfer_seconds
+
+    def may_send_padding(self, now: float) -> bool:
+        """A pause may have inflated the estimate. Padding measures it again, and risks nothing."""
+        # A stream of small envelopes never leaves the link empty, and measures only its latency.
+        is_idle = self.outstanding_byte_count < _MIN_MEASURED_BYTES and now >= self._padding_time
+        return is_idle and self._upload_seconds_per_byte > 0
+
+    def record_padding(self, seconds: float, now: float) -> None:
+        """Note the reply to a report with padding."""
+        self._padding_time = now + _PADDING_INTERVAL_FACTOR * seconds
