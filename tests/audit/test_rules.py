@@ -86,7 +86,10 @@ def list_violations(f):
         ],
         "further dataset": [*start, replace(f.build_policy("operator"), dataset="hospital-01/b")],
         "only an upgrade": [*start, ledger.TotalsEntry(BudgetStatus(debit.dataset, 1, Policy()))],
-        "unknown options": [*start, f.change_debit(options=ledger.DebitOptions(("other",)))],
+        "unknown options": [
+            *start,
+            f.change_debit(options=ledger.DebitOptions(inputs_id="unknown")),
+        ],
         "should be 12844037 with rho 2800000000": [
             *start,
             f.build_policy(accountant="zcdp"),

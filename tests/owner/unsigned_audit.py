@@ -8,6 +8,7 @@ from riverbend.owner.state import listings
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.ledger import LedgerRecord
+from riverbend.protocol.values import Draw
 from tests.owner.state_harness import DATASET
 
 
@@ -19,9 +20,16 @@ def check_audit(owner):
     signer = SimpleNamespace(name="", public_key=mock.ANY, group="hospital-01")
     ranges = listings.summarize_chain(owner.state).adopted_ranges
     replay = rules.LedgerRules(SimpleNamespace(verify=lambda *_: signer), signer.group, ranges)
+
+    def list_draws(debit):
+        run_ids = [*debit.options.reused_run_ids, *[debit.run_id] * bool(debit.epsilon)]
+        entries = (owner.state.debits.find_debit(run_id).entry for run_id in run_ids)
+        return [Draw(entry.run_id, entry.epsilon, values, 0) for entry in entries]
+
     with mock.patch.multiple(
         rules,
-        read_values=lambda *_: values,
+        check_commitment=lambda *_: None,
+        read_draws=lambda *_: list_draws(record.entry),
         verify_integration=lambda _, entry: decode(entry.request.payload, RequestDocument),
     ):
         for encoded, plaintext in listings.iterate_ledger(owner.state, 1, 2**62):

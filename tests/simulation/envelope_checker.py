@@ -106,7 +106,7 @@ class EnvelopeChecker:
         if previous := self._sent_commitments.get(answer.commitment):
             self._path_counts["envelope repeated after a restore"] += previous[0] != loss_count
             self._path_counts["envelope repeated for a resumed run"] += previous[1] != context[1]
-        elif checker.ledgers.has_one_sender(owner, run_id):
+        elif debit.entry.charge and checker.ledgers.has_one_sender(owner, run_id):
             charges = session.outstanding_charges
             charges[run_id] = debit.entry.charge
             is_within = len(charges) == 1 or sum(charges.values()) <= debit.max_window

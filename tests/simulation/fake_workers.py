@@ -8,8 +8,27 @@ from riverbend.owner.compute import tasks
 from riverbend.owner.state.commands import Candidate
 from riverbend.protocol.documents import PartialDocument, RequestDocument, RunDocument, RunLimits
 from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.values import pack_draws, pack_values
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.approvals import verify_integration
+
+
+def _seal_plaintext(plaintext, run_payload, owner):
+    """The envelope is not encrypted, so that the checkers can find it on any disk."""
+    deployment = asyncio.get_running_loop().deployment
+    commitment = hashlib.sha256(plaintext).digest()
+    deployment.checker.ledgers.observe_candidate(commitment, plaintext)
+    return PartialDocument(
+        run_digest=hashlib.sha256(run_payload).digest(),
+        owner=owner,
+        commitment=commitment,
+        envelope=plaintext + deployment.envelope_padding,
+    )
+
+
+def seal_draws(draws, salt, run_payload, partial_key, owner):
+    plaintext = salt + pack_draws(draws)
+    return _seal_plaintext(plaintext, run_payload, owner), plaintext
 
 
 class FakeWorker:
@@ -104,18 +123,14 @@ class FakeWorker:
     def _create_candidate(self, task, signed_run, run):
         credentials = self._process.node.credentials
         owner = credentials.identity.group
-        inputs = (task.noise_secret, task.snapshot_id, signed_run.payload)
-        plaintext = hashlib.sha256(encode(inputs)).digest()
-        commitment = hashlib.sha256(plaintext).digest()
-        self._deployment.checker.ledgers.observe_candidate(commitment, plaintext)
-        document = PartialDocument(
-            run_digest=hashlib.sha256(signed_run.payload).digest(),
-            owner=owner,
-            commitment=commitment,
-            envelope=plaintext + self._deployment.envelope_padding,
-        )
+        epsilon = task.draw_epsilons.get(run.compute_id(), run.epsilon)
+        inputs = (task.noise_secret, task.snapshot_id, signed_run.payload, epsilon)
+        digest = hashlib.sha256(encode(inputs)).digest()
+        # In place of the omitted count, the checker gets the epsilon that the noise really has.
+        plaintext = digest[:16] + pack_values([int.from_bytes(digest[16:23])], epsilon)
+        document = _seal_plaintext(plaintext, signed_run.payload, owner)
         signed = encode(credentials.sign("partial", encode(document)))
-        return Candidate(run.researcher, plaintext, commitment, signed, ENGINE_VERSION)
+        return Candidate(run.researcher, plaintext, document.commitment, signed, ENGINE_VERSION)
 
 
 class FakeWorkerTemplate:

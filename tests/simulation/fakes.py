@@ -21,7 +21,7 @@ from riverbend.system.configuration import Member
 from riverbend.system.futures import complete_future
 from riverbend.transport.identity import Identity, RevocationList
 from tests.simulation import hub_children
-from tests.simulation.fake_workers import FakeWorkerTemplate
+from tests.simulation.fake_workers import FakeWorkerTemplate, seal_draws
 
 SCHEMA = Schema("visits", "patient_id", (Column("patient_id", "identifier"),))
 SNAPSHOT_IDS = [digit * 64 for digit in "12345"]
@@ -218,6 +218,7 @@ def install_fakes(simulation):
         # A simulation is shorter than the real timeout.
         "owner.compute.supervisor._SILENCE_SECONDS": 1.0,
         "owner.node.bind_socket": lambda *_: None,
+        "owner.leader.reuse.seal_draws": seal_draws,
         "owner.node.listen": _listen,
         "owner.peers.time": clock,
         "owner.leader.recovery.time": clock,

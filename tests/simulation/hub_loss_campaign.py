@@ -310,7 +310,7 @@ def run_with_losses(deployment, workload, faults):
         _check_recovery_from_hospitals(deployment, workload, faults)
 
 
-def run_seed(seed):
+def run_seed(seed, create_workload=NetworkWorkload):
     """Run one simulation, and return its path counts."""
     simulation = Simulation(seed)
     with (
@@ -318,7 +318,7 @@ def run_seed(seed):
         install_fakes(simulation),
         contextlib.closing(Deployment(simulation)) as deployment,
     ):
-        workload = NetworkWorkload(deployment)
+        workload = create_workload(deployment)
         faults = HubLossInjector(deployment, workload)
         deployment.start()
         run_task(deployment, workload, workload.set_up())

@@ -6,7 +6,9 @@ import operator
 
 from riverbend.owner.state import commands
 from riverbend.owner.state.release import HELD
+from riverbend.privacy.pacing import compute_balance
 from riverbend.protocol import ledger
+from riverbend.protocol.envelope import read_draws
 from riverbend.system.configuration import HUB_GROUP
 from riverbend.system.errors import RiverbendError
 from tests.simulation.ledger_model import SPENT_STATES, LedgerModel, are_covered, sum_charges
@@ -120,9 +122,13 @@ class LedgerChecker:
             if outcome != HELD:
                 self._path_counts[f"candidate dropped: {outcome}"] += 1
             elif isinstance(hold, commands.Hold):
-                senders[run_id] = hold.sender
+                # The value that a debit takes over may have left before.
+                if not (hold.terms.plan and hold.terms.plan.reserved_run_id):
+                    senders[run_id] = hold.sender
             else:
                 self._path_counts["partial computed again"] += bool(hold.candidate)
+                is_reused = hold.candidate and read_draws(hold.candidate.plaintext)[0].id
+                self._path_counts["reused partial sealed again"] += bool(is_reused)
                 if senders.get(run_id, hold.sender) != hold.sender:
                     self._path_counts["debit taken over by another leader"] += 1
                     del senders[run_id]
@@ -184,11 +190,47 @@ class LedgerChecker:
         sent_entries = self._checker.envelopes.sent_entries[owner]
         assert entry.run_id not in sent_entries, "a run was noised again"
         entries = [item for item in sent_entries.values() if item.year == entry.year]
-        assert are_covered([*entries, entry], policy.budget), "the sent envelopes exceed the budget"
+        self._check_draws(owner, entry)
+        # Whatever the ledger says of reuse, each distinct value counts once.
+        entries = {self._get_own_value(item): item for item in [*entries, entry] if item.epsilon}
+        is_covered = not entry.epsilon or are_covered(entries.values(), policy.budget)
+        assert is_covered, "the sent envelopes exceed the budget"
         self.check_continuation(owner)
         is_refused = not sent_entries.keys().isdisjoint(self.models[owner].list_run_ids("reserved"))
         self._path_counts["debit after a refused envelope"] += is_refused
         self._checker.on_transition(owner)
+
+    def _get_own_value(self, entry):
+        """A debit of an earlier release has a plaintext of random bytes."""
+        plaintext = self._plaintexts.get(entry.commitment, entry.commitment)
+        return plaintext[-16:]
+
+    def _check_draws(self, owner, entry):
+        """Require that some debit has paid for each value of a partial, at its true epsilon."""
+        model, options = self.models[owner], entry.options
+        draws = read_draws(self._plaintexts[entry.commitment], entry.run_id, entry.epsilon)
+        expected_ids = [*options.reused_run_ids, *[entry.run_id] * bool(entry.epsilon)]
+        assert [draw.id for draw in draws] == expected_ids, "a partial has unlisted draws"
+        assert len({draw.values[0] for draw in draws}) == len(draws), "a draw counts twice"
+        for draw in draws:
+            payer = model.debits[draw.id].entry
+            if payer is entry and options.reserved_run_id:
+                payer = model.debits[options.reserved_run_id].entry
+            paid_values = read_draws(self._plaintexts[payer.commitment])[-1].values
+            assert draw.values == paid_values, "a partial has a value that no debit paid for"
+            assert draw.epsilon == draw.omitted_count == payer.epsilon, "a draw has a wrong epsilon"
+        sources = [model.debits[run_id].entry for run_id in options.reused_run_ids]
+        self._path_counts.update(
+            {
+                "zero debit": not entry.epsilon,
+                "refinement": bool(entry.epsilon and sources),
+                "takeover": bool(options.reserved_run_id),
+                "paced debit": bool(options.is_paced and entry.charge),
+                "reuse across requests": any(s.request_id != entry.request_id for s in sources),
+                "reuse across years": any(source.year != entry.year for source in sources),
+                "reuse after a restore": bool(sources and self._losses.counts[owner]),
+            }
+        )
 
     def check_continuation(self, owner):
         checker, model = self._checker, self.models[owner]
@@ -253,7 +295,8 @@ class LedgerChecker:
     def check_budget(self, owner, budget, accepted_ids):
         """accepted_ids is what list_accepted_ids returned at the start of the read."""
         entries = map(self._checker.envelopes.sent_entries[owner].get, accepted_ids)
-        released = sum_charges(entry for entry in entries if entry and entry.year == budget.year)
+        entries = [entry for entry in entries if entry and entry.year == budget.year]
+        released = sum_charges({self._get_own_value(e): e for e in entries if e.epsilon}.values())
         # A debit is reserved while its run is interrupted.
         total = budget.spent + budget.reserved * (not self._checker.is_hub_healthy)
         assert total >= released, "a budget omits a released partial"
@@ -329,6 +372,9 @@ class LedgerChecker:
             expected = (sum_charges(spent), 0, sum_charges(reserved))
             totals = (budget.spent, budget.held, budget.reserved)
             assert totals == expected, "the totals contradict the ledger"
+            if budget.year == model.year:
+                balance = model.pace.compute_balance(sum_charges(model.list_paced_entries()))
+                assert compute_balance(budget) == balance, "the balance contradicts the ledger"
         leader = self._deployment.groups[owner].find_leader()
         leader.flush_state()
         dump = leader.dump_database()

@@ -7,11 +7,12 @@ from fractions import Fraction
 from typing import NamedTuple
 
 from riverbend.privacy.accountant import compute_cap
-from riverbend.privacy.sensitivity import compute_epsilon_shares
+from riverbend.privacy.sensitivity import compute_cost_shares
 from riverbend.protocol import ledger
 from riverbend.protocol.budgets import Policy, ZcdpMove
 from riverbend.protocol.documents import DecisionDocument, RequestDocument
 from riverbend.protocol.encoding import decode
+from tests.simulation.pace_model import PaceModel
 
 SPENT_STATES = ("held", "settled")
 _UNREFUNDED_STATES = (*SPENT_STATES, "reserved")
@@ -46,7 +47,8 @@ def compute_rho_cap(epsilon):
 def compute_expected_rho(policy, epsilon, release):
     if policy.accountant == "basic":
         return 0
-    shares = [share for shares in compute_epsilon_shares(release) for share in shares]
+    shares = [share for shares in compute_cost_shares(release) for share in shares]
+    shares = [1] if release.is_gaussian else shares
     rho = sum(Fraction(epsilon * share, sum(shares)) ** 2 for share in shares) / 10**6
     move = policy.zcdp_move
     rate = Fraction(compute_rho_cap(move.remaining), move.remaining) if move else 1
@@ -85,6 +87,9 @@ class LedgerModel:
         self._policies, self._reserves = {}, []
         self._change_ids, self._approved_ids, self._valid_approval_ids = set(), set(), set()
         self._integrated_requests = {}
+        # The run ids whose charge a later debit has taken over.
+        self.transferred_ids = set()
+        self.pace, self._publication_id = PaceModel(), None
 
     def find_policy(self, year=None):
         year = year or self.year
@@ -95,8 +100,13 @@ class LedgerModel:
     def list_entries(self, year, states):
         """Return what counts in the given states of a year's budget."""
         entries = [debit.entry for debit in self.debits.values() if debit.state in states]
+        entries = [entry for entry in entries if entry.run_id not in self.transferred_ids]
         entries += self._reserves if "reserved" in states else []
         return [entry for entry in entries if entry.year == year]
+
+    def list_paced_entries(self):
+        entries = self.list_entries(self.year, _UNREFUNDED_STATES)
+        return [e for e in entries if isinstance(e, ledger.DebitEntry) and e.options.is_paced]
 
     def list_run_ids(self, state):
         return [run_id for run_id, debit in self.debits.items() if debit.state == state]
@@ -120,14 +130,30 @@ class LedgerModel:
             self._change_ids.add(record.entry.change_id)
         if is_checked and not record.is_recovered:
             self._check_entry(record.get_content())
-        self._apply_entry(record.get_content())
+        entry = record.get_content()
+        is_change = isinstance(entry, ledger.PolicyEntry | ledger.BudgetConfirmationEntry)
+        remaining = self._compute_remaining() if is_change else 0
+        self._apply_entry(entry)
+        self.pace.apply_time(entry, record.recorded_at)
+        if is_change and self.find_policy():
+            used = sum_charges(self.list_paced_entries())
+            self.pace.change_budget(self.find_policy(), used, remaining, self._compute_remaining())
+        elif isinstance(entry, ledger.YearEntry) and self.find_policy():
+            self.pace.start_year(self.find_policy())
+        elif isinstance(entry, ledger.DebitEntry) and not record.is_recovered:
+            self.transferred_ids.add(entry.options.reserved_run_id)
         return record
+
+    def _compute_remaining(self):
+        return max(self._compute_remainders()[0], 0) if self.find_policy() else 0
 
     def _check_entry(self, entry):
         match entry:
             case ledger.DebitEntry():
                 self._check_approval(entry)
+                self._check_sources(entry)
                 self._check_budget(entry)
+                self._check_pace(entry)
             case ledger.IntegrationEntry():
                 request_id = hashlib.sha256(entry.request.payload).hexdigest()
                 assert request_id in self._approved_ids, "an integration lacks the own approval"
@@ -156,6 +182,12 @@ class LedgerModel:
                     for debit in map(self.debits.get, getattr(entry, state)):
                         assert debit.state in previous_states, f"a {debit.state} debit is {state}"
                         debit.state = state
+                for run_id in entry.refunded:
+                    is_takeover = self.debits[run_id].entry.options.reserved_run_id
+                    is_takeover = is_takeover or run_id in self.transferred_ids
+                    assert not is_takeover, "a value that may have left is refunded"
+            case ledger.PublicationEntry():
+                self._publication_id = entry.publication_id
             case ledger.DecisionEntry():
                 decision = decode(entry.decision.payload, DecisionDocument)
                 self._apply_decision(decision.request_id, decision.kind == "approve")
@@ -216,9 +248,50 @@ class LedgerModel:
         assert request, "a debit precedes its integration"
         assert entry.request_id not in self.blocked_ids, "a debit follows a committed revocation"
         self.check_release(entry.request_id)
-        assert 0 < entry.epsilon <= request.draft.epsilon, "a debit exceeds the request's epsilon"
+        epsilon = max(entry.epsilon, entry.options.run_epsilon)
+        assert 0 < epsilon <= request.draft.epsilon, "a debit exceeds the request's epsilon"
         count = sum(item.entry.request_id == entry.request_id for item in self.debits.values())
         assert count < request.draft.max_runs, "a debit exceeds max_runs"
+
+    def _check_sources(self, entry):
+        options, request = entry.options, self._integrated_requests[entry.request_id]
+        for run_id in filter(None, (*options.reused_run_ids, options.reserved_run_id)):
+            source, is_reused = self.debits[run_id].entry, run_id != options.reserved_run_id
+            expected = "settled" if is_reused else "reserved"
+            assert self.debits[run_id].state == expected, f"a source debit is not {expected}"
+            assert run_id not in self.transferred_ids, "a source debit has been taken over"
+            assert source.request_id not in self.blocked_ids, "a revoked value is reused"
+            publication_ids = {source.publication_id, entry.publication_id, self._publication_id}
+            assert len(publication_ids) == 1, "a value is reused after an import"
+            draft = self._integrated_requests[source.request_id].draft
+            question = (request.draft.statistic, entry.parameters)
+            assert (draft.statistic, source.parameters) == question, "another question is reused"
+            is_own = (source.request_id, source.researcher) == (entry.request_id, entry.researcher)
+            assert is_own or (draft.shared and request.draft.shared), "an unshared value is reused"
+        epsilons = [
+            entry.epsilon,
+            *(self.debits[key].entry.epsilon for key in options.reused_run_ids),
+        ]
+        squares = [epsilon**2 for epsilon in epsilons if epsilon]
+        assert request.release.is_gaussian or len(squares) == 1, "Laplace draws are combined"
+        assert sum(squares) >= options.run_epsilon**2, "a partial is less precise than its run"
+
+    def _check_pace(self, entry):
+        share, policy = self.pace.share, self.find_policy()
+        is_paced = bool(share.fraction and self._integrated_requests[entry.request_id].draft.paced)
+        assert entry.options.is_paced == is_paced, "a debit is charged to the wrong share"
+        if entry.options.reserved_run_id or not (share.fraction and entry.charge):
+            return
+        used = sum_charges(entries := self.list_paced_entries())
+        if not is_paced:
+            remaining = self._compute_remaining() - max(share.total - used, 0)
+            assert entry.charge <= remaining, "an unpaced debit takes from the paced share"
+            return
+        assert 300 * entry.charge <= self.pace.compute_balance(used), "a debit exceeds the pace"
+        if policy.researcher_cap is not None:
+            total = sum_charges(e for e in [*entries, entry] if e.researcher == entry.researcher)
+            limit = policy.researcher_cap * self.pace.get_unlocked_fraction()
+            assert total <= limit, "a researcher exceeds the pace"
 
     def _compute_remainders(self):
         """Return the epsilon and the rho of the open year that are neither spent nor reserved."""
@@ -232,6 +305,13 @@ class LedgerModel:
     def _check_budget(self, entry):
         assert entry.year == self.year, f"a debit charges {entry.year} in {self.year}"
         policy, release = self.find_policy(), self._integrated_requests[entry.request_id].release
+        if source := self.debits.get(entry.options.reserved_run_id):
+            terms = {(e.year, e.epsilon, e.charge, e.rho) for e in (entry, source.entry)}
+            assert len(terms) == 1, "a takeover changes the charge"
+            return
+        if not entry.epsilon:
+            assert (entry.charge, entry.rho) == (0, 0), "a debit without a draw is charged"
+            return
         expected_rho = compute_expected_rho(policy, entry.epsilon, release)
         assert entry.rho == expected_rho, "a debit has a wrong rho"
         entries = [*self.list_entries(entry.year, _UNREFUNDED_STATES), entry]

@@ -175,7 +175,7 @@ def check_convergence(deployment, workload):
     wait_until(simulation, checker.has_no_refused_envelope, "the erasure of refused envelopes")
 
 
-def run_seed(seed):
+def run_seed(seed, create_workload=NetworkWorkload):
     """Run one simulation, and return its path counts."""
     simulation = Simulation(seed)
     with (
@@ -183,7 +183,7 @@ def run_seed(seed):
         install_fakes(simulation),
         contextlib.closing(Deployment(simulation)) as deployment,
     ):
-        workload = NetworkWorkload(deployment)
+        workload = create_workload(deployment)
         faults = NetworkFaultInjector(deployment, workload)
         deployment.start()
         wait_until(simulation, workload.start_task(workload.set_up()).done, "the set-up")

@@ -109,7 +109,7 @@ class NetworkWorkload(StaffWorkload):
     def _draw_datasets(self, datasets):
         return tuple(item for item in datasets if self._simulation.draw_chance(0.8)) or datasets
 
-    async def submit_request(self, datasets, max_runs):
+    async def submit_request(self, datasets, max_runs, release=None, **fields):
         draft = RequestDraft(
             title=f"Study {len(self._checker.requests.drafts)}",
             purpose="Simulation",
@@ -117,11 +117,14 @@ class NetworkWorkload(StaffWorkload):
             collaborators=(self.researchers[1].credentials.identity.name,),
             epsilon=self.epsilon,
             max_runs=max_runs,
-            statistic=_STATISTIC,
+            **{"statistic": _STATISTIC} | fields,
         )
         author = self._author.credentials
         document = RequestDocument(
-            author=author.identity.name, draft=draft, release=_compile_release(), columns_read=()
+            author=author.identity.name,
+            draft=draft,
+            release=release or _compile_release(),
+            columns_read=(),
         )
         signed = author.sign("request", encode(document))
         request_id = compute_request_id(signed.payload)

@@ -6,13 +6,16 @@ It shares no state or decision with the hospital's state machine, only the arith
 import collections
 import dataclasses
 import datetime
+import hashlib
 from collections.abc import Iterable
 from fractions import Fraction
 from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
+from riverbend.audit import reuse
 from riverbend.audit.lines import ViolationError, require_condition
+from riverbend.audit.reuse import AuditedDebit
 from riverbend.model.epsilon import format_epsilon
 from riverbend.model.statistic import EncodedParameters, ParameterDomain, decode_parameters
 from riverbend.privacy import charges, pacing
@@ -25,8 +28,8 @@ from riverbend.protocol.documents import (
     compute_request_id,
     get_owner,
 )
-from riverbend.protocol.encoding import decode
-from riverbend.protocol.envelope import read_values
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.envelope import check_commitment, read_draws
 from riverbend.transport.approvals import verify_integration
 from riverbend.transport.identity import Verifier
 
@@ -50,6 +53,9 @@ class RunLimits(NamedTuple):
     is_paced: bool
     expires_on: datetime.date
     is_library: bool
+    is_gaussian: bool
+    # No bytes unless the request is shared.
+    shared_code_digest: bytes
 
 
 def read_limits(request: RequestDocument) -> RunLimits:
@@ -65,6 +71,10 @@ def read_limits(request: RequestDocument) -> RunLimits:
         bool(draft.paced),
         draft.expires_on or datetime.date.max,
         bool(draft.all_researchers),
+        request.release.is_gaussian,
+        hashlib.sha256(encode((draft.statistic, request.release))).digest()
+        if draft.shared
+        else b"",
     )
 
 
@@ -113,17 +123,6 @@ class _RequestState:
         return entry.researcher if self.is_library else ""
 
 
-@dataclasses.dataclass(slots=True)
-class _Debit:
-    position: int
-    # Without its parameters.
-    entry: ledger.DebitEntry
-    has_values: bool
-    # Whether a restore or an upgrade may have lost the values.
-    may_lack_values: bool
-    state: str = "held"
-
-
 class MissingValuesError(ViolationError):
     """The debit at position was settled, but its line has no values."""
 
@@ -152,7 +151,7 @@ class LedgerRules:
         self._request_states = collections.defaultdict[tuple[str, str], _RequestState](
             _RequestState
         )
-        self._debits: dict[str, _Debit] = {}
+        self._debits: dict[str, AuditedDebit] = {}
         # What is spent or reserved of each cap.
         self._spending: collections.Counter[tuple[str, int, str, str]] = collections.Counter()
         self._notes: list[str] = []
@@ -364,31 +363,43 @@ class LedgerRules:
             raise ViolationError(
                 f"run {entry.run_id} already has a debit, at position {earlier.position}"
             )
-        options = ledger.DebitOptions(is_paced=entry.options.is_paced)
-        require_condition(entry.options == options, "the debit has unknown options")
+        require_condition(not entry.options.inputs_id, "the debit has unknown options")
         state = self._request_states[entry.request_id, entry.dataset]
         state.debit_counts[state.get_quota_key(entry)] += 1
         budget = self._get_budget(entry.dataset, entry.year)
+        question = reuse.compute_question(
+            entry, state.limits.shared_code_digest if state.limits else b""
+        )
         # A repeated debit passed its checks in another history.
         if not record.is_recovered:
             self._check_permission(entry, state)
+            self._check_sources(entry, question)
             self._check_charge(entry, state, budget)
             self._check_pace(entry, state, budget)
+            if source := self._debits.get(entry.options.reserved_run_id):
+                self._add_to_totals(source, -1)
+                source.is_transferred, budget = True, self._get_budget(entry.dataset, entry.year)
+        draw_digest = b""
         if plaintext is not None:
-            value_count = len(read_values(plaintext, entry.commitment))
+            check_commitment(plaintext, entry.commitment)
+            draws = read_draws(plaintext, entry.run_id, entry.epsilon)
+            reuse.check_draws(entry, draws, self._debits)
+            draw_digest, value_count = reuse.compute_draw_digest(draws[-1]), len(draws[0].values)
             expected = state.limits.value_count if state.limits else value_count
             require_condition(
                 value_count == expected, f"{value_count} values were released, not {expected}"
             )
         is_adopted = any(record.position in positions for positions in self._adopted_ranges)
         flags = (plaintext is not None, record.is_recovered or is_adopted)
-        debit = _Debit(record.position, replace(entry, parameters={}), *flags)
+        debit = AuditedDebit(
+            record.position, replace(entry, parameters={}), *flags, question, draw_digest
+        )
         self._debits[entry.run_id] = debit
         self._budgets[entry.dataset, entry.year] = replace(
             budget, debit_count=budget.debit_count + 1
         )
         self._add_to_totals(debit, 1)
-        if not record.is_recovered:
+        if entry.charge and not record.is_recovered:
             self._check_totals(entry)
 
     def _check_permission(self, entry: ledger.DebitEntry, state: _RequestState) -> None:
@@ -414,15 +425,39 @@ class LedgerRules:
             f"snapshot {entry.publication_id} was never published as {entry.dataset}",
         )
 
+    def _check_sources(self, entry: ledger.DebitEntry, question: bytes) -> None:
+        states = dict.fromkeys(entry.options.reused_run_ids, "settled")
+        if entry.options.reserved_run_id:
+            states[entry.options.reserved_run_id] = "reserved"
+        is_marked = bool(entry.options.run_epsilon) == bool(states)
+        require_condition(is_marked, "run_epsilon must be set exactly if the debit uses another")
+        for run_id, state in states.items():
+            require_condition(run_id in self._debits, f"the used run {run_id} has no debit")
+            source = self._debits[run_id]
+            reuse.check_source(source, state, question)
+            request = self._request_states[source.entry.request_id, entry.dataset]
+            is_approved = request.approval_position > self._loss_position
+            require_condition(
+                is_approved and not request.block_position,
+                f"the debit uses run {run_id}, whose request was no longer approved",
+            )
+
     def _check_charge(
         self, entry: ledger.DebitEntry, state: _RequestState, budget: BudgetStatus
     ) -> None:
         assert state.limits
-        check_limits(entry, state.limits, state.debit_counts[state.get_quota_key(entry)])
+        run = replace(entry, epsilon=max(entry.epsilon, entry.options.run_epsilon))
+        is_accounted = budget.policy.accountant == "zcdp" or not state.limits.is_gaussian
+        require_condition(is_accounted, "Gaussian noise was released without the zcdp accountant")
+        check_limits(run, state.limits, state.debit_counts[state.get_quota_key(entry)])
         last_day = (state.limits.expires_on - datetime.date(1970, 1, 1)).days
         require_condition(self._day <= last_day, f"request {entry.request_id} had expired")
         cost = compute_cost(budget.policy, entry.epsilon, state.limits.squared_shares)
-        expected = charges.compute_charge(budget, cost)
+        expected = charges.compute_charge(budget, cost) if cost else charges.Charge(0)
+        if source := self._debits.get(entry.options.reserved_run_id):
+            expected = charges.Charge(source.entry.charge, source.entry.rho)
+            terms = {(d.year, d.epsilon, d.options.is_paced) for d in (entry, source.entry)}
+            require_condition(len(terms) == 1, "the reserved debit has another epsilon or budget")
         require_condition(
             (entry.charge, entry.rho) == expected,
             f"the charge is {entry.charge} with rho {entry.rho}, and should be {expected.epsilon} "
@@ -435,7 +470,7 @@ class LedgerRules:
         assert state.limits
         is_paced = state.limits.is_paced and bool(budget.policy.paced_share)
         require_condition(entry.options.is_paced == is_paced, f"is_paced should be {is_paced}")
-        if not (entry.charge and budget.policy.paced_share):
+        if entry.options.reserved_run_id or not (entry.charge and budget.policy.paced_share):
             return
         if not is_paced:
             remaining = charges.compute_remaining(budget) - pacing.compute_paced_remaining(budget)
@@ -450,7 +485,10 @@ class LedgerRules:
 
     def _check_totals(self, entry: ledger.DebitEntry) -> None:
         budget = self._budgets[entry.dataset, entry.year]
-        is_within = charges.is_within_budget(charges.add_reserve(budget))
+        # A takeover adds nothing to the budget, nor to a cap that counted its reserved debit.
+        source = self._debits.get(entry.options.reserved_run_id)
+        counted_keys = (source.entry.request_id, source.entry.researcher) if source else ()
+        is_within = bool(source) or charges.is_within_budget(charges.add_reserve(budget))
         require_condition(is_within, f"the debit exceeds the budget of {entry.dataset}")
         is_library = self._request_states[entry.request_id, entry.dataset].is_library
         for scope, key, cap in (
@@ -459,10 +497,14 @@ class LedgerRules:
             ("library", entry.researcher, budget.policy.get_library_cap() if is_library else None),
         ):
             is_within = cap is None or self._spending[entry.dataset, entry.year, scope, key] <= cap
-            require_condition(is_within, f"the debit exceeds the {scope} cap")
+            require_condition(
+                is_within or key in counted_keys, f"the debit exceeds the {scope} cap"
+            )
 
-    def _add_to_totals(self, debit: _Debit, sign: int) -> None:
+    def _add_to_totals(self, debit: AuditedDebit, sign: int) -> None:
         """Add sign times the charge of debit to each total that its state counts in."""
+        if debit.is_transferred:
+            return
         entry, key = debit.entry, (debit.entry.dataset, debit.entry.year)
         self._budgets[key] = charges.add_charge(
             self._budgets[key],
@@ -488,6 +530,10 @@ class LedgerRules:
             raise MissingValuesError(run_id, debit.position)
         is_disclosed = state == "refunded" and debit.has_values
         require_condition(not is_disclosed, f"run {run_id} is refunded, but has values")
+        is_refundable = not (debit.is_transferred or debit.entry.options.reserved_run_id)
+        require_condition(
+            is_refundable or state != "refunded", f"run {run_id} is refunded after a takeover"
+        )
         self._add_to_totals(debit, -1)
         debit.state = state
         self._add_to_totals(debit, 1)

@@ -22,7 +22,8 @@ from riverbend.privacy.accountant import (
 from riverbend.protocol import hub_calls, owner_calls
 from riverbend.protocol.budgets import BudgetStatus, Policy, ZcdpMove
 from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
-from riverbend.protocol.envelope import read_omitted_count, read_values
+from riverbend.protocol.envelope import check_commitment, read_draws
+from riverbend.protocol.values import merge_draws
 from riverbend.views.blocks import Code, Fields, Section
 from riverbend.views.formatting import Table
 from riverbend.views.lists import tabulate_records
@@ -403,11 +404,22 @@ class Debit(msgspec.Struct, frozen=True, kw_only=True):
     is_confirmed: bool = True
     # Always True: every envelope travels with its claim.
     is_escrow: bool = True
+    # What it takes from the budget while it is held or settled.
+    charge: Decimal = Decimal(0)
+    # The runs whose released values partial repeats. epsilon covers only new noise, and may be 0.
+    reused_run_ids: tuple[str, ...] = ()
+    # The voided run whose reserved charge and values this one took over.
+    reserved_run_id: str | None = None
+    # The epsilon at which one run would be as precise as partial.
+    partial_epsilon: Decimal | None = None
 
 
 def build_debit(row: owner_calls.DebitRow) -> Debit:
     """Convert a debit's units, and unpack its values."""
-    hold = row.hold
+    hold, draw = row.hold, None
+    if row.plaintext:
+        check_commitment(row.plaintext, hold.commitment)
+        draw = merge_draws(read_draws(row.plaintext, hold.run_id, hold.epsilon))
     return Debit(
         position=row.position,
         run_id=hold.run_id,
@@ -419,8 +431,12 @@ def build_debit(row: owner_calls.DebitRow) -> Debit:
         state=row.state,
         is_confirmed=row.is_confirmed,
         recorded_at=convert_time(row.recorded_at),
-        partial=read_values(row.plaintext, hold.commitment) if row.plaintext else None,
-        noised_omitted_count=read_omitted_count(row.plaintext) if row.plaintext else None,
+        partial=draw.values if draw else None,
+        noised_omitted_count=draw.omitted_count if draw else None,
+        charge=to_decimal(hold.charge),
+        reused_run_ids=hold.options.reused_run_ids,
+        reserved_run_id=hold.options.reserved_run_id or None,
+        partial_epsilon=to_decimal(draw.epsilon) if draw else None,
     )
 
 
@@ -432,6 +448,9 @@ class Spending(msgspec.Struct, frozen=True, kw_only=True):
     by_day: dict[str, Decimal]
     by_researcher: dict[str, Decimal]
     by_request: dict[str, Decimal]
+    # How many runs used stored values, and how much more they would otherwise have been charged.
+    reuse_count: int = 0
+    saved_by_reuse: Decimal = Decimal(0)
 
     def _repr_html_(self) -> str:
         tables = [
@@ -447,4 +466,10 @@ def build_spending(rows: owner_calls.SpendingRows) -> Spending:
         name: {key: to_decimal(cost) for key, cost in getattr(rows, name).items()}
         for name in ("by_day", "by_researcher", "by_request")
     }
-    return Spending(budget=build_budget(rows.budget), debit_count=rows.budget.debit_count, **totals)
+    return Spending(
+        budget=build_budget(rows.budget),
+        debit_count=rows.budget.debit_count,
+        reuse_count=rows.reuse.get("debit_count", 0),
+        saved_by_reuse=to_decimal(rows.reuse.get("saved_charge", 0)),
+        **totals,
+    )

@@ -61,7 +61,7 @@ class Release:
             return None
         domains = self.request.draft.statistic.parameters
         parameters = decode_parameters(domains, self.debit.parameters)
-        epsilon = parse_epsilon(self.debit.epsilon)
+        epsilon = parse_epsilon(self.debit.partial_epsilon or self.debit.epsilon)
         return combine_partials(self.request.release, [self.debit.partial], epsilon, parameters)
 
     def _repr_html_(self) -> str:

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING
 import msgspec
 from msgspec.structs import replace
 
-from riverbend.client import models
+from riverbend.client import models, pacing
 from riverbend.client.revoked_signers import compute_revocation_digest
 from riverbend.client.run_reader import RunReader
 from riverbend.client.source_lines import locate_sql_errors
@@ -326,14 +326,41 @@ class ResearcherClient(RunReader):
                 )
         run = await self._complete_run(run, parameters)
         request = await self.get_request_document(run.request_id)
-        if request.needs_run_check:
-            try:
+        try:
+            if request.needs_run_check:
                 await self._check_texts(request.draft.statistic, run.datasets, run.parameters)
-            except InvalidRequestError:
-                # A used idempotency key still returns its run.
-                if is_key_new or not await self.is_key_used(run.request_id, run.idempotency_key):
-                    raise
+            if request.draft.paced:
+                await self._check_balances(run, request, is_key_new)
+        except InvalidRequestError:
+            # A used idempotency key still returns its run.
+            if is_key_new or not await self.is_key_used(run.request_id, run.idempotency_key):
+                raise
         return await self._send_run(run, started_at, is_key_new)
+
+    async def _check_balances(
+        self, run: RunDocument, request: RequestDocument, is_key_new: bool
+    ) -> None:
+        """Raise ConflictError if a hospital would decline a run that the others would pay for."""
+        budgets = [dataset.budget for dataset in await self.list_datasets(run.datasets)]
+        budgets = pacing.list_limiting_budgets(budgets, run, request.release)
+        if not budgets or (
+            not is_key_new and await self.is_key_used(run.request_id, run.idempotency_key)
+        ):
+            return
+        if run.allows_reuse(bool(request.draft.shared)):
+            # Only a hospital knows whether it has the values. Asking for just those is free.
+            probe = replace(
+                run,
+                idempotency_key=documents.generate_idempotency_key(),
+                datasets=tuple(sorted(budget.dataset for budget in budgets)),
+                defaults=(),
+                reuse="required",
+            )
+            await self._send_run(probe, time.monotonic(), is_key_new=True)
+            excluded = (await self.wait_for_result(probe.compute_id())).excluded
+            budgets = [item for item in budgets if documents.get_owner(item.dataset) in excluded]
+        if budgets:
+            raise pacing.build_refusal(budgets, run, request.release)
 
     async def submit_run(
         self,
@@ -344,9 +371,14 @@ class ResearcherClient(RunReader):
         deadline_seconds: float = DEFAULT_DEADLINE_SECONDS,
         idempotency_key: str | None = None,
         *,
+        reuse: bool | None = None,
         _is_key_new: bool = False,
     ) -> models.Run:
         """Start a run. Repeating a call with the same idempotency_key costs nothing.
+
+        With reuse, each hospital answers from the values that it has released for an equal run,
+        and is charged only for what they lack. It is the default for a shared request.
+        A run of a paced request raises ConflictError if a hospital's balance cannot pay for it.
 
         _is_key_new is for a command that has just generated the key, in order to print it.
         """
@@ -356,6 +388,10 @@ class ResearcherClient(RunReader):
         document = self._build_run(
             request_id, parameters, datasets, epsilon, deadline_seconds, idempotency_key
         )
+        if reuse is not None:
+            if not isinstance(reuse, bool):
+                raise InvalidRequestError(f"reuse must be True or False, got {quote_value(reuse)}")
+            document = replace(document, reuse="allowed" if reuse else "never")
         run_id, is_key_new = document.compute_id(), _is_key_new or idempotency_key is None
         # A hub that has lost the result of this key must not compute another.
         await self._return_stored_run(run_id)

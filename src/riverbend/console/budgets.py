@@ -59,6 +59,7 @@ async def show_budget(request: web.Request) -> web.Response:
 
 async def _compare_accountants(page: Page, spending: Spending) -> Comparison | None:
     debits = await page.client.list_debits(spending.budget.dataset, limit=_RECENT_DEBIT_COUNT)
+    debits = [debit for debit in debits if debit.epsilon]
     if not debits or not spending.by_day:
         return None
     request_id, epsilon = find_usual_run(debits)

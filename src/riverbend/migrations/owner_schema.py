@@ -16,7 +16,8 @@ CREATE TABLE requests (
     id TEXT, dataset TEXT, approval_position INTEGER DEFAULT 0, block_position INTEGER DEFAULT 0,
     integration_position INTEGER DEFAULT 0, epsilon INTEGER DEFAULT 0, max_runs INTEGER DEFAULT 0,
     debit_count INTEGER DEFAULT 0, is_paced INTEGER DEFAULT 0, expiry_day INTEGER,
-    is_library INTEGER DEFAULT 0, PRIMARY KEY (id, dataset)
+    is_library INTEGER DEFAULT 0, is_shared INTEGER DEFAULT 0, is_gaussian INTEGER DEFAULT 0,
+    code_digest BLOB DEFAULT x'', PRIMARY KEY (id, dataset)
 ) WITHOUT ROWID;
 CREATE TABLE library_debit_counts (
     id TEXT, dataset TEXT, researcher TEXT, debit_count INTEGER,
@@ -25,7 +26,8 @@ CREATE TABLE library_debit_counts (
 CREATE INDEX requests_by_integration ON requests (integration_position);
 CREATE TABLE debits (
     position INTEGER PRIMARY KEY, run_id TEXT NOT NULL UNIQUE, dataset TEXT, request_id TEXT,
-    researcher TEXT, state TEXT, verdict_position INTEGER DEFAULT 0, was_settled INTEGER DEFAULT 0
+    researcher TEXT, state TEXT, verdict_position INTEGER DEFAULT 0, was_settled INTEGER DEFAULT 0,
+    is_transferred INTEGER DEFAULT 0
 );
 CREATE TABLE incomplete_runs (run_id TEXT PRIMARY KEY, verdict_position INTEGER) WITHOUT ROWID;
 CREATE TABLE changes (id BLOB PRIMARY KEY, position INTEGER) WITHOUT ROWID;
@@ -35,8 +37,10 @@ _SIDE_TABLES = """
 CREATE TABLE outbox (position INTEGER PRIMARY KEY, sender BLOB);
 CREATE TABLE refused_envelopes (position INTEGER PRIMARY KEY, sender BLOB);
 CREATE TABLE partials (
-    run_id TEXT PRIMARY KEY, commitment BLOB, run BLOB, plaintext BLOB, partial BLOB
+    run_id TEXT PRIMARY KEY, commitment BLOB, question BLOB, epsilon INTEGER, run BLOB,
+    plaintext BLOB, partial BLOB
 );
+CREATE INDEX draws ON partials (question, epsilon DESC) WHERE question NOT NULL;
 CREATE TABLE earlier_plaintexts (position INTEGER PRIMARY KEY, plaintext BLOB);
 CREATE TABLE closures (run_id TEXT PRIMARY KEY, position INTEGER, closure BLOB);
 CREATE TABLE decided_requests (id TEXT PRIMARY KEY, position INTEGER, request BLOB);

@@ -272,7 +272,9 @@ class OwnerApi:
                 position = min(self._state.ledger.receipted_position, position - 1)
             return [replace(row, is_confirmed=key <= position) for row, key in rows]
         budget = self._get_budget(call.dataset, call.year)
-        scopes = ("day", "researcher", "request") * isinstance(call, owner_calls.GetSpending)
+        scopes = ("day", "researcher", "request", "reuse") * isinstance(
+            call, owner_calls.GetSpending
+        )
         totals = [self._state.budgets.list_spending(budget, scope) for scope in scopes]
         (budget,) = await self._confirm_budgets([budget])
         return owner_calls.SpendingRows(budget, *totals) if totals else budget

@@ -119,7 +119,7 @@ class RunDocument(Document, frozen=True, kw_only=True):
     # Versions 1 and 2 have none.
     revocation_digest: Name | msgspec.UnsetType = msgspec.UNSET
     # Whether hospitals answer from values that they have released. With "required", one that
-    # would be charged declines. UNSET is "allowed" for a shared request, and otherwise "never".
+    # has none declines. UNSET is "allowed" for a shared request, and otherwise "never".
     reuse: Reuse | msgspec.UnsetType = msgspec.UNSET
     # Set if no other run has partial_key, so that its private key can be published.
     has_own_key: bool | msgspec.UnsetType = msgspec.UNSET
@@ -128,6 +128,10 @@ class RunDocument(Document, frozen=True, kw_only=True):
         """Return the bytes that the researcher signs."""
         empty_fields = {str(name): _EMPTY_RUN_FIELDS[name] for name in self.defaults or ()}
         return encode(msgspec.structs.replace(self, **empty_fields))
+
+    def allows_reuse(self, is_shared: bool) -> bool:
+        """Tell whether stored values may answer the run. is_shared is its request's key."""
+        return self.reuse != "never" if self.reuse else is_shared
 
     def compute_id(self) -> str:
         """Return the run id, which only the researcher, request and idempotency key determine."""

@@ -115,12 +115,18 @@ class IntegrationEntry(_Entry, frozen=True):
 class DebitOptions(msgspec.Struct, frozen=True, omit_defaults=True):
     """Defaults are not encoded, so a further field changes no hash."""
 
-    # The debits whose values this one reuses or takes over. Its charge may then be 0.
+    # The settled debits whose draws this one's partial repeats, before its own if it has one.
     reused_run_ids: tuple[Name, ...] = ()
     # The noise inputs of a debit that precedes its value, and so has an empty commitment.
     inputs_id: str = ""
     # Whether the charge is taken from the paced share of the budget.
     is_paced: bool = False
+    # The reserved debit whose draw and charge become this one's. It then counts in no total.
+    reserved_run_id: str = ""
+    # With either kind of earlier debit: the run's epsilon, and what it would otherwise have added
+    # to the spent and reserved amounts.
+    run_epsilon: Count = 0
+    saved_charge: Count = 0
 
 
 class DebitEntry(_Entry, frozen=True):
@@ -132,6 +138,7 @@ class DebitEntry(_Entry, frozen=True):
     researcher: Name
     parameters: EncodedParameters
     year: Count
+    # That of the draw which it pays for. It is 0 for a zero debit, and less for a refinement.
     epsilon: Count
     # The fields of its Charge; see privacy/charges.py.
     charge: Count

@@ -124,8 +124,8 @@ class RunApi:
         async with self._throttle.take_turn(caller.name, sum(map(len, lists))):
             names = set(limits.check_run(document))
         _check_result_size(document, limits.request.release.value_count)
-        if call.is_unchecked and limits.request.needs_run_check:
-            raise InvalidRequestError("the client must check this run's texts against the schemas")
+        if call.is_unchecked and (limits.request.needs_run_check or limits.request.draft.paced):
+            raise InvalidRequestError("the client must check this run's texts and balances")
         domains = limits.request.draft.statistic.parameters
         for name in names.intersection(call.non_text_parameters):
             if domains[name].type == "text":

@@ -6,6 +6,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from riverbend.engine.version import ENGINE_VERSION
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.deadlines import DeadlineError, compute_deadline_seconds
@@ -13,8 +16,9 @@ from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.integrations import Integrator
+from riverbend.owner.leader.reuse import DrawReuser
 from riverbend.owner.state import release
-from riverbend.owner.state.commands import Candidate, Hold, Resume, RunTerms
+from riverbend.owner.state.commands import Candidate, Hold, Resume, ReusePlan, RunTerms
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.documents import (
@@ -24,6 +28,7 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.envelope import read_draws
 from riverbend.protocol.hub_calls import RESTORED_REASON, OpenRun
 from riverbend.system.errors import (
     InvalidRequestError,
@@ -48,6 +53,7 @@ RUN_RESULTS = (
     release.NOT_INTEGRATED,
     *("budget_unconfirmed", "expired", "library_cap", "needs_approval", "pace_limit"),
     NEEDS_IMPORT,
+    *("needs_zcdp", "not_stored"),
     *("already_answered", "budget_exhausted", "deadline", "failed", "invalid_run", "max_runs"),
     *("needs_revision", "request_cap", "researcher_cap", "restored", "revoked", "unknown_dataset"),
 )
@@ -82,6 +88,9 @@ class RunServer:
     _on_result: Callable[[str, str], None]
     # The runs that have no result yet.
     _run_ids: set[str] = field(default_factory=set)
+
+    def __post_init__(self) -> None:
+        self._reuser = DrawReuser(self._credentials, self._state, self._queue)
 
     def add_run(self, open_run: OpenRun, answered_at: float) -> None:
         """Start serving a run of a reply that the hub wrote no earlier than answered_at."""
@@ -127,17 +136,22 @@ class RunServer:
 
     async def _try_run(self, offer: _Offer) -> str:
         """Return HELD or a reason to decline. Raise UnavailableError to be called again."""
-        debit = self._state.debits.find_debit(offer.terms.run_id)
-        result = await (self._prepare_resume(offer, debit) if debit else self._prepare_hold(offer))
-        if not isinstance(result, str):
-            submitted_at = offer.deadline - offer.run.deadline_milliseconds / 1000
-            result = await self._queue.submit_hold(result, submitted_at, offer.deadline)
+        if debit := self._state.debits.find_debit(offer.terms.run_id):
+            result = await self._submit_command(offer, await self._prepare_resume(offer, debit))
+        else:
+            result = await self._debit_run(offer)
         if result == release.NOT_READY:
             raise UnavailableError(f"run {offer.terms.run_id} cannot be debited yet")
         return result
 
-    async def _prepare_hold(self, offer: _Offer) -> Hold | str:
-        """Return the command for a run without a debit, or the obstacle to it."""
+    async def _submit_command(self, offer: _Offer, command: Hold | Resume | str) -> str:
+        """Return the result of command. A text is an obstacle, and its own result."""
+        if isinstance(command, str):
+            return command
+        submitted_at = offer.deadline - offer.run.deadline_milliseconds / 1000
+        return await self._queue.submit_hold(command, submitted_at, offer.deadline)
+
+    async def _debit_run(self, offer: _Offer) -> str:
         state, terms = self._state, offer.terms
         obstacle = state.release.find_obstacle(terms)
         if obstacle == release.NOT_INTEGRATED:
@@ -147,14 +161,43 @@ class RunServer:
             if await self._integrator.integrate_request(*arguments) is None:
                 raise UnavailableError(f"the integration of {terms.request_id} was interrupted")
             obstacle = state.release.find_obstacle(terms)
-        if obstacle:
+        request = state.governance.requests[terms.request_id, terms.dataset]
+        if offer.run.allows_reuse(request.is_shared) and request.integration_position:
+            return await self._debit_with_reuse(offer)
+        return obstacle or await self._submit_command(offer, await self._prepare_hold(offer))
+
+    async def _debit_with_reuse(self, offer: _Offer) -> str:
+        rule, reuser = self._state.release, self._reuser
+        # What stops even a zero debit.
+        if obstacle := rule.find_obstacle(replace(offer.terms, plan=ReusePlan())):
             return obstacle
+        reuser.check_run(offer.signed, offer.terms.dataset)
+        terms = reuser.plan_run(offer.terms, offer.run)
+        if terms.get_new_epsilon():
+            question = reuser.compute_question(terms, offer.run)
+            async with reuser.lock_question(question, offer.deadline):
+                terms = reuser.plan_run(offer.terms, offer.run)
+                if terms.get_new_epsilon():
+                    return await self._debit_planned_run(offer._replace(terms=terms))
+        return await self._debit_planned_run(offer._replace(terms=terms))
+
+    async def _debit_planned_run(self, offer: _Offer) -> str:
+        if offer.run.reuse == "required" and offer.terms.get_new_epsilon():
+            return "not_stored"
+        obstacle = self._state.release.find_obstacle(offer.terms)
+        return obstacle or await self._submit_command(offer, await self._prepare_hold(offer))
+
+    async def _prepare_hold(self, offer: _Offer) -> Hold | str:
+        """Return the command for a run that the release rule allows, or another obstacle."""
+        state, terms = self._state, offer.terms
         if state.governance.datasets[terms.dataset].may_be_misread:
             return self._find_unconfirmed_reason(terms)
         self._link.expiry_times[terms.run_id] = offer.expiry_time
         publication_id = state.governance.datasets[terms.dataset].publication_id
         fields = (terms, offer.signed, offer.run.parameters, publication_id)
-        candidate = await self._compute_candidate(offer)
+        candidate = await self._build_candidate(offer)
+        if not candidate:
+            return await self._prepare_hold(offer._replace(terms=replace(terms, plan=None)))
         return Hold(get_unix_milliseconds(), *fields, candidate, self._queue.sender.id)
 
     def _find_unconfirmed_reason(self, terms: RunTerms) -> str:
@@ -174,11 +217,33 @@ class RunServer:
             if terms.dataset not in state.governance.datasets or not request.integration_position:
                 return RESTORED_REASON
             # Noise repeats, so unchanged rows give the debited value again.
-            candidate = await self._compute_candidate(offer)
+            if (options := debit.entry.options).run_epsilon:
+                plan = ReusePlan(
+                    debit.entry.epsilon, options.reused_run_ids, options.reserved_run_id
+                )
+                offer = offer._replace(terms=replace(terms, plan=plan))
+            candidate = await self._build_candidate(offer)
         return Resume(terms, offer.signed, signer, self._queue.sender.id, candidate)
+
+    async def _build_candidate(self, offer: _Offer) -> Candidate | None:
+        """Return None if a draw of the run's plan is lost, or stems from other software."""
+        terms, reuser = offer.terms, self._reuser
+        if not terms.plan:
+            return await self._compute_candidate(offer)
+        signer = reuser.check_run(offer.signed, terms.dataset)
+        if not (draws := reuser.load_draws(terms.plan, terms.run_id)):
+            return None
+        if epsilon := terms.get_new_epsilon():
+            candidate = await self._compute_candidate(offer)
+            if candidate.engine_version != ENGINE_VERSION:
+                return None
+            draws += read_draws(candidate.plaintext, terms.run_id, epsilon)
+        return reuser.seal_candidate(offer.signed, offer.run, signer, draws)
 
     async def _compute_candidate(self, offer: _Offer) -> Candidate:
         state, dataset = self._state, offer.terms.dataset
         snapshot_id = state.governance.datasets[dataset].snapshot_id
         task = tasks.ComputePartials(dataset, snapshot_id, [offer.signed], state.noise_secret)
+        if plan := offer.terms.plan:
+            task = replace(task, draw_epsilons={offer.terms.run_id: plan.epsilon})
         return await self._compute.compute_partial(task, offer.run, offer.deadline)

@@ -36,6 +36,7 @@ class Budgets:
         # The scopes "reserved_request" and "reserved_researcher" have the reserves; see charges.py.
         # "library" and "reserved_library" have each researcher's charges for library requests.
         # "paced_researcher" has what is spent or reserved of the paced share.
+        # "reuse" has the "saved_charge" and the "debit_count" of the debits that use stored draws.
         self.spending = store.open_table("spending", int, is_lazy=True)
 
     @property
@@ -220,6 +221,11 @@ class Budgets:
             budget = pacing.add_paced_charge(budget, amount)
             self.spending[debit.dataset, debit.year, "paced_researcher", debit.researcher] += amount
         self.store_budget(budget)
+        if spent and debit.options.run_epsilon:
+            for name, amount in (("saved_charge", debit.options.saved_charge), ("debit_count", 1)):
+                item = (debit.dataset, debit.year, "reuse", name)
+                # No budget bounds the savings, and SQLite stores 63 bits.
+                self.spending[item] = min(max(self.spending[item] + spent * amount, 0), 2**62)
         for scope, key, multiple in (
             ("day", _format_day(held_at // MILLISECONDS_PER_DAY), spent),
             ("request", debit.request_id, spent),

@@ -123,6 +123,14 @@ class Integrate(RecordedCommand, frozen=True):
     dataset: Name
 
 
+class ReusePlan(msgspec.Struct, frozen=True, array_like=True):
+    """How stored draws answer a run. The fields are those of DebitEntry and DebitOptions."""
+
+    epsilon: Count = 0
+    reused_run_ids: tuple[Name, ...] = ()
+    reserved_run_id: str = ""
+
+
 class RunTerms(msgspec.Struct, frozen=True, array_like=True):
     """What the release rule needs to know of a run."""
 
@@ -131,6 +139,13 @@ class RunTerms(msgspec.Struct, frozen=True, array_like=True):
     dataset: Name
     researcher: Name
     epsilon: Count
+    plan: ReusePlan | None = None
+
+    def get_new_epsilon(self) -> int:
+        """Return the epsilon of the noise that has to be drawn, or 0 if the run needs no scan."""
+        if not self.plan:
+            return self.epsilon
+        return 0 if self.plan.reserved_run_id else self.plan.epsilon
 
 
 class Candidate(msgspec.Struct, frozen=True, array_like=True):

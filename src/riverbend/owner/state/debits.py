@@ -50,7 +50,7 @@ ANY_SENDER = b""
 
 @dataclass(slots=True)
 class Debit:
-    """partial is empty if a restore has lost it, and outside the outbox."""
+    """partial and question are empty if a restore has lost them, and outside the outbox."""
 
     position: int
     held_at: int
@@ -58,6 +58,9 @@ class Debit:
     state: State
     partial: bytes = b""
     sender: bytes = ANY_SENDER
+    question: bytes = b""
+    # Whether a later debit has taken over its draw and its charge.
+    is_transferred: bool = False
 
 
 class Debits:
@@ -83,7 +86,7 @@ class Debits:
         match entry := record.entry:
             case DebitEntry():
                 row = (entry.run_id, entry.dataset, entry.request_id, entry.researcher)
-                query = "INSERT INTO debits VALUES (?, ?, ?, ?, ?, 'held', 0, 0)"
+                query = "INSERT INTO debits VALUES (?, ?, ?, ?, ?, 'held', 0, 0, 0)"
                 self._store.execute(query, (record.position, *row))
                 debit = Debit(record.position, record.recorded_at, entry, "held")
                 self.outbox[record.position] = debit
@@ -91,6 +94,11 @@ class Debits:
                 self._budgets.count_debit(entry)
                 self._add_charge(debit, *_MULTIPLES["held"])
                 self._budgets.mark_changed(entry.dataset, record.position)
+                if source_id := entry.options.reserved_run_id:
+                    self.run_records.erase_question(source_id)
+                    # In a history that repeats the debit, that run id may have another value.
+                    if not record.is_recovered:
+                        self._transfer_charge(source_id)
             case VerdictEntry():
                 for run_id in entry.settled:
                     self._set_state(run_id, "settled", record.position)
@@ -100,7 +108,17 @@ class Debits:
                     self._set_state(run_id, "refunded", record.position)
                     self.run_records.erase_values(run_id)
 
+    def _transfer_charge(self, run_id: str) -> None:
+        """Take a reserved debit out of the totals. The new one has no sender, and so no refund."""
+        debit = self.find_debit(run_id)
+        assert debit and debit.state == "reserved", f"run {run_id} has no reserved debit"
+        self._add_charge(debit, 0, 0, -1)
+        self._store.execute("UPDATE debits SET is_transferred = 1 WHERE run_id = ?", (run_id,))
+        self.refused_senders.pop(debit.position, None)
+
     def _add_charge(self, debit: Debit, spent: int, held: int, reserved: int) -> None:
+        if debit.is_transferred:
+            return
         entry = debit.entry
         self._budgets.add_charge(entry, debit.held_at, spent, held, reserved)
         if self._governance.requests[entry.request_id, entry.dataset].is_library:
@@ -127,6 +145,7 @@ class Debits:
         """Load the partial of debit, let it await a verdict, and return it."""
         assert debit.state != "refunded"
         debit.partial = self.run_records.find_partial(debit.entry)
+        debit.question = self.run_records.find_question(debit.entry)
         self.outbox[debit.position] = debit
         self.refused_senders.pop(debit.position, None)
         return debit
@@ -148,5 +167,7 @@ class Debits:
             return debit
         record = self._ledger.read_record(position)
         assert isinstance(record.entry, DebitEntry)
-        state = self._store.fetch_value("SELECT state FROM debits WHERE position = ?", position)
-        return Debit(position, record.recorded_at, record.entry, state)
+        query = "SELECT state, is_transferred FROM debits WHERE position = ?"
+        state, is_transferred = self._store.execute(query, (position,)).fetchone()
+        fields = (position, record.recorded_at, record.entry, state)
+        return Debit(*fields, is_transferred=bool(is_transferred))

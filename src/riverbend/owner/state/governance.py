@@ -1,6 +1,7 @@
 """A hospital's data owners and datasets, its decisions on requests, and their integration."""
 
 import datetime
+import hashlib
 from typing import Any, NamedTuple
 
 from riverbend.node.store import Store
@@ -10,7 +11,7 @@ from riverbend.owner.state.publications import Publication, decrypt_publication
 from riverbend.protocol import ledger as entries
 from riverbend.protocol.budgets import Policy
 from riverbend.protocol.documents import DecisionDocument, RequestDocument, compute_request_id
-from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.ledger import DataOwnerEntry, DecisionEntry, IntegrationEntry
 from riverbend.protocol.owner_calls import RecordedDecisions
 from riverbend.system.errors import ConflictError, NotFoundError, PermissionDeniedError
@@ -31,6 +32,10 @@ class RequestRecord(NamedTuple):
     expiry_day: int | None = None
     # Whether it has collaborators = "all".
     is_library: bool = False
+    is_shared: bool = False
+    is_gaussian: bool = False
+    # Covers the SQL, bounds, keys, weights and mechanism.
+    code_digest: bytes = b""
 
 
 def _read_terms(request: RequestDocument) -> dict[str, object]:
@@ -44,6 +49,9 @@ def _read_terms(request: RequestDocument) -> dict[str, object]:
         "is_paced": bool(draft.paced),
         "expiry_day": expiry_day,
         "is_library": bool(draft.all_researchers),
+        "is_shared": bool(draft.shared),
+        "is_gaussian": request.release.is_gaussian,
+        "code_digest": hashlib.sha256(encode((draft.statistic, request.release))).digest(),
     }
 
 

@@ -6,7 +6,8 @@
     settle_debits     the hub's committed verdict settles the debit, or reserves or refunds it
     build_run_record  a partial that the hub has accepted goes back to a hub that lost it
 
-Everything here reads or changes committed state alone. debits.py has the table of transitions.
+Everything here reads or changes committed state alone. debits.py has the table of transitions,
+and reuse.py decides which stored values a partial may repeat.
 """
 
 import functools
@@ -15,13 +16,16 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from fractions import Fraction
 
+from msgspec.structs import replace
+
 from riverbend.owner.state.budgets import Budgets
-from riverbend.owner.state.commands import Hold, Resume, RunTerms, Settle
+from riverbend.owner.state.commands import Candidate, Hold, Resume, RunTerms, Settle
 from riverbend.owner.state.debits import ANY_SENDER, TRANSITIONS, Debit, Debits, Event
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
+from riverbend.owner.state.reuse import ReuseRule
 from riverbend.privacy import accountant, charges, pacing
-from riverbend.protocol.budgets import BudgetStatus
+from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.closures import DELIVERED, RunRecord, decode_closure, matches_commitment
 from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
@@ -64,13 +68,28 @@ class ReleaseRule:
 
     def __post_init__(self) -> None:
         self._get_squared_shares = functools.lru_cache(8192)(self._sum_squared_shares)
+        self.reuse = ReuseRule(self._governance, self._debits)
 
     def compute_charge(self, budget: BudgetStatus, run: RunTerms) -> charges.Charge:
         """Return what a debit of a run of an integrated request would take from budget now."""
+        if not (epsilon := run.get_new_epsilon()):
+            source = self._find_reserved_entry(run)
+            return charges.Charge(source.charge, source.rho) if source else charges.Charge(0)
         is_zcdp = budget.policy.accountant == "zcdp"
         squared_shares = self._get_squared_shares(run.request_id, run.dataset) if is_zcdp else 1
-        cost = accountant.compute_cost(budget.policy, run.epsilon, squared_shares)
+        cost = accountant.compute_cost(budget.policy, epsilon, squared_shares)
         return charges.compute_charge(budget, cost)
+
+    def _find_reserved_entry(self, run: RunTerms) -> DebitEntry | None:
+        run_id = run.plan and run.plan.reserved_run_id
+        debit = self._debits.find_debit(run_id) if run_id else None
+        return debit.entry if debit else None
+
+    def plan_reuse(self, run: RunTerms, question: bytes, max_draw_count: int) -> RunTerms:
+        """Return run with its cheapest plan. question is from ReuseRule.compute_question."""
+        budget = self._budgets.get_budget(run.dataset)
+        fields = (question, budget.year, self.is_paced(budget, run), max_draw_count)
+        return replace(run, plan=self.reuse.plan_run(run, *fields))
 
     def _sum_squared_shares(self, request_id: str, dataset: str) -> Fraction:
         payload = self._governance.read_integrated_request(request_id, dataset)
@@ -108,6 +127,11 @@ class ReleaseRule:
         debit_count = self._governance.get_debit_count(run.request_id, run.dataset, run.researcher)
         if debit_count >= request.max_runs:
             return "max_runs"
+        if (
+            request.is_gaussian
+            and self._budgets.get_budget(run.dataset).policy.accountant != "zcdp"
+        ):
+            return "needs_zcdp"
         return self.find_exceeded_limit(run)
 
     def has_debit(self, run: RunTerms) -> bool:
@@ -118,20 +142,33 @@ class ReleaseRule:
         """The reserve counts too, since a colluding hub may have opened its envelopes."""
         budget = self._budgets.get_budget(run.dataset)
         policy, charge = budget.policy, self.compute_charge(budget, run)
+        # A takeover adds nothing to the totals that already count its reserved debit.
+        source = self._find_reserved_entry(run)
+        is_added = bool(charge.epsilon and not source)
         total = charges.add_reserve(charges.add_charge(budget, charge, spent=1))
-        if not charges.is_within_budget(total):
+        # A limit of 0 is how a data owner stops all runs, so it stops the free ones too.
+        if not policy.budget or (is_added and not charges.is_within_budget(total)):
             return "budget_exhausted"
+        counted_caps = self._list_caps(policy, source) if source else []
+        for scope, key, cap in self._list_caps(policy, run):
+            if cap and (not charge.epsilon or (scope, key, cap) in counted_caps):
+                continue
+            keys = ((run.dataset, budget.year, name, key) for name in (scope, f"reserved_{scope}"))
+            amounts = (self._budgets.spending[item] for item in keys)
+            if sum(amounts) + charge.epsilon > cap:
+                return f"{scope}_cap"
+        is_limited = is_added and policy.paced_share
+        return self.find_exceeded_pace(budget, run, charge.epsilon) if is_limited else None
+
+    def _list_caps(self, policy: Policy, run: RunTerms | DebitEntry) -> list[tuple[str, str, int]]:
+        """Return the scope, key and amount of each cap that applies to run."""
         is_library = self._governance.requests[run.request_id, run.dataset].is_library
-        for scope, key, cap in (
+        caps = (
             ("request", run.request_id, policy.request_cap),
             ("researcher", run.researcher, policy.get_researcher_cap(run.researcher)),
             ("library", run.researcher, policy.get_library_cap() if is_library else None),
-        ):
-            keys = ((run.dataset, budget.year, name, key) for name in (scope, f"reserved_{scope}"))
-            amounts = (self._budgets.spending[item] for item in keys)
-            if cap is not None and sum(amounts) + charge.epsilon > cap:
-                return f"{scope}_cap"
-        return self.find_exceeded_pace(budget, run, charge.epsilon) if policy.paced_share else None
+        )
+        return [(scope, key, cap) for scope, key, cap in caps if cap is not None]
 
     def is_paced(self, budget: BudgetStatus, run: RunTerms) -> bool:
         """Tell whether run is charged to the paced share of budget."""
@@ -160,6 +197,19 @@ class ReleaseRule:
             return "invalid_run"
         budget = self._budgets.get_budget(run.dataset)
         charge = self.compute_charge(budget, run)
+        options = DebitOptions(is_paced=self.is_paced(budget, run))
+        if plan := run.plan:
+            if not self.may_reuse(hold, budget):
+                return NOT_READY
+            full_charge = self.compute_charge(budget, replace(run, plan=None)).epsilon
+            saved_charge = full_charge - (0 if plan.reserved_run_id else charge.epsilon)
+            options = replace(
+                options,
+                reused_run_ids=plan.reused_run_ids,
+                reserved_run_id=plan.reserved_run_id,
+                run_epsilon=run.epsilon,
+                saved_charge=min(max(saved_charge, 0), budget.policy.budget),
+            )
         entry = DebitEntry(
             run_id=run.run_id,
             request_id=run.request_id,
@@ -167,18 +217,38 @@ class ReleaseRule:
             researcher=run.researcher,
             parameters=hold.parameters,
             year=self._budgets.year,
-            epsilon=run.epsilon,
+            epsilon=plan.epsilon if plan else run.epsilon,
             charge=charge.epsilon,
             rho=charge.rho,
             publication_id=hold.publication_id,
             run_digest=hashlib.sha256(hold.run.payload).digest(),
             commitment=candidate.commitment,
-            options=DebitOptions(is_paced=self.is_paced(budget, run)),
+            options=options,
         )
         debit = self._debits.outbox[self._ledger.append_entry(entry)]
-        debit.partial, debit.sender = candidate.partial, hold.sender
-        self._debits.run_records.store_partial(entry, hold.run, debit.partial, candidate.plaintext)
+        # The value of a reserved debit may have left, so no sender can have its takeover refunded.
+        debit.sender = ANY_SENDER if options.reserved_run_id else hold.sender
+        debit.partial = candidate.partial
+        self._store_candidate(debit, hold.run, candidate)
         return HELD
+
+    def may_reuse(self, hold: Hold, budget: BudgetStatus) -> bool:
+        """An import, a revocation or a verdict may have come between the plan and its commit."""
+        run, publication = hold.terms, self._governance.publications[hold.terms.dataset]
+        fields = (hold.parameters, publication.publication_id, hold.candidate.engine_version)
+        question = self.reuse.compute_question(run, *fields)
+        assert run.plan
+        return hold.publication_id == publication.publication_id and self.reuse.is_plan_valid(
+            run.plan, question, budget.year, self.is_paced(budget, run)
+        )
+
+    def _store_candidate(self, debit: Debit, run: Signed, candidate: Candidate) -> None:
+        entry = debit.entry
+        if entry.epsilon:
+            fields = (entry.parameters, entry.publication_id, candidate.engine_version)
+            debit.question = self.reuse.compute_question(entry, *fields)
+        values = (candidate.partial, candidate.plaintext, debit.question)
+        self._debits.run_records.store_partial(entry, run, *values)
 
     def find_resumption_obstacle(self, debit: Debit, run: Signed) -> str | None:
         """Return why run cannot get the partial of debit, even if that is computed again."""
@@ -206,8 +276,7 @@ class ReleaseRule:
         if self.needs_recomputation(debit):
             if not (candidate and self.is_debited_value(debit, candidate.commitment)):
                 return RESTORED_REASON
-            records = self._debits.run_records
-            records.store_partial(debit.entry, resume.run, candidate.partial, candidate.plaintext)
+            self._store_candidate(debit, resume.run, candidate)
         if debit.sender != resume.sender:
             # Two processes could then have sent the envelope, so neither can have it refunded.
             debit.sender = ANY_SENDER
@@ -235,7 +304,8 @@ class ReleaseRule:
         is_sender = debit.sender in (sender, ANY_SENDER)
         if not (debit.partial and is_sender and self.is_receipted(debit, receipted_position)):
             return Answer(entry.run_id)
-        return Answer(entry.run_id, "", debit.partial, entry.commitment, entry.publication_id)
+        fields = (debit.partial, entry.commitment, entry.publication_id, entry.charge)
+        return Answer(entry.run_id, "", *fields)
 
     def build_run_record(self, debit: Debit) -> RunRecord | None:
         """Return what a hub may get back. Only a settled partial is known to have left before."""

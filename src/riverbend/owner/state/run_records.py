@@ -3,12 +3,32 @@
 A partial counts only for a debit with its commitment, since an adopted ledger may have another.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from riverbend.node.store import Store
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.ledger import DebitEntry
+
+_SELECT_DRAWS = (
+    "SELECT run_id, position, request_id, dataset, epsilon, state, was_settled"
+    " FROM partials CROSS JOIN debits USING (run_id) CROSS JOIN ledger USING (position)"
+    " WHERE question = ? AND NOT is_transferred AND instr(record, commitment)"
+)
+
+
+class StoredDraw(NamedTuple):
+    """A debit that has paid for a draw, and whose values the hospital still has."""
+
+    run_id: str
+    position: int
+    request_id: str
+    dataset: str
+    epsilon: int
+    state: str
+    was_settled: bool
 
 
 @dataclass
@@ -18,16 +38,44 @@ class RunRecords:
     _store: Store
 
     def store_partial(
-        self, debit: DebitEntry, run: Signed | None, partial: bytes, plaintext: bytes = b""
+        self,
+        debit: DebitEntry,
+        run: Signed | None,
+        partial: bytes,
+        plaintext: bytes = b"",
+        question: bytes = b"",
     ) -> None:
-        """Replace what is stored for debit. Empty bytes stand for what is not known."""
-        row = (debit.run_id, debit.commitment, run and encode(run), plaintext, partial)
-        self._store.execute("REPLACE INTO partials VALUES (?, ?, ?, ?, ?)", row)
+        """Replace what is stored for debit. Empty bytes stand for what is not known.
+
+        Only a debit with a question can be reused; see reuse.py.
+        """
+        key = (debit.run_id, debit.commitment, question or None, debit.epsilon)
+        row = (*key, run and encode(run), plaintext, partial)
+        self._store.execute("REPLACE INTO partials VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+
+    def iterate_draws(self, question: bytes) -> Iterator[StoredDraw]:
+        """Yield the draws of question by descending epsilon, and then oldest first."""
+        query = f"{_SELECT_DRAWS} ORDER BY epsilon DESC, partials.rowid"
+        return map(StoredDraw._make, self._store.execute(query, (question,)))
+
+    def list_equal_draws(self, question: bytes, epsilon: int, limit: int) -> list[StoredDraw]:
+        """Return the newest draws of question that have epsilon."""
+        query = f"{_SELECT_DRAWS} AND epsilon = ? ORDER BY partials.rowid DESC LIMIT ?"
+        return list(map(StoredDraw._make, self._store.execute(query, (question, epsilon, limit))))
+
+    def find_draw(self, question: bytes, run_id: str) -> StoredDraw | None:
+        """Return the draw of a run, if it has one of question."""
+        row = self._store.execute(f"{_SELECT_DRAWS} AND run_id = ?", (question, run_id)).fetchone()
+        return StoredDraw._make(row) if row else None
+
+    def erase_question(self, run_id: str) -> None:
+        """Keep the draw of a run from being found, since another debit now has the same one."""
+        self._store.execute("UPDATE partials SET question = NULL WHERE run_id = ?", (run_id,))
 
     def erase_values(self, run_id: str) -> None:
         """Keep only the signed run of a refunded debit."""
-        query = "UPDATE partials SET plaintext = x'', partial = x'' WHERE run_id = ?"
-        self._store.execute(query, (run_id,))
+        query = "UPDATE partials SET question = NULL, plaintext = x'', partial = x''"
+        self._store.execute(f"{query} WHERE run_id = ?", (run_id,))
 
     def erase_values_without_debit(self) -> None:
         """Delete what is stored for the debits that an adoption has discarded."""
@@ -43,6 +91,10 @@ class RunRecords:
     def find_partial(self, debit: DebitEntry) -> bytes:
         """Return the encoded, signed partial of debit, or no bytes."""
         return self._find_column(debit, "partial")
+
+    def find_question(self, debit: DebitEntry) -> bytes:
+        """Return the question under which the draw of debit is stored, or no bytes."""
+        return self._find_column(debit, "question")
 
     def has_run(self, debit: DebitEntry) -> bool:
         """Tell whether the signed run of debit is stored."""
@@ -66,9 +118,8 @@ class RunRecords:
         """Return what is stored for debit, if that includes its signed run."""
         run, partial = self._find_column(debit, "run"), with_partial and self.find_partial(debit)
         closure, partials = self.find_closure(debit.run_id), [partial] if partial else []
-        return (
-            RunRecord(decode(run, Signed), closure, partials, debit.publication_id) if run else None
-        )
+        fields = (closure, partials, debit.publication_id, debit.charge)
+        return RunRecord(decode(run, Signed), *fields) if run else None
 
     def list_changes(self, ledger_position: int) -> list[tuple[int, int]]:
         """Return, in order, the last change and the position of each debit that changed since."""

@@ -1,0 +1,87 @@
+"""The leader's part of reuse: waiting for an equal run, and sealing stored draws for a new one."""
+
+import asyncio
+import contextlib
+import hmac
+import weakref
+from collections.abc import AsyncIterator
+
+from riverbend.engine.version import ENGINE_VERSION
+from riverbend.owner.compute.approved_code import ApprovedCode
+from riverbend.owner.leader.debit_queue import DebitQueue
+from riverbend.owner.state.commands import Candidate, ReusePlan, RunTerms
+from riverbend.owner.state.machine import OwnerState
+from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.encoding import Signed, encode
+from riverbend.protocol.envelope import SALT_BYTES, read_draws, seal_draws
+from riverbend.protocol.values import Draw, count_max_draws, pack_draws
+from riverbend.transport.approvals import verify_run
+from riverbend.transport.identity import Credentials, Identity
+
+
+class DrawReuser:
+    """It handles only noised values, so a run that needs no new draw reaches no worker."""
+
+    def __init__(self, credentials: Credentials, state: OwnerState, queue: DebitQueue) -> None:
+        self._credentials = credentials
+        self._state = state
+        self._queue = queue
+        self._code = ApprovedCode(state.governance.read_integrated_request)
+        self._locks = weakref.WeakValueDictionary[bytes, asyncio.Lock]()
+
+    def check_run(self, signed: Signed, dataset: str) -> Identity:
+        """Make the checks that precede a scan, and return the signer of the run."""
+        run, signer = verify_run(self._credentials, signed)
+        self._code.get_request(run.request_id, dataset).limits.check_run(run)
+        return signer
+
+    def compute_question(self, terms: RunTerms, run: RunDocument) -> bytes:
+        """Return the question of run on the current rows."""
+        publication_id = self._state.governance.publications[terms.dataset].publication_id
+        fields = (run.parameters, publication_id, ENGINE_VERSION)
+        return self._state.release.reuse.compute_question(terms, *fields)
+
+    def plan_run(self, terms: RunTerms, run: RunDocument) -> RunTerms:
+        """Return terms with the cheapest plan for run."""
+        release = self._code.get_request(run.request_id, terms.dataset).limits.request.release
+        max_count = count_max_draws(release.value_count, len(run.datasets))
+        return self._state.release.plan_reuse(terms, self.compute_question(terms, run), max_count)
+
+    @contextlib.asynccontextmanager
+    async def lock_question(self, question: bytes, deadline: float) -> AsyncIterator[None]:
+        """Enter the block once every earlier run of question has its verdict, or has no debit.
+
+        The wait only saves budget, so it leaves the run half of the time until deadline.
+        """
+        lock = self._locks.setdefault(question, asyncio.Lock())
+        async with contextlib.AsyncExitStack() as stack:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout((deadline - asyncio.get_running_loop().time()) / 2):
+                    await stack.enter_async_context(lock)
+                    while self._state.release.reuse.has_held_draw(question):
+                        await asyncio.sleep(0.01)
+            yield
+
+    def load_draws(self, plan: ReusePlan, run_id: str) -> list[Draw] | None:
+        """Return the stored draws of plan for a run, or None if a restore has lost one."""
+        debits, draws = self._state.debits, []
+        for source_id in filter(None, (*plan.reused_run_ids, plan.reserved_run_id)):
+            debit = debits.find_debit(source_id)
+            if not (debit and (plaintext := debits.run_records.find_plaintext(debit.entry))):
+                return None
+            # A debit's own draw is the last of its partial.
+            draw = read_draws(plaintext, source_id, debit.entry.epsilon)[-1]
+            draws.append(draw._replace(id=run_id) if source_id == plan.reserved_run_id else draw)
+        return draws
+
+    def seal_candidate(
+        self, signed: Signed, run: RunDocument, signer: Identity, draws: list[Draw]
+    ) -> Candidate:
+        """Return the partial of draws for a run. Equal arguments give an equal commitment."""
+        message = encode(("riverbend/4/reuse", signed.payload, pack_draws(draws)))
+        salt = hmac.digest(self._state.noise_secret, message, "sha256")[:SALT_BYTES]
+        owner = self._credentials.identity.group
+        document, plaintext = seal_draws(draws, salt, signed.payload, run.partial_key, owner)
+        partial = encode(self._credentials.sign("partial", encode(document)))
+        fields = (plaintext, document.commitment, partial, ENGINE_VERSION)
+        return Candidate(signer.serial_number, *fields, signer)

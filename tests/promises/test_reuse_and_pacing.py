@@ -1,0 +1,160 @@
+"""Reuse, refinement and pacing through the client, on real processes."""
+
+import json
+import secrets
+from decimal import Decimal
+
+import pytest
+from msgspec.structs import replace
+
+from riverbend import ConflictError, InvalidRequestError
+from riverbend.audit.export import export_ledger, export_result
+from riverbend.audit.verify import verify_export
+from riverbend.protocol import hub_calls
+from riverbend.protocol.encoding import encode
+from tests.deploy.waiting import wait_until
+from tests.faults.recorder import build_request_source, build_run_document
+
+PARAMETERS = {"minimum_age": 40}
+COLLEAGUE = "researcher-0001"
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster, tmp_path_factory):
+    cluster = create_module_cluster(budget=10, policy_preset="consortium")
+    yield cluster
+    path = tmp_path_factory.mktemp("exports") / "ledger.jsonl"
+    with cluster.connect("hospital-01-owner-1") as owner:
+        export_ledger(owner, path)
+        report = verify_export(path, owner.asynchronous.profile.ca_certificate)
+        assert report.budgets == [owner.get_budget(cluster.datasets[0])]
+
+
+@pytest.fixture
+def rika(cluster):
+    with cluster.connect("rika") as client:
+        yield client
+
+
+@pytest.fixture
+def owner(cluster):
+    with cluster.connect("hospital-01-owner-1") as client:
+        yield client
+
+
+def integrate_request(cluster, comment=None, author="rika", **keys):
+    """Requests with equal comments have equal code."""
+    source = build_request_source(secrets.token_hex(4), cluster.datasets, "0.2", 1000) | keys
+    source["sql"] += f" -- {comment or secrets.token_hex(4)}"
+    with cluster.connect(author) as client:
+        request_id = client.submit_request(source).id
+    for hospital in cluster.hospitals:
+        with cluster.connect(f"{hospital}-owner-1") as owner:
+            owner.approve_request(request_id)
+    return request_id
+
+
+def execute_run(client, request_id, epsilon="0.01", **options):
+    run = client.submit_run(request_id, PARAMETERS, epsilon=epsilon, **options)
+    return client.wait_for_result(run.id)
+
+
+def list_charged_owners(result):
+    assert list(result.charges) == result.contributors
+    return [name for name, charge in result.charges.items() if charge]
+
+
+def test_a_second_researcher_gets_the_same_answer_free(cluster, rika, owner):
+    dataset = cluster.datasets[0]
+    earlier = owner.get_spending(dataset)
+    first = execute_run(rika, integrate_request(cluster, "equal", shared=True))
+    request_id = integrate_request(cluster, "equal", COLLEAGUE, shared=True)
+    with cluster.connect(COLLEAGUE) as colleague:
+        second = execute_run(colleague, request_id)
+        spending, debit = owner.get_spending(dataset), owner.list_debits(dataset, limit=1)[0]
+        fresh = execute_run(colleague, request_id, reuse=False)
+    assert (second.rows, second.intervals) == (first.rows, first.intervals)
+    assert second.charges == dict.fromkeys(cluster.hospitals, 0)
+    assert list_charged_owners(fresh) == cluster.hospitals and fresh.partials != first.partials
+    charge = first.charges["hospital-01"]
+    assert spending.budget.spent - earlier.budget.spent == charge
+    assert spending.saved_by_reuse - earlier.saved_by_reuse == pytest.approx(
+        charge, Decimal("1e-3")
+    )
+    assert (debit.epsilon, debit.state, debit.reused_run_ids) == (0, "settled", (first.run.id,))
+    estimates = owner.get_release(dataset, debit.position).estimates
+    assert estimates.rows == second.rows_by_owner["hospital-01"]
+
+
+def test_concurrent_equal_runs_wait_for_the_first(cluster, rika):
+    request_id = integrate_request(cluster, shared=True)
+    runs = [rika.submit_run(request_id, PARAMETERS, epsilon="0.01") for _ in range(40)]
+    results = [rika.wait_for_result(run.id) for run in runs]
+    charged = [name for result in results for name in list_charged_owners(result)]
+    assert sorted(charged) == cluster.hospitals
+    assert all(result.partials == results[0].partials for result in results)
+
+
+def test_repeating_an_incomplete_run_charges_only_the_missing_hospital(cluster, rika, owner):
+    request_id = integrate_request(cluster)
+    owner.set_policy(cluster.datasets[0], request_cap=0)
+    first = execute_run(rika, request_id)
+    owner.set_policy(cluster.datasets[0], request_cap="default")
+    second = execute_run(rika, request_id, reuse=True)
+    assert (first.state, second.state) == ("incomplete", "complete")
+    assert list_charged_owners(second) == ["hospital-01"]
+    assert first.partials.items() <= second.partials.items()
+    assert list_charged_owners(execute_run(rika, request_id)) == cluster.hospitals
+
+
+def test_a_refinement_costs_the_difference_and_has_the_full_precision(cluster, rika, tmp_path):
+    request_id = integrate_request(cluster, shared=True, noise="gaussian")
+    coarse, refined = (execute_run(rika, request_id, epsilon) for epsilon in ("0.03", "0.05"))
+    direct = execute_run(rika, request_id, "0.05", reuse=False)
+    total = coarse.charges["hospital-01"] + refined.charges["hospital-01"]
+    assert total == pytest.approx(direct.charges["hospital-01"], Decimal("1e-3"))
+    intervals = [item.noise_intervals[0]["patient_count"] for item in (refined, direct)]
+    assert intervals[0][1] - intervals[0][0] == intervals[1][1] - intervals[1][0]
+    export_result(refined, path := tmp_path / "result.jsonl")
+    assert verify_export(path, rika.asynchronous.profile.ca_certificate).rows == refined.rows
+    lines = map(json.loads, path.read_text().splitlines())
+    assert [len(line["draws"]) for line in lines if line.get("type") == "partial"] == [2] * 3
+
+
+def test_nobody_pays_for_a_paced_run_that_one_hospital_would_decline(cluster, rika, owner):
+    request_id, dataset = integrate_request(cluster, paced=True), cluster.datasets[0]
+    balance = owner.get_budget(dataset).paced_balance
+    first = execute_run(rika, request_id, "0.005", idempotency_key="first")
+    assert owner.get_budget(dataset).paced_balance == balance - first.charges["hospital-01"]
+    owner.set_policy(dataset, paced_share="0.01")
+    wait_until(lambda: rika.list_datasets([dataset])[0].budget.paced_share == Decimal("0.01"))
+    with cluster.connect("rika") as new_client, pytest.raises(ConflictError) as refusal:
+        execute_run(new_client, request_id, "0.005")
+    assert f"{dataset} would decline the run as pace_limit" in str(refusal.value)
+    assert rika.get_request(request_id).run_count == 1
+    assert execute_run(rika, request_id, "0.005", idempotency_key="first").rows == first.rows
+    assert execute_run(rika, request_id, str(refusal.value).split()[-1]).state == "complete"
+    # The hospital enforces the limit against a client that skips the check.
+    run = replace(build_run_document("rika", request_id, "unchecked", [dataset]), epsilon=10**7)
+    signed = rika.asynchronous.credentials.sign("run", encode(run))
+    rika.run_coroutine(rika.asynchronous.call_hub(hub_calls.SubmitRun(signed)))
+    assert rika.wait_for_result(run.compute_id()).excluded == {"hospital-01": "pace_limit"}
+    owner.set_policy(dataset, preset="consortium")
+
+
+def test_a_stored_answer_stays_free_when_the_balance_could_not_pay_for_it(cluster, rika, owner):
+    request_id, dataset = integrate_request(cluster, paced=True, shared=True), cluster.datasets[0]
+    first = execute_run(rika, request_id, "0.005", datasets=[dataset])
+    owner.set_policy(dataset, paced_share="0.01")
+    second = execute_run(rika, request_id, "0.005")
+    with pytest.raises(ConflictError, match="pace_limit"):
+        execute_run(rika, request_id, "0.006")
+    owner.set_policy(dataset, preset="consortium")
+    assert second.partials["hospital-01"] == first.partials["hospital-01"]
+    assert list_charged_owners(second) == cluster.hospitals[1:]
+
+
+@pytest.mark.parametrize("changes", [{"paced_share": 70}, {"paced_share": -1}, {"preset": "x"}])
+def test_an_invalid_share_or_preset_is_named(cluster, owner, changes):
+    with pytest.raises(InvalidRequestError, match=next(iter(changes))):
+        owner.set_policy(cluster.datasets[0], **changes)
