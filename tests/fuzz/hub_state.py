@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from riverbend.hub import messages
 from riverbend.hub.blobs.archives import write_archive
 from riverbend.hub.blobs.format import BlobBuilder, Extent, unpack_item
-from riverbend.hub.catalog import Catalog
 from riverbend.hub.gateway.reports import move_items, split_report
+from riverbend.hub.listings import Listings
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Phase, Run
@@ -19,6 +19,7 @@ from riverbend.model.request_file import validate_draft
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol import hub_calls
 from riverbend.protocol.budgets import BudgetStatus, Policy
+from riverbend.protocol.catalogs import CatalogDocument
 from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits, compute_request_id
 from riverbend.protocol.encoding import Name, Signed, decode, decode_union, encode
 from riverbend.protocol.network_records import MembershipDocument
@@ -157,6 +158,12 @@ def build_report(rng, session, dataset, request_ids, run_ids):
     )
 
 
+def generate_catalog(rng):
+    numbers = {"generation": rng.randrange(2), "admitted_at": rng.randrange(3)}
+    catalog = CatalogDocument(request_id="a", run_id="b", private_key=bytes(32), **numbers)
+    return commands.StoreCatalog(wrap_document(catalog), rng.choice("ab"))
+
+
 def generate_return(rng, holder):
     """Return what a gateway makes of a verified record."""
     document = rng.choice(RUNS)
@@ -200,6 +207,7 @@ def generate_input(rng, state):
         (commands.MergeNetworkRecords(owner, record.session, rng.random() < 0.1, *records), 1),
         (commands.DrawChangeNumber(rng.randrange(3)), 1),
         (commands.StoreMembership(membership), 1),
+        (generate_catalog(rng), 1),
         (StoreRevocations(RevocationList(rng.randrange(5), frozenset("abc"), b"pem")), 1),
     ]
     return rng.choices(*zip(*weights_by_input, strict=True))[0]
@@ -221,7 +229,7 @@ def build_command(value, pair, blobs, due_run_ids=()):
         run = decode(value.run.payload, RunDocument)
         if not pair.state.requests.find_state(run.request_id):
             raise NotFoundError(run.request_id)
-        request = Catalog(pair.state).load_document(run.request_id)
+        request = Listings(pair.state).load_document(run.request_id)
         RunLimits(decode(request.payload, RequestDocument)).check_run(run)
         admission = commands.Admission.from_document(value.run, run, 1, 0)
         admission = replace(admission, attempt_id=value.attempt_id, is_key_new=value.is_key_new)

@@ -2,7 +2,7 @@ import pytest
 
 from riverbend import ConflictError, NotFoundError, PermissionDeniedError, UnavailableError
 from riverbend.hub.blobs.format import Extent
-from riverbend.hub.catalog import Catalog
+from riverbend.hub.listings import Listings
 from riverbend.hub.state import commands
 from riverbend.hub.state.run import Phase, Run
 from riverbend.protocol.encoding import decode, encode
@@ -71,7 +71,7 @@ def test_runs_are_paged_only_from_a_run_of_the_caller(hub):
 
     def list_run_ids(name, before):
         call = ListRuns(None, None, before, 10)
-        return [decode(record, Run).id for _, record in Catalog(hub.state).list_runs(name, call)]
+        return [decode(record, Run).id for _, record in Listings(hub.state).list_runs(name, call)]
 
     assert list_run_ids("rika", None) == [second.id, first.id]
     assert list_run_ids("rika", second.id) == [first.id]

@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from riverbend import InvalidRequestError, OverloadedError
-from riverbend.hub.catalog import Catalog
 from riverbend.hub.gateway import runs, throttle
+from riverbend.hub.listings import Listings
 from riverbend.hub.state import commands
 from riverbend.protocol.hub_calls import ListRuns
 from riverbend.transport.rpc import MAX_NODE_MESSAGE_BYTES
@@ -43,7 +43,7 @@ def test_a_page_of_runs_has_about_one_mebibyte():
         hub.apply_batch(
             admissions=[commands.Admission.from_document(wrap_document(run), run, 0, 0)]
         )
-    rows = Catalog(hub.state).list_runs("rika", ListRuns(None, None, None, 100))
+    rows = Listings(hub.state).list_runs("rika", ListRuns(None, None, None, 100))
     assert 2**20 <= sum(len(record) for _, record in rows) < 2**20 + 2**16
 
 

@@ -166,7 +166,7 @@ OVER_LIMIT = {
     "constant product": (f"{COUNT} visits, range(2000) a, range(2000) b", "row combinations"),
     "subtotals": (f"{COUNT} visits GROUP BY CUBE ({'age, ' * 50}sex)", "32 grouping sets"),
     "nested subtotals": (f"{'SELECT 1 FROM (' * 20}FROM visits{') GROUP BY CUBE (a, b, c)' * 20}", "too many subtotals"),
-    "cells": ("SELECT admit_date, sex, count(*) FROM visits GROUP BY ALL", "5844 .* limit of 10000"),
+    "cells": ("SELECT admit_date, age, count(*) FROM visits GROUP BY ALL", "5844 .* of 250000"),
     "values": ("SELECT admit_date, median(age) FROM visits GROUP BY 1", "noised values"),
     "output rows": ("WITH t AS (SELECT admit_date, count(*) FROM visits GROUP BY 1) FROM t a, t b", "250000 rows"),
 }  # fmt: skip

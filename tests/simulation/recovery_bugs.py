@@ -5,9 +5,9 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from riverbend.hub.catalog import Catalog
 from riverbend.hub.gateway.results import ResultReader
 from riverbend.hub.gateway.runs import RunApi
+from riverbend.hub.listings import Listings
 from riverbend.hub.state import votes
 from riverbend.hub.state.recovery.generations import Generations
 from riverbend.hub.state.recovery.results import ResultRecovery
@@ -85,9 +85,9 @@ def _prefer_blocks(derive_vote, records):
     return derive_vote(records if "veto" in records else dict(reversed(records.items())))
 
 
-def _trust_unsynced_decisions(get_request_status, catalog, sequence):
-    with mock.patch.object(catalog._state.owners, "unsynced_names", set()):
-        return get_request_status(catalog, sequence)
+def _trust_unsynced_decisions(get_request_status, listings, sequence):
+    with mock.patch.object(listings._state.owners, "unsynced_names", set()):
+        return get_request_status(listings, sequence)
 
 
 def _ignore_memberships(merge_network_records, generations, command):
@@ -229,7 +229,7 @@ RULE_BUGS = {
         ),
         "showing an approval that an unsynced hospital may have revoked": (
             "omits an acknowledged rejection",
-            Injection(Catalog, "get_request_status", _trust_unsynced_decisions),
+            Injection(Listings, "get_request_status", _trust_unsynced_decisions),
         ),
         "forgetting the removals of a lost history": (
             "change of membership was undone",

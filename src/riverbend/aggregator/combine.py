@@ -43,8 +43,12 @@ def compute_columns(
     parameters: Mapping[str, ParameterValue],
 ) -> list[ResultColumn]:
     """Return the columns of combine_partials, each in the representation of its type."""
-    totals = add_partials(release, partials, epsilons)
-    if scan := find_plain_scan(release):
+    return read_columns(add_partials(release, partials, epsilons), parameters)
+
+
+def read_columns(totals: Totals, parameters: Mapping[str, ParameterValue]) -> list[ResultColumn]:
+    """Return the columns that the output plan of totals.release gives."""
+    if scan := find_plain_scan(totals.release):
         return _read_plain_columns(totals, scan)
     from riverbend.aggregator.output_plan import execute_output_plan
 

@@ -31,6 +31,8 @@ COMMANDS = {
     "demo": "Run one study on a temporary cluster.",
     "request": "Check, submit, review and decide requests.",
     "run": "Run integrated requests and read their results.",
+    "catalog": "Query published catalogs, at no charge and without an approval.",
+    "library": "List the requests that every researcher may run; submit the starter set.",
     "dataset": "Import datasets; show budgets, ledgers and policies.",
     "console": "Serve your web console on this machine.",
     "audit": "Export a ledger or a result, and verify an export offline.",

@@ -57,6 +57,7 @@ from riverbend.system.errors import (
 )
 from riverbend.system.text import escape_prose, parse_assignments
 from riverbend.views.formatting import SHORT_ID_LENGTH, format_amount
+from riverbend.views.terms import describe_terms
 
 command = CommandGroup()
 
@@ -138,7 +139,9 @@ def _submit_and_print(
 @profile_option
 @click.option("--state", type=click.Choice(get_args(RequestState)), help="Only in this state.")
 @author_option
-@click.option("--search", metavar="TEXT", help="A part of the title or of the author's name.")
+@click.option(
+    "--search", metavar="TEXT", help="A part of the title, author, study or ethics reference."
+)
 @click.option("--inbox", is_flag=True, help="Only those that await your decision.")
 @limit_option
 @format_option
@@ -169,7 +172,7 @@ def _print_summaries(summaries: list[RequestSummary], output_format: OutputForma
     if output_format == "table":
         for row, summary in zip(rows, summaries, strict=True):
             row["approvals"] = f"{summary.approval_count}/{summary.dataset_count}"
-            row["runs"] = f"{summary.run_count}/{summary.max_runs}"
+            row["runs"] = f"{summary.run_count}/{summary.max_runs}" + " each" * summary.is_library
         decision_columns = ["decision"] if any(summary.decision for summary in summaries) else []
         columns = ["id", "state", *decision_columns, "approvals", "author", "epsilon", "runs"]
         print_rows(rows, [*columns, "submitted_at", "title"], output_format)
@@ -345,6 +348,8 @@ def _select_requests(
     if summaries:
         total_epsilon = sum(item.epsilon * item.max_runs for item in summaries)
         question = f"{action} these {len(summaries)}, which can spend epsilon {total_epsilon:f}?"
+        if count := sum(item.is_library for item in summaries):
+            question = f"Every researcher can spend that of {count} of them again. {question}"
         require_confirmation(question, is_confirmed)
     return [summary.id for summary in summaries]
 
@@ -364,6 +369,9 @@ def _confirm_cost(client: Client, request_ids: Sequence[str], is_confirmed: bool
     requests = [item for item in _fetch_requests(client, request_ids) if item.state == "pending"]
     if not requests or client.role != "data_owner":
         return
+    for request in requests:
+        for paragraph in describe_terms(request.document.draft):
+            print_note(f"{request.id[:SHORT_ID_LENGTH]}: {paragraph}")
     try:
         with show_progress("Reading the budget"):
             previews = client.preview_approval(requests)

@@ -15,11 +15,13 @@ from riverbend.cli.output import (
 )
 from riverbend.client.models import Dataset, Request
 from riverbend.client.reviews import review_request
+from riverbend.model.request_file import ALL_RESEARCHERS
 from riverbend.system.text import escape_prose
 from riverbend.views.blocks import Code, Fields, Section
 from riverbend.views.formatting import Table
 from riverbend.views.requests import build_noise_section, describe_cost, list_declarations
 from riverbend.views.results import format_result_csv
+from riverbend.views.terms import describe_terms
 
 if TYPE_CHECKING:
     from riverbend.client.estimates import DryRun, RequestCheck
@@ -33,7 +35,9 @@ def describe_request(request: Request) -> dict[str, object]:
     fields = msgspec.structs.asdict(request)
     del fields["document"]
     return fields | {
-        "collaborators": draft.collaborators,
+        "collaborators": ALL_RESEARCHERS if draft.all_researchers else draft.collaborators,
+        **draft.get_terms(),
+        "terms": describe_terms(draft),
         "revision": draft.revision,
         "max_rows_per_patient": draft.statistic.max_rows_per_patient,
         "columns_read": request.document.columns_read,
@@ -83,12 +87,17 @@ def print_request(
         "purpose": request.purpose,
         "author": request.author,
         "collaborators": draft.collaborators or "none",
+        **{key: text for key, text in draft.get_terms().items() if isinstance(text, str)},
         "submitted": request.submitted_at,
         "cost": describe_cost(request.epsilon, request.max_runs),
         "runs": f"{request.run_count} of {request.max_runs}",
         "rows_per_patient": f"at most {draft.statistic.max_rows_per_patient}",
         "columns_read": request.document.columns_read or "none",
     }
+    if draft.all_researchers:
+        record["collaborators"] = "all researchers"
+        record["cost"] = f"{record['cost']} of one researcher"
+        record["runs"] = f"{request.run_count}; at most {request.max_runs} per researcher"
     remaining = {dataset.name: dataset.budget.remaining for dataset in datasets}
     rows = [
         {"dataset": name, "decision": item.state, "budget_remaining": remaining.get(name)}
@@ -98,6 +107,7 @@ def print_request(
     print_blocks(
         [
             Fields(record),
+            Section("What an approval permits", describe_terms(draft)),
             Code("SQL", request.sql),
             Section("Declarations", list_declarations(draft.statistic)),
             Section("Release", review.summary),

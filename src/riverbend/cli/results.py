@@ -13,19 +13,30 @@ from riverbend.views.terminal import format_blocks
 
 if TYPE_CHECKING:
     from riverbend.client.result import Result
+    from riverbend.client.result_table import ResultTable
+
+
+def describe_result(result: "ResultTable") -> dict[str, object]:
+    """Return the fields that every result has in JSON."""
+    run = result.run
+    fields = ("state", "columns", "rows", "intervals", "contributors", "excluded")
+    return (
+        {"id": run.id, "request_id": run.request_id}
+        | {"parameters": run.parameters, "epsilon": run.epsilon, "interval_kind": INTERVAL_NAME}
+        | {name: getattr(result, name) for name in (*fields, "cutoff_counts", "cutoff_notices")}
+    )
 
 
 def print_result(result: "Result", output_format: OutputFormat) -> None:
     """Print a result, and always say who contributed and who did not."""
-    run = result.run
     if output_format == "json":
-        fields = ("state", "columns", "rows", "intervals", "contributors", "excluded", "partials")
-        print_json(
-            {"id": run.id, "request_id": run.request_id}
-            | {"parameters": run.parameters, "epsilon": run.epsilon, "interval_kind": INTERVAL_NAME}
-            | {name: getattr(result, name) for name in (*fields, "cutoff_counts", "cutoff_notices")}
-        )
-        return
+        print_json(describe_result(result) | {"partials": result.partials})
+    else:
+        print_table_or_csv(result, output_format)
+
+
+def print_table_or_csv(result: "ResultTable", output_format: OutputFormat) -> None:
+    """Print the rows of a result, and its remarks."""
     if output_format == "table":
         print_blocks(result.list_blocks())
         return

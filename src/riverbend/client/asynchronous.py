@@ -1,9 +1,10 @@
 """The asynchronous client."""
 
+from riverbend.client.catalogs import CatalogClient
 from riverbend.client.data_owner import DataOwnerClient
+from riverbend.client.library import LibraryClient
 from riverbend.client.operator import OperatorClient
-from riverbend.client.researcher import ResearcherClient
 
 
-class AsyncClient(ResearcherClient, DataOwnerClient, OperatorClient):
+class AsyncClient(CatalogClient, LibraryClient, DataOwnerClient, OperatorClient):
     """Every call of every role. Use it as an async context manager, on one event loop."""

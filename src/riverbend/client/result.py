@@ -3,7 +3,7 @@
 import functools
 from collections.abc import Sequence
 from decimal import Decimal
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -18,6 +18,7 @@ from riverbend.aggregator.cutoffs import (
 )
 from riverbend.aggregator.verification import verify_draws, verify_partial
 from riverbend.client.models import Run
+from riverbend.client.result_table import ResultTable
 from riverbend.model.epsilon import to_decimal
 from riverbend.privacy.accountant import sum_squared_shares
 from riverbend.protocol.closures import decode_closure
@@ -28,20 +29,7 @@ from riverbend.protocol.hub_calls import RunStatus
 from riverbend.protocol.values import Draw, merge_draws
 from riverbend.transport.identity import Verifier
 from riverbend.views.blocks import Block, Fields
-from riverbend.views.formatting import Table
 from riverbend.views.markup import render_notebook
-from riverbend.views.results import (
-    INTERVAL_NOTE,
-    Caveats,
-    append_constant_columns,
-    format_result_csv,
-    tabulate_estimates,
-)
-from riverbend.views.survival import list_survival_columns
-
-if TYPE_CHECKING:
-    import pandas
-    from matplotlib.figure import Figure
 
 
 class DrawCost(msgspec.Struct, frozen=True):
@@ -56,7 +44,7 @@ class DrawCost(msgspec.Struct, frozen=True):
     is_reused: bool
 
 
-class Result:
+class Result(ResultTable):
     """The answer to a run, computed only from the partials of contributors.
 
     state is "complete", "incomplete" or "failed". generation identifies the period of the hub,
@@ -93,7 +81,9 @@ class Result:
         self.is_resumed = bool(
             status.closure and decode_closure(status.closure, status.run).is_resumed
         )
-        self.request = request
+        self.request, self._release = request, request.release
+        # For a catalog: whether the hub has confirmed that it has this run's key, or a later one.
+        self.is_published = False
         self._draws: dict[str, list[Draw]] = {}
         self.excluded: dict[str, str] = {}
         # The evidence that an export carries. openings holds (signed partial, plaintext) by owner.
@@ -166,54 +156,6 @@ class Result:
             for name, draw in self._merged.items()
         }
 
-    @property
-    def caveats(self) -> Caveats:
-        """What every display and export of this result states beside its rows."""
-        is_detected = any(count.is_detected for count in self.cutoff_counts)
-        is_detected |= bool(self._omission_notices)
-        return Caveats(len(self.run.datasets), self.excluded, self.cutoff_notices, is_detected)
-
-    def to_pandas(self) -> "pandas.DataFrame":
-        """Return the rows as a data frame. This needs the notebook extra.
-
-        An exclusion, a likely cut-off or an earlier release's SQL rules add a column, which
-        pandas' own exports keep.
-        """
-        try:
-            import pandas
-        except ImportError as error:
-            message = "to_pandas() needs pandas: pip install 'riverbend[notebook]'"
-            raise ImportError(message) from error
-        may_be_biased = bool(self._version_notices or self._omission_notices) or any(
-            count.low > 0 for count in self.cutoff_counts
-        )
-        cells = self.caveats._replace(is_cutoff_detected=may_be_biased).get_warning_cells()
-        table = append_constant_columns(Table(self.rows, self.columns), cells)
-        frame = pandas.DataFrame(table.rows, columns=table.columns)
-        for name in self.columns:
-            values = [row[name] for row in self.rows]
-            # Beside NULL, pandas converts integers to floats.
-            if None in values and any(type(v) is int and float(v) != v for v in values):
-                frame[name] = pandas.array(values, "Int64")
-        frame.attrs.update(self.caveats.get_cells())
-        return frame
-
-    def to_csv(self) -> str:
-        """Return the rows as CSV, with each noise interval as NAME_low and NAME_high."""
-        return format_result_csv(self.columns, self.rows, self.intervals, self.caveats)
-
-    def plot(self, *columns: str) -> "Figure":
-        """Draw the given noised columns, or all, with intervals. This needs the notebook extra."""
-        from riverbend.views.plotting import plot_result
-
-        title, curve_names = self.request.draft.title, list_survival_columns(self.request.release)
-        return plot_result(title, self.rows, self.intervals, self.caveats, columns, curve_names)
-
-    def list_blocks(self) -> list[Block]:
-        """Return the report that a terminal or a notebook shows."""
-        table = tabulate_estimates(self.columns, self.rows, self.intervals)
-        return [*([table, INTERVAL_NOTE] if self.contributors else ()), *self.list_remarks()]
-
     def list_remarks(self) -> list[Block]:
         """Return what was cut off, who contributed and who did not."""
         run = self.run
@@ -226,7 +168,16 @@ class Result:
             f"Contributors: {', '.join(self.contributors) or 'none'}",
             *self.caveats.list_exclusions(),
             *self.list_resumption_notices(),
+            *self.list_catalog_notices(),
         ]
+
+    def list_catalog_notices(self) -> list[str]:
+        """Return whether the other researchers can query the result of a catalog."""
+        if not (self.request.draft.catalog and self.contributors):
+            return []
+        if self.is_published:
+            return ["The catalog is published: every researcher can query its latest result."]
+        return ["The hub did not confirm the catalog's publication. Read this result again."]
 
     def list_resumption_notices(self) -> list[str]:
         """Return what a reader must know of a run that the hub has opened more than once."""

@@ -22,6 +22,7 @@ from riverbend.views.formatting import Table, format_amount
 from riverbend.views.markup import MAX_ROW_COUNT, escape_value, render_blocks, render_table
 from riverbend.views.requests import list_declarations
 from riverbend.views.results import INTERVAL_NAME, INTERVAL_NOTE, describe_exclusion
+from riverbend.views.terms import describe_terms
 
 T = TypeVar("T")
 
@@ -36,7 +37,12 @@ _NAVIGATION = {
         ("ledger", "Ledger"),
         ("datasets", "Datasets"),
     ],
-    "researcher": [*_COMMON_LINKS, ("new", "New request"), ("runs", "Runs")],
+    "researcher": [
+        *_COMMON_LINKS,
+        ("library", "Library"),
+        ("new", "New request"),
+        ("runs", "Runs"),
+    ],
 }
 _ERROR_STATUSES = {
     errors.NotFoundError: 404,
@@ -98,6 +104,7 @@ class Console:
             count=format_count,
             exclusion=describe_exclusion,
             sentence=_format_sentence,
+            terms=describe_terms,
             time=_format_time,
         )
         self.templates.tests.update(

@@ -15,7 +15,16 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from riverbend.client.asynchronous import AsyncClient
-from riverbend.console import budgets, decisions, editor, ledger, operators, requests, runs
+from riverbend.console import (
+    budgets,
+    catalogs,
+    decisions,
+    editor,
+    ledger,
+    operators,
+    requests,
+    runs,
+)
 from riverbend.console.pages import CONSOLE, Console, Page, get_error_status
 from riverbend.model.request_file import MAX_REQUEST_BYTES
 from riverbend.system.errors import InvalidRequestError, RiverbendError
@@ -69,7 +78,7 @@ def _create_app(console: Console) -> web.Application:
     app.on_response_prepare.append(_add_security_headers)
     role_routes = {
         "data_owner": [*decisions.routes, *budgets.routes, *ledger.routes],
-        "researcher": [*editor.routes, *runs.routes],
+        "researcher": [*catalogs.routes, *editor.routes, *runs.routes],
     }
     routes = [
         *role_routes.get(console.client.role, ()),

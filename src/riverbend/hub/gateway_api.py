@@ -9,10 +9,10 @@ import msgspec
 from riverbend.consensus.replica import Replica
 from riverbend.hub import messages
 from riverbend.hub.admission import AdmissionControl, Undecided
-from riverbend.hub.catalog import Catalog
 from riverbend.hub.deadline_exchange import DeadlineExchange
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.feed import FeedPublisher, Subscription
+from riverbend.hub.listings import Listings
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
@@ -112,7 +112,7 @@ class GatewayApi:
         """Each hospital checks its own accountant. This keeps the others from paying in vain."""
 
         def list_basic_datasets() -> list[str]:
-            statuses = Catalog(self._state).list_datasets(list(call.datasets), True)
+            statuses = Listings(self._state).list_datasets(list(call.datasets), True)
             budgets = (decode(bytes(item), _ReportedBudget).budget for item in statuses)
             return [budget.dataset for budget in budgets if budget.policy.accountant != "zcdp"]
 
@@ -195,7 +195,7 @@ class GatewayApi:
     async def _find_own_runs(self, _caller: Identity, call: messages.FindOwnRuns) -> object:
         await self._pass_barrier()
         await wait_for_access(self._state)
-        return Catalog(self._state).list_runs(call.researcher, call.listing)
+        return Listings(self._state).list_runs(call.researcher, call.listing)
 
     async def _commit_reports(self, _caller: Identity, call: messages.CommitReports) -> object:
         results = await self._proposer.commit_reports(call.group, call.is_urgent)

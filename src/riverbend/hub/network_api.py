@@ -1,4 +1,4 @@
-"""The admin's changes of memberships and of the revocation list.
+"""The admin's changes of memberships and of the revocation list, and authors' catalog keys.
 
 Each applies at once, and is acknowledged only when hospitals have stored it, so no restore of the
 hub undoes an acknowledged one.
@@ -17,6 +17,7 @@ from riverbend.node.base import get_unix_milliseconds
 from riverbend.node.service import Service
 from riverbend.node.store import Command
 from riverbend.protocol import hub_calls
+from riverbend.protocol.catalogs import PublishCatalog
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.network_records import MembershipDocument
 from riverbend.system.errors import ConflictError, NotFoundError, UnavailableError
@@ -49,7 +50,7 @@ def is_revocation_durable(state: HubState, version: int) -> bool:
 
 
 class NetworkApi:
-    """A gateway has verified the signature of each MembershipDocument."""
+    """A gateway has verified the signature of each MembershipDocument and CatalogDocument."""
 
     def __init__(
         self,
@@ -68,6 +69,7 @@ class NetworkApi:
         service.register(hub_calls.PublishRevocations, ["admin"], self._publish_revocations)
         service.register(hub_calls.StartMembershipChange, ["admin"], self._start_membership_change)
         service.register(hub_calls.SetMembership, ["admin"], self._set_membership)
+        service.register(PublishCatalog, ["researcher"], self._publish_catalog)
 
     async def _wait_until_stored(self, is_durable: Callable[[int], bool]) -> bool:
         """Return whether is_durable held for the present version before the timeout."""
@@ -92,6 +94,15 @@ class NetworkApi:
         if not is_durable:
             raise UnavailableError(
                 "the revocation list is in force, but most hospitals have not stored it yet"
+            )
+
+    async def _publish_catalog(self, caller: Identity, call: PublishCatalog) -> None:
+        await self._commit_command(commands.StoreCatalog(call.catalog, caller.name))
+        if not await self._wait_until_stored(
+            lambda version: is_membership_durable(self._state, version, owner="")
+        ):
+            raise UnavailableError(
+                "the catalog is in force, but no hospital has stored its key yet"
             )
 
     async def _check_change(self, caller: Identity, owner: str) -> None:

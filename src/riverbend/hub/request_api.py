@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from riverbend.consensus.replica import Replica
-from riverbend.hub.catalog import Catalog
+from riverbend.hub.listings import Listings
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.sync_window import wait_for_access, wait_for_sync
@@ -16,10 +16,12 @@ from riverbend.node.service import Service
 from riverbend.node.store import Command
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
+from riverbend.protocol.catalogs import CatalogRow, ListCatalogs
 from riverbend.protocol.documents import RequestDocument, compute_request_id, get_owner
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.system.errors import (
     ConflictError,
+    NotFoundError,
     PermissionDeniedError,
     UnavailableError,
 )
@@ -46,7 +48,7 @@ class RequestApi:
         self.waiters = Waiters()
         self._replica = replica
         self._state = state
-        self._catalog = Catalog(state)
+        self._listings = Listings(state)
         self._read_barrier = replica.read_barrier
         self._commit_command = commit_command
 
@@ -62,6 +64,7 @@ class RequestApi:
         register(hub_calls.ListRequests, _USER_ROLES, self._list_requests)
         register(hub_calls.ResolveId, _USER_ROLES, self._resolve_id)
         register(hub_calls.ListDatasets, _USER_ROLES, self._list_datasets)
+        register(ListCatalogs, _USER_ROLES, self._list_catalogs)
         register(hub_calls.GetIntegration, ["owner"], self._get_integration)
 
     async def _prepare_read(self, caller: Identity) -> None:
@@ -75,7 +78,7 @@ class RequestApi:
         is_known = self._replica.is_active and self._state.requests.find_state(request_id)
         if not is_known or self._state.generations.find_access_error():
             await self._prepare_read(caller)
-        return self._catalog.find_request(caller, request_id)
+        return self._listings.find_request(caller, request_id)
 
     async def _wait_until_certain(self, request_id: str) -> None:
         """Wait for an imminent outcome. Raise UnavailableError if one may be missing after that."""
@@ -103,7 +106,7 @@ class RequestApi:
     async def _withdraw_request(self, caller: Identity, call: hub_calls.WithdrawRequest) -> None:
         await self._find_request(caller, call.request_id)
         author = decode(
-            self._catalog.load_document(call.request_id).payload, RequestDocument
+            self._listings.load_document(call.request_id).payload, RequestDocument
         ).author
         if author != caller.name:
             raise PermissionDeniedError(f"only the author, {author}, can withdraw the request")
@@ -125,23 +128,24 @@ class RequestApi:
         self, caller: Identity, call: hub_calls.GetRequestDocument
     ) -> Signed:
         await self._find_request(caller, call.request_id)
-        return self._catalog.load_document(call.request_id)
+        return self._listings.load_document(call.request_id)
 
     async def _get_request_status(
         self, caller: Identity, call: hub_calls.GetRequestStatus
     ) -> hub_calls.RequestStatus:
         await self._prepare_read(caller)
-        sequence = self._catalog.find_request(caller, call.request_id)
-        if call.wait and self._catalog.get_request_status(sequence).state == "pending":
+        sequence = self._listings.find_request(caller, call.request_id)
+        if call.wait and self._listings.get_request_status(sequence).state == "pending":
             await self.waiters.wait_for_key(call.request_id, hub_calls.MAX_WAIT_SECONDS)
         loop = asyncio.get_running_loop()
         expiry_time = loop.time() + _OUTCOME_WAIT_SECONDS
         while True:
             await self._wait_until_certain(call.request_id)
-            status = self._catalog.get_request_status(sequence)
+            status = self._listings.get_request_status(sequence)
             is_absent = self._state.generations.find_absence_error(map(get_owner, status.decisions))
             if not is_absent or loop.time() >= expiry_time:
-                return status
+                run_count = self._listings.count_visible_runs(caller, call.request_id)
+                return msgspec.structs.replace(status, run_count=run_count)
             await self.waiters.wait_for_key(call.request_id, _OUTCOME_POLL_SECONDS)
 
     async def _get_request_state(self, caller: Identity, call: hub_calls.GetRequestState) -> object:
@@ -155,34 +159,47 @@ class RequestApi:
         self, caller: Identity, call: hub_calls.ListRequests
     ) -> list[hub_calls.RequestRow]:
         await self._prepare_read(caller)
-        rows = self._catalog.list_requests(caller, call)
+        rows = self._listings.list_requests(caller, call)
         if not self._state.votes.tentative_outcomes:
             return rows
         # After an epoch, a client may have seen any of these outcomes already.
         for request_id in list(self._state.votes.tentative_outcomes):
             await self._wait_until_certain(request_id)
-        return self._catalog.list_requests(caller, call)
+        return self._listings.list_requests(caller, call)
 
     async def _resolve_id(self, caller: Identity, call: hub_calls.ResolveId) -> str:
         await self._prepare_read(caller)
-        return self._catalog.resolve_id(caller, call)
+        return self._listings.resolve_id(caller, call)
 
     async def _list_datasets(
         self, caller: Identity, call: hub_calls.ListDatasets
     ) -> list[msgspec.Raw]:
         await self._prepare_read(caller)
-        return self._catalog.list_datasets(call.datasets, call.allows_omissions)
+        return self._listings.list_datasets(call.datasets, call.allows_omissions)
+
+    async def _list_catalogs(self, caller: Identity, call: ListCatalogs) -> list[CatalogRow]:
+        await self._prepare_read(caller)
+        if call.request_id is None:
+            return self._listings.list_catalogs(caller, None)
+        self._listings.find_request(caller, call.request_id)
+        await self._wait_until_certain(call.request_id)
+        if rows := self._listings.list_catalogs(caller, call.request_id):
+            return rows
+        raise self._state.generations.find_omission_error() or NotFoundError(
+            f"request {call.request_id[:12]} has no published cells; it needs catalog = true, "
+            "and its author must run it and read the result"
+        )
 
     async def _get_integration(
         self, caller: Identity, call: hub_calls.GetIntegration
     ) -> hub_calls.Integration:
         await self._prepare_read(caller)
-        sequence = self._catalog.find_request(caller, call.request_id)
+        sequence = self._listings.find_request(caller, call.request_id)
         await self._wait_until_certain(call.request_id)
-        status = self._catalog.get_request_status(sequence)
+        status = self._listings.get_request_status(sequence)
         if status.state != "integrated":
             raise ConflictError(f"request {call.request_id} is not integrated")
-        endorsements = self._catalog.list_endorsements(sequence)
+        endorsements = self._listings.list_endorsements(sequence)
         if len(endorsements) < len(status.decisions):
             raise UnavailableError("the hub has yet to recover an approval of the request")
-        return hub_calls.Integration(self._catalog.load_document(call.request_id), endorsements)
+        return hub_calls.Integration(self._listings.load_document(call.request_id), endorsements)

@@ -27,8 +27,17 @@ CREATE TABLE refused_attempts (id BLOB PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE requests (
     sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, title TEXT, author TEXT, state TEXT,
     epsilon INTEGER, max_runs INTEGER, run_count INTEGER, dataset_count INTEGER,
-    submitted_at INTEGER, cancellation TEXT
+    submitted_at INTEGER, cancellation TEXT, is_library INTEGER DEFAULT 0,
+    is_catalog INTEGER DEFAULT 0, study TEXT DEFAULT '', ethics_reference TEXT DEFAULT ''
 );
+-- Each researcher's runs of a request with is_library, which has collaborators = "all".
+CREATE TABLE library_run_counts (
+    request INTEGER, researcher TEXT, run_count INTEGER, PRIMARY KEY (request, researcher)
+) WITHOUT ROWID;
+-- document is the latest Signed CatalogDocument. It counts only if signer is the request's author.
+CREATE TABLE catalogs (
+    request_id TEXT, signer TEXT, document BLOB, PRIMARY KEY (request_id, signer)
+) WITHOUT ROWID;
 CREATE INDEX pending_requests ON requests (sequence) WHERE state = 'pending';
 CREATE INDEX cancelled_requests ON requests (sequence) WHERE cancellation NOT NULL;
 CREATE TABLE request_documents (sequence INTEGER PRIMARY KEY, document BLOB);

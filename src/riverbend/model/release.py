@@ -31,7 +31,7 @@ MAX_BOUND_MAGNITUDE = 2**30
 # These limits do not include the cut-off counts.
 MAX_CELL_TABLES = 32
 MAX_COMPONENTS, MAX_MODEL_COMPONENTS = 128, 384
-MAX_PARTIAL_VALUES = 100_000
+MAX_PARTIAL_VALUES = 250_000
 _MAX_CUTOFF_COUNTS = 3 * MAX_COMPONENTS + 2 * MAX_CELL_TABLES
 _MAX_SCALE_MAGNITUDE = 30
 # A sum that drops decimal places counts the patients with a value that changes by more than this.

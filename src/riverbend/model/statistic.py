@@ -34,7 +34,7 @@ STATISTIC_VERSION: Final = 4
 RESUBMIT_ADVICE = "submit it under the present SQL rules with `riverbend request resubmit ID`"
 MAX_SQL_LENGTH = 65_536
 MAX_ROWS_PER_PATIENT = 100_000
-MAX_CELLS = 10_000
+MAX_CELLS = 250_000
 MAX_PARAMETERS = 64
 MAX_DOMAIN_VALUES = 10_000
 MAX_LIST_ITEMS = 2_000
@@ -272,10 +272,10 @@ def expand_key_domain(domain: KeyDomain, name: str) -> list[Scalar] | None:
     minimum, maximum = _parse_range(domain, name)
     steps = _generate_steps(minimum, domain.step or "1", name)
     in_range = itertools.takewhile(lambda value: is_between(value, minimum, maximum), steps)
-    values = list(itertools.islice(in_range, MAX_CELLS + 1))
-    if len(values) > MAX_CELLS:
+    values = list(itertools.islice(in_range, MAX_DOMAIN_VALUES + 1))
+    if len(values) > MAX_DOMAIN_VALUES:
         raise InvalidRequestError(
-            f"{name} has more than {MAX_CELLS} values; narrow min and max or increase step"
+            f"{name} has more than {MAX_DOMAIN_VALUES} values; narrow min and max or increase step"
         )
     return values
 

@@ -25,3 +25,5 @@ class NetworkRecords(msgspec.Struct, frozen=True):
     memberships: list[Signed] = []
     # Each known hospital, with every Report.ledger_origin that it has had.
     roster: dict[Name, list[bytes]] = {}
+    # The latest signed CatalogDocument of each catalog.
+    catalogs: list[Signed] = []

@@ -2,7 +2,7 @@
 
 import dataclasses
 import functools
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -77,7 +77,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     """
     validate_statistic(statistic)
     limits.raise_recursion_limit()
-    root, compilation, query = _bind_statistic(*regression.lower_statistic(statistic), schema)
+    root, compilation, query = bind_statistic(*regression.lower_statistic(statistic), schema)
     if query.level != "cells":
         raise RefusalError(
             "the result must be aggregated across patients, with COUNT, SUM, AVG, VARIANCE or a "
@@ -87,7 +87,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         )
     compilation.declarations.check_usage(root)
     _check_size(compilation, query.relation)
-    output = _optimize_output(query, compilation)
+    output = optimize_output(query, compilation)
     check_full_join_keys(compilation, query.relation, [item.expression for item in query.fields])
     add_presence_counts(compilation, output.relation, list_expressions(query.order_by))
     _check_size(compilation, query.relation)
@@ -133,7 +133,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     if row_count < limits.MAX_PATIENT_ROW_COUNT:
         patient_bytes = min(patient_bytes, measure_memory(row_count).patient_bytes)
     patient_bytes += memory.table_bytes
-    release = _build_release(output, aggregations, compilation, statistic)
+    release = build_release(output, aggregations, compilation, statistic)
     row_limit = max(table.get_patient_row_limit() for table in schema.list_tables())
     max_relation_rows = max(
         limits.MAX_PATIENT_RELATION_ROWS if item.limits_stored_rows else item.max_row_product
@@ -165,19 +165,22 @@ def complete_statistic(statistic: Statistic, schema: Schema) -> Statistic:
         return statistic
     limits.raise_recursion_limit()
     rows = regression.remove_model(statistic)
-    return regression.declare_columns(
-        statistic, *_bind_statistic(rows, parse_sql(rows.sql), schema)
-    )
+    return regression.declare_columns(statistic, *bind_statistic(rows, parse_sql(rows.sql), schema))
 
 
-def _bind_statistic(
-    statistic: Statistic, root: exp.Expr, schema: Schema
+def bind_statistic(
+    statistic: Statistic,
+    root: exp.Expr,
+    schema: Schema,
+    scan_cells: Callable[[Compilation], BoundQuery] | None = None,
 ) -> tuple[exp.Expr, Compilation, BoundQuery]:
+    """Return `root` in normal form, the state of its binding, and its rows."""
     root = normalize_query(root)
     check_table_names(root, schema)
     binders = Binders(bind_expression, bind_query, bind_subquery)
     table_names = {table.name.lower() for table in root.find_all(exp.Table)}
     compilation = Compilation(schema, Declarations(statistic), binders, table_names)
+    compilation.scan_cells = scan_cells
     return root, compilation, bind_query(root, Environment(compilation))
 
 
@@ -242,7 +245,7 @@ def _apply_exact_forms(aggregation: Aggregation, compilation: Compilation) -> Ag
     return replace(substitute_part(aggregation, forms), input=rewrite_relation(aggregation.input))
 
 
-def _optimize_output(query: BoundQuery, compilation: Compilation) -> BoundQuery:
+def optimize_output(query: BoundQuery, compilation: Compilation) -> BoundQuery:
     """Return `query` with a column for each field, and without the columns that nothing reads."""
     block = open_block(query, Environment(compilation))
     fields = block.project_fields(query.fields, keeps_constants=False)
@@ -257,12 +260,13 @@ def _optimize_output(query: BoundQuery, compilation: Compilation) -> BoundQuery:
     return dataclasses.replace(query, relation=relation, fields=tuple(fields))
 
 
-def _build_release(
+def build_release(
     query: BoundQuery,
     aggregations: Sequence[Aggregation],
     compilation: Compilation,
     statistic: Statistic,
 ) -> ReleaseSpec:
+    """Return the release of `aggregations`, with the optimized `query` as its output plan."""
     relation, fields = query.relation, query.fields
     flow = NoiseFlow(relation, compilation.noised_names, traces_filters=True)
     selection, column_measures = SelectionAnalysis(flow), {}

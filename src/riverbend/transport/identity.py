@@ -46,6 +46,7 @@ DocumentKind = Literal[
     "audit",
     "closure",
     "membership",
+    "catalog",
 ]
 
 # The role that may sign each kind of document.
@@ -59,6 +60,7 @@ _SIGNER_ROLES: dict[DocumentKind, Role] = {
     "audit": "owner",
     "closure": "hub",
     "membership": "admin",
+    "catalog": "researcher",
 }
 _CONTEXTS = {kind: f"riverbend/1/{kind}\0".encode() for kind in _SIGNER_ROLES}
 _CERTIFICATE_ERRORS = (

@@ -42,8 +42,10 @@ class RequestCache:
 
     def _find_request(self, caller: Identity, request_id: str) -> CachedRequest | None:
         request = self._requests.find_value(request_id)
-        is_allowed = request and caller.role == "researcher" and caller.name in request.researchers
-        return request if is_allowed else None
+        if not request or caller.role != "researcher":
+            return None
+        is_allowed = caller.name in request.researchers
+        return request if is_allowed or request.limits.request.draft.all_researchers else None
 
     async def load_request(self, caller: Identity, request_id: str) -> CachedRequest:
         """Return a request that caller may see. The replica decides for all but its researchers."""

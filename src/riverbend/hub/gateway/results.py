@@ -40,7 +40,7 @@ def select_owner_attempt(entry: RunEntry, owner: str) -> FinalAttempt | Run | No
     return run if is_open or not entry.final else entry.final[0]
 
 
-def _build_loss_error(run_id: str, owners: list[str], awaited_owners: list[str]) -> RiverbendError:
+def build_loss_error(run_id: str, owners: list[str], awaited_owners: list[str]) -> RiverbendError:
     if names := sorted(set(owners).intersection(awaited_owners)):
         return UnavailableError(f"{names[0]} has yet to return its partial of run {run_id}")
     return ConflictError(
@@ -76,10 +76,10 @@ class ResultReader:
         if entry.final or generation is not None:
             attempt = select_closure(run_id, entry, generation)
             if attempt.record is None:
-                raise _build_loss_error(run_id, attempt.contributors, found.awaited_owners)
+                raise build_loss_error(run_id, attempt.contributors, found.awaited_owners)
             run = decode((await self._store.read_contents([attempt.record]))[0], Run)
             if not omits_partials and (owners := run.list_missing_owners()):
-                raise _build_loss_error(run_id, owners, found.awaited_owners)
+                raise build_loss_error(run_id, owners, found.awaited_owners)
         assert run
         others = [item.generation for item in entry.final if item.generation != run.generation]
         return self.prepare_status(run, omits_partials, others, preferred_address)

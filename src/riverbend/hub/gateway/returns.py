@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections.abc import Iterator
 
@@ -124,6 +125,10 @@ class ReturnApi:
         self._credentials = credentials
         self._requests = requests
         self._reports = reports
+        # Every session of every hospital returns the same catalogs.
+        self._verify_catalog = functools.lru_cache(4096)(
+            lambda signed: credentials.verifier.verify("catalog", signed)
+        )
 
     async def exchange_network_records(
         self, caller: Identity, call: hub_calls.ExchangeNetworkRecords
@@ -156,6 +161,10 @@ class ReturnApi:
                     command.memberships.append(signed)
                 elif admin is None or membership.is_removed:
                     command.unverified_memberships.append(signed)
+        for signed in records.catalogs:
+            with _skip_invalid_record(caller):
+                signer = self._verify_catalog(signed)
+                command.catalogs.append(commands.StoreCatalog(signed, signer.name))
         return await self._link.call(messages.CommitNetworkRecords(command))
 
     async def return_records(self, caller: Identity, call: hub_calls.ReturnRecords) -> None:

@@ -13,6 +13,7 @@ import msgspec
 
 from riverbend.hub import messages
 from riverbend.hub.blobs.store import BlobStore
+from riverbend.hub.gateway.catalogs import CatalogApi
 from riverbend.hub.gateway.health import HealthChecks
 from riverbend.hub.gateway.pulls import PullStreams
 from riverbend.hub.gateway.reports import ReportApi
@@ -22,12 +23,13 @@ from riverbend.hub.gateway.returns import ReturnApi, verify_request
 from riverbend.hub.gateway.runs import RunApi
 from riverbend.hub.gateway.throttle import SubmissionThrottle
 from riverbend.hub.link import ReplicaLink
+from riverbend.model.catalog_columns import map_catalog_columns
 from riverbend.model.release import validate_release
 from riverbend.model.request_file import validate_draft
 from riverbend.model.statistic import check_count
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.node.service import Service, limit_connection
-from riverbend.protocol import calls, hub_calls
+from riverbend.protocol import calls, catalogs, hub_calls
 from riverbend.protocol.documents import (
     MAX_RUN_BYTES,
     RequestDocument,
@@ -39,10 +41,11 @@ from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, 
 from riverbend.transport.identity import ROLES, Credentials, DocumentKind, Identity, check_signature
 from riverbend.transport.rpc import Connection
 
+_LOG_CALL_MODULES = (hub_calls.__name__, catalogs.__name__)
 _PUBLIC_CALL_TYPES = [
     call_type
     for call_type in calls.Call.__subclasses__()
-    if call_type.__module__ in (calls.__name__, hub_calls.__name__)
+    if call_type.__module__ in (calls.__name__, *_LOG_CALL_MODULES)
 ]
 _PUBLIC_CALL = functools.reduce(operator.or_, _PUBLIC_CALL_TYPES)
 # With the replica's own interval, this stays below the shortest hedge delay of any caller.
@@ -97,6 +100,9 @@ class Gateway:
         register(hub_calls.Report, ["owner"], reports.apply_report)
         register(hub_calls.OpenSession, ["owner"], reports.open_session)
         register(hub_calls.ListReceipts, ["owner"], reports.list_receipts)
+        catalog_api = CatalogApi(link, store, credentials.verifier, requests, results)
+        register(catalogs.PublishCatalog, ["researcher"], catalog_api.publish_catalog)
+        register(catalogs.GetCatalogRun, ROLES, catalog_api.get_run)
         store.register_calls(self._service)
 
     def accept_connection(self, connection: Connection) -> None:
@@ -166,7 +172,7 @@ def _needs_log(connection: Connection, body: bytes) -> bool:
     """Return False for the calls of blob stores, and for those that inspect or repair a replica."""
     if connection.peer.role == "hub":
         return False
-    return type(decode_union(body, _PUBLIC_CALL)).__module__ == hub_calls.__name__
+    return type(decode_union(body, _PUBLIC_CALL)).__module__ in _LOG_CALL_MODULES
 
 
 def _check_signer(connection: Connection, kind: DocumentKind, signed: Signed, name: str) -> None:
@@ -191,5 +197,7 @@ def _check_request(connection: Connection, request: Signed) -> None:
 def _validate_request(document: RequestDocument, payload: bytes) -> None:
     validate_draft(document.draft)
     validate_release(document.release)
+    if document.draft.catalog:
+        map_catalog_columns(document.release)
     if encode(document) != payload:
         raise InvalidRequestError("the request is not in canonical encoding")

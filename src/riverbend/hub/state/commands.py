@@ -228,6 +228,13 @@ class StoreMembership(Command, frozen=True):
     admin: Identity | None = None
 
 
+class StoreCatalog(Command, frozen=True):
+    """Apply a CatalogDocument that the researcher called signer has signed."""
+
+    catalog: Signed
+    signer: Name
+
+
 class EndSyncWindow(FencedCommand, frozen=True):
     """End the time that the hospitals get to reconnect after a generation starts."""
 
@@ -244,6 +251,7 @@ class MergeNetworkRecords(Command, frozen=True):
     # Those from before state format 4, which have no signature, and revoked admins' removals.
     unverified_memberships: list[Signed]
     assumes_no_loss: bool = False
+    catalogs: list[StoreCatalog] = []
 
 
 class ReopenRun(FencedCommand, frozen=True):
@@ -266,6 +274,7 @@ HubCommand = (
     | StartSession
     | DrawChangeNumber
     | StoreMembership
+    | StoreCatalog
     | StoreRevocations
     | RecoveryCommand
 )

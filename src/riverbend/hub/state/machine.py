@@ -154,6 +154,8 @@ class HubState:
                 return self.owners.draw_membership_number(command.started_at)
             case commands.StoreMembership():
                 self._store_membership(command)
+            case commands.StoreCatalog():
+                self.owners.merge_catalog(command.catalog, command.signer)
             case StoreRevocations():
                 self._store_revocations(command.revocations)
                 self.store.set_setting("is_list_republished", True)
@@ -168,6 +170,8 @@ class HubState:
             case commands.MergeNetworkRecords():
                 self.generations.merge_network_records(command)
                 self._store_revocations(command.revocations)
+                for item in command.catalogs:
+                    _catch_refusal(self.owners.merge_catalog, item.catalog, item.signer)
                 return self.owners.get_network_records()
             case commands.ReopenRun():
                 if error := self.generations.find_access_error():

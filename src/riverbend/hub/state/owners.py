@@ -5,6 +5,7 @@ import zlib
 import msgspec
 
 from riverbend.node.store import Store
+from riverbend.protocol.catalogs import CatalogDocument
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import CopyState
@@ -159,8 +160,20 @@ class OwnerTable:
         self.advance_records_version()
         return membership
 
+    def merge_catalog(self, signed: Signed, signer: str) -> None:
+        """Store a CatalogDocument unless signer has a later one. Its request may return later."""
+        catalog = decode(signed.payload, CatalogDocument)
+        query = "SELECT document FROM catalogs WHERE request_id = ? AND signer = ?"
+        if encoded := self._store.fetch_value(query, catalog.request_id, signer):
+            previous = decode(decode(encoded, Signed).payload, CatalogDocument)
+            if previous.get_rank() >= catalog.get_rank():
+                return
+        row = (catalog.request_id, signer, encode(signed))
+        self._store.execute("INSERT OR REPLACE INTO catalogs VALUES (?, ?, ?)", row)
+        self.advance_records_version()
+
     def advance_records_version(self) -> None:
-        """Note that the revocation list, a membership or the roster has changed."""
+        """Note that the revocation list, a membership, the roster or a catalog has changed."""
         self._store.set_setting("records_version", self._store.get_setting("records_version") + 1)
         self._network_records = None
 
@@ -169,11 +182,13 @@ class OwnerTable:
         if self._network_records is None:
             rows = self._store.execute("SELECT document FROM memberships ORDER BY owner")
             records = sorted(self.records.items())
+            query = "SELECT document FROM catalogs ORDER BY request_id, signer"
             self._network_records = NetworkRecords(
                 version=self._store.get_setting("records_version"),
                 revocation_list=self._store.revocations.encoded,
                 memberships=[decode(document, Signed) for (document,) in rows],
                 roster={name: item.origins for name, item in records if item.copy_state != "new"},
+                catalogs=[decode(document, Signed) for (document,) in self._store.execute(query)],
             )
         return self._network_records
 

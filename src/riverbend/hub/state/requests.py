@@ -18,16 +18,30 @@ class RunQuota:
     run_count: int
     max_runs: int
     revoked_owners: set[str]
+    # By sequence and researcher. It is None unless max_runs counts per researcher.
+    library_run_counts: dict[tuple[int, str], int] | None
 
-    def count_run(self) -> None:
+    def get_run_count(self, researcher: str) -> int:
+        """Return the number of runs that count against max_runs for researcher."""
+        counts = self.library_run_counts
+        return self.run_count if counts is None else counts[self.sequence, researcher]
+
+    def add_run(self, researcher: str) -> None:
+        """Count a run, even past max_runs."""
+        self.run_count += 1
+        if self.library_run_counts is not None:
+            self.library_run_counts[self.sequence, researcher] += 1
+
+    def count_run(self, researcher: str) -> None:
         """Count a new run against max_runs, or raise ConflictError."""
         if self.state != "integrated":
             raise ConflictError(
                 f"the request is {self.state}, and only an integrated request can run"
             )
-        if self.run_count >= self.max_runs:
-            raise ConflictError(f"{MAX_RUNS_MESSAGE}, {self.max_runs}")
-        self.run_count += 1
+        if self.get_run_count(researcher) >= self.max_runs:
+            scope = "" if self.library_run_counts is None else f", for {researcher}"
+            raise ConflictError(f"{MAX_RUNS_MESSAGE}, {self.max_runs}{scope}")
+        self.add_run(researcher)
 
 
 class RequestTable:
@@ -36,6 +50,7 @@ class RequestTable:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._execute = store.execute
+        self.library_run_counts = store.open_table("library_run_counts", int, is_lazy=True)
 
     def find_state(self, request_id: str) -> RequestState | None:
         """Return the state of a request without any tentative outcome, or None if it is unknown."""
@@ -52,10 +67,12 @@ class RequestTable:
         """Store a new request as pending. request is the payload of signed."""
         draft, request_id = request.draft, compute_request_id(signed.payload)
         row = (request_id, draft.title, request.author, draft.epsilon, draft.max_runs)
+        flags = (bool(draft.all_researchers), bool(draft.catalog))
+        labels = (draft.study or "", draft.ethics_reference or "")
         ((sequence,),) = self._execute(
-            "INSERT INTO requests VALUES (NULL, ?, ?, ?, 'pending', ?, ?, 0, ?, ?, NULL)"
-            " RETURNING sequence",
-            (*row, len(draft.datasets), submitted_at),
+            "INSERT INTO requests VALUES"
+            " (NULL, ?, ?, ?, 'pending', ?, ?, 0, ?, ?, NULL, ?, ?, ?, ?) RETURNING sequence",
+            (*row, len(draft.datasets), submitted_at, *flags, *labels),
         ).fetchall()
         self._execute("INSERT INTO request_documents VALUES (?, ?)", (sequence, encode(signed)))
         self._store.execute_many(
@@ -77,17 +94,18 @@ class RequestTable:
 
     def load_quota(self, request_id: str) -> RunQuota:
         """Return the quota of a request. save_quota stores the runs that it has counted."""
-        query = "SELECT sequence, state, run_count, max_runs FROM requests WHERE id = ?"
+        query = "SELECT sequence, state, run_count, max_runs, is_library FROM requests WHERE id = ?"
         row = self._execute(query, (request_id,)).fetchone()
         if row is None:
             raise NotFoundError(f"no request has the id {request_id!r}")
-        sequence, state, run_count, max_runs = row
+        sequence, state, run_count, max_runs, is_library = row
         rows = self._execute(
             "SELECT owner FROM decisions INDEXED BY revoked_decisions"
             " WHERE request = ? AND state = 'revoked'",
             (sequence,),
         )
-        return RunQuota(sequence, state, run_count, max_runs, {owner for (owner,) in rows})
+        counts = self.library_run_counts if is_library else None
+        return RunQuota(sequence, state, run_count, max_runs, {owner for (owner,) in rows}, counts)
 
     def save_quota(self, quota: RunQuota) -> None:
         """Store the run count of a request."""

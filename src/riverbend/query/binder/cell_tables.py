@@ -26,7 +26,6 @@ from riverbend.model.expressions import (
 from riverbend.model.relations import Scan
 from riverbend.model.release import (
     MAX_BOUND_MAGNITUDE,
-    MAX_PARTIAL_VALUES,
     MAX_ROUNDING_PERCENT,
     MAX_SENSITIVITY,
     CellTable,
@@ -41,7 +40,7 @@ from riverbend.query import builders as build
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.binder.aggregate_calls import AggregateCall
 from riverbend.query.binder.aggregates import mark_first_rows
-from riverbend.query.binder.scopes import QueryBlock
+from riverbend.query.binder.scopes import Compilation, QueryBlock
 from riverbend.query.plan import Aggregation, Contribution, CutoffTest, Sample
 from riverbend.query.refusals import RefusalError, format_node, locate_refusals
 from riverbend.system.errors import InvalidRequestError
@@ -54,7 +53,7 @@ _DOUBLE_KEY_DIGITS = 12
 # Near zero, the bins of a double are 0.001 wide, or 2**-16 of its range if that is less.
 _DOUBLE_BIN_WIDTH, _DOUBLE_BIN_SHIFT = 1024, 16
 # A histogram with many cells gets no more bins than equal ones would take.
-_HISTOGRAM_VALUE_BUDGET = MAX_PARTIAL_VALUES // 16
+_HISTOGRAM_VALUE_BUDGET = 6_250
 _SCALAR_TYPES: dict[str, ScalarType] = {
     "integer": "decimal",
     "decimal": "decimal",
@@ -447,18 +446,30 @@ class CellTableBuilder:
         aggregations = self._compilation.aggregations
         aggregations.setdefault(id(select), (select, aggregation))
         self._compilation.row_count_indexes.setdefault(id(select), self._row_count_index)
-        key_names = frozenset(column.name for column in self.key_columns)
-        for key, column in zip(self._keys, self.key_columns, strict=True):
-            self._compilation.inference.scan_domains[column.name] = make_listed_domain(key.values)
-        for measure, column in self._measures.values():
-            is_nullable = measure.function not in ("count", "sum")
-            is_nullable |= column in self._compilation.nullable_sums
-            self._compilation.inference.scan_domains[column.name] = Domain(is_nullable=is_nullable)
-        columns = (*self.key_columns, *measure_columns)
-        for column in columns:
-            self._compilation.cardinalities.cell_scans[column.name] = (self._cell_count, key_names)
-        sources = (*(key.name for key in self._keys), *(measure.name for measure in measures))
-        return Scan(columns, sources, list(aggregations).index(id(select)))
+        columns, table_index = (
+            (*self.key_columns, *measure_columns),
+            list(aggregations).index(id(select)),
+        )
+        return scan_cell_table(self._compilation, table, table_index, columns)
+
+
+def scan_cell_table(
+    compilation: Compilation, table: CellTable, table_index: int, columns: tuple[Column, ...]
+) -> Scan:
+    """Return the scan whose `columns` hold the keys of `table`, and then its measures."""
+    key_count, domains = len(table.keys), compilation.inference.scan_domains
+    for key, column in zip(table.keys, columns[:key_count], strict=True):
+        domains[column.name] = make_listed_domain(key.values)
+    for measure, column in zip(table.measures, columns[key_count:], strict=True):
+        is_nullable = measure.function not in ("count", "sum")
+        domains[column.name] = Domain(
+            is_nullable=is_nullable or column in compilation.nullable_sums
+        )
+    key_names = frozenset(column.name for column in columns[:key_count])
+    for column in columns:
+        compilation.cardinalities.cell_scans[column.name] = (table.cell_count, key_names)
+    sources = (*(key.name for key in table.keys), *(measure.name for measure in table.measures))
+    return Scan(columns, sources, table_index)
 
 
 def _label_argument(call: AggregateCall, node: exp.Expr) -> str:

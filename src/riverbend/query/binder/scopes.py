@@ -125,6 +125,8 @@ class Compilation:
         self.cardinalities = CardinalityAnalysis(self.inference, self.patient_type, schema)
         # By the id of the SELECT, so that two references to one CTE release it once.
         self.aggregations: dict[int, tuple[exp.Expr, Aggregation]] = {}
+        # In a query of a catalog, the schema's table holds released cells, which this scans.
+        self.scan_cells: Callable[[Compilation], BoundQuery] | None = None
         self.noised_names: set[str] = set()
         # The items of ReleaseSpec.row_count_indexes, with the keys of `aggregations`.
         self.row_count_indexes: dict[int, int | None] = {}

@@ -101,6 +101,8 @@ def apply_alias(fields: tuple[Field, ...], node: exp.Expr) -> tuple[Field, ...]:
 
 
 def _scan_table(compilation: Compilation, table_index: int) -> BoundQuery:
+    if compilation.scan_cells:
+        return compilation.scan_cells(compilation)
     fields, columns, sources = [], [], []
     for stored in compilation.schema.list_tables()[table_index].columns:
         source = stored.name if stored.type == "identifier" else ""

@@ -105,7 +105,7 @@ class ResultRecovery:
         quota = self._requests.load_quota(request_id)
         if quota.state != "integrated":
             raise UnavailableError(f"no hospital has returned the integration of run {run.id}")
-        if quota.run_count > quota.max_runs and not any(run.partials):
+        if quota.get_run_count(run.researcher) > quota.max_runs and not any(run.partials):
             # An image can have an admission that was never committed, and whose slot was reused.
             raise ConflictError(f"{MAX_RUNS_MESSAGE}, {quota.max_runs}")
         reset_answers(run)
@@ -136,7 +136,7 @@ class ResultRecovery:
         attempt = replace(run, partials=[None] * len(run.owners))
         if (entry := self._runs.find_entry(run.id)) is None:
             quota = self._requests.load_quota(returned.request_id)
-            quota.run_count += 1
+            quota.add_run(run.researcher)
             self._requests.save_quota(quota)
             self._runs.add_run(attempt, quota.sequence, returned.fingerprint)
         elif run.closure:

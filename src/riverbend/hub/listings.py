@@ -1,4 +1,4 @@
-"""Reads of the hub's requests, runs and datasets, limited to what the caller may see."""
+"""Reads of the hub's requests, runs, catalogs and datasets, as far as the caller may see them."""
 
 import contextlib
 from collections.abc import Iterable
@@ -10,6 +10,7 @@ from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.messages import RUN_PAGE_BYTES, count_row_bytes
 from riverbend.hub.state.machine import HubState
 from riverbend.protocol import hub_calls
+from riverbend.protocol.catalogs import CatalogRow
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.errors import InvalidRequestError, NotFoundError, PermissionDeniedError
@@ -27,16 +28,21 @@ WITH decisions AS NOT MATERIALIZED (
 """
 
 
-def _build_visibility_filter(caller: Identity) -> str:
+def _build_visibility_filter(caller: Identity, is_list: bool = False) -> str:
     """Return the SQL condition on requests that the caller may see. It binds :name and :group."""
     if caller.role == "admin":
         return "1"
     if caller.role == "researcher":
-        return "EXISTS (SELECT 1 FROM runners WHERE name = :name AND request = sequence)"
+        # Only data owners' approval puts a request in every researcher's list.
+        is_listed = "requests.state = 'integrated'" if is_list else "1"
+        return (
+            f"((is_library OR is_catalog) AND {is_listed}"
+            " OR EXISTS (SELECT 1 FROM runners WHERE name = :name AND request = sequence))"
+        )
     return "EXISTS (SELECT 1 FROM decisions WHERE owner = :group AND request = sequence)"
 
 
-class Catalog:
+class Listings:
     """Queries on applied state. The caller first passes a read barrier where one is needed."""
 
     def __init__(self, state: HubState) -> None:
@@ -86,6 +92,11 @@ class Catalog:
         decisions = {dataset: hub_calls.Decision(*fields) for dataset, *fields in rows}
         return hub_calls.RequestStatus(state, decisions, run_count, submitted_at)
 
+    def count_visible_runs(self, caller: Identity, request_id: str) -> int:
+        """Return the run count of a request. A researcher gets the one that limits her."""
+        quota = self._state.requests.load_quota(request_id)
+        return quota.get_run_count(caller.name) if caller.role == "researcher" else quota.run_count
+
     def list_endorsements(self, sequence: int) -> list[Signed]:
         """Return the endorsed approvals of a request."""
         rows = self._state.store.execute(
@@ -117,14 +128,15 @@ class Catalog:
             "SELECT id, title, author, requests.state, epsilon, max_runs, run_count, dataset_count,"
             " (SELECT count(*) FROM decisions WHERE request = sequence AND state = 'approved'),"
             " submitted_at, own.dataset, own.state, iif(:uncertain_owners = '[]', 0,"
-            " (SELECT count(*) FROM decisions WHERE request = sequence AND state = 'unknown'))"
-            " FROM requests"
+            " (SELECT count(*) FROM decisions WHERE request = sequence AND state = 'unknown')),"
+            " study, ethics_reference, is_library, is_catalog FROM requests"
             " LEFT JOIN decisions AS own ON own.request = sequence AND own.owner = :group"
-            f" WHERE sequence < :last AND {_build_visibility_filter(caller)}"
+            f" WHERE sequence < :last AND {_build_visibility_filter(caller, is_list=True)}"
             " AND (:state IS NULL OR requests.state = :state)"
             " AND (:author IS NULL OR author = :author)"
             " AND (:decision IS NULL OR own.state = :decision)"
-            " AND (:search IS NULL OR instr(lower(author || char(10) || title), lower(:search))"
+            " AND (:search IS NULL OR instr(lower(author || char(10) || title || char(10)"
+            " || study || char(10) || ethics_reference), lower(:search))"
             " OR instr(id, lower(:search)) = 1)"
             " AND NOT EXISTS (SELECT 1 FROM json_each(:datasets) WHERE value NOT IN"
             " (SELECT dataset FROM main.decisions WHERE request = sequence))"
@@ -133,7 +145,36 @@ class Catalog:
             | {"datasets": msgspec.json.encode(call.datasets or []).decode()}
             | {"last": before, "name": caller.name, "group": caller.group},
         )
-        return [hub_calls.RequestRow(*row) for row in rows]
+        return [self._build_request_row(caller, row) for row in rows]
+
+    def _build_request_row(self, caller: Identity, columns: Any) -> hub_calls.RequestRow:
+        fields: tuple[Any, ...] = (*columns[:-2], *map(bool, columns[-2:]))
+        if not (row := hub_calls.RequestRow(*fields)).is_library:
+            return row
+        return msgspec.structs.replace(row, run_count=self.count_visible_runs(caller, row.id))
+
+    def list_catalogs(self, caller: Identity, request_id: str | None) -> list[CatalogRow]:
+        """Answer ListCatalogs."""
+        if request_id is None:
+            self._check_list(None)
+        rows = self._state.store.execute(
+            "SELECT sequence, title, author, document FROM catalogs"
+            " CROSS JOIN requests ON id = request_id AND author = signer"
+            " WHERE is_catalog AND state = 'integrated' AND coalesce(id = :id, 1)"
+            f" AND {_build_visibility_filter(caller)} ORDER BY sequence DESC",
+            {"id": request_id, "name": caller.name, "group": caller.group},
+        ).fetchall()
+        return [
+            CatalogRow(title, author, decode(document, Signed), self._get_consents(sequence))
+            for sequence, title, author, document in rows
+        ]
+
+    def _get_consents(self, sequence: int) -> dict[str, str]:
+        removed_names = self._state.owners.removed_names
+        return {
+            dataset: "removed" if get_owner(dataset) in removed_names else decision.state
+            for dataset, decision in self.get_request_status(sequence).decisions.items()
+        }
 
     def list_runs(self, researcher: str, call: hub_calls.ListRuns) -> list[tuple[str, Item]]:
         """Answer FindOwnRuns."""

@@ -1,0 +1,100 @@
+"""What the results of runs and of catalog queries share: their display and their exports."""
+
+import abc
+from typing import TYPE_CHECKING, Any
+
+from riverbend.aggregator.cutoffs import CutoffCount
+from riverbend.client.models import Run
+from riverbend.model.release import ReleaseSpec
+from riverbend.protocol.documents import RequestDocument
+from riverbend.views.blocks import Block
+from riverbend.views.formatting import Table
+from riverbend.views.results import (
+    INTERVAL_NOTE,
+    Caveats,
+    append_constant_columns,
+    format_result_csv,
+    tabulate_estimates,
+)
+from riverbend.views.survival import list_survival_columns
+
+if TYPE_CHECKING:
+    import pandas
+    from matplotlib.figure import Figure
+
+
+class ResultTable(abc.ABC):
+    """Rows with noise intervals, and the hospitals that they derive from."""
+
+    request: RequestDocument
+    run: Run
+    state: str
+    contributors: list[str]
+    excluded: dict[str, str]
+    columns: list[str]
+    rows: list[dict[str, Any]]
+    intervals: list[dict[str, Any]]
+    cutoff_counts: list[CutoffCount]
+    cutoff_notices: list[str]
+    # That whose output plan gave the rows.
+    _release: ReleaseSpec
+    # Parts of cutoff_notices.
+    _omission_notices: list[str]
+    _version_notices: list[str]
+
+    @abc.abstractmethod
+    def list_remarks(self) -> list[Block]:
+        """Return what was cut off, who contributed and who did not."""
+
+    @property
+    def caveats(self) -> Caveats:
+        """What every display and export of this result states beside its rows."""
+        is_detected = any(count.is_detected for count in self.cutoff_counts)
+        is_detected |= bool(self._omission_notices)
+        return Caveats(
+            len(self.contributors) + len(self.excluded),
+            self.excluded,
+            self.cutoff_notices,
+            is_detected,
+        )
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """Return the rows as a data frame. This needs the notebook extra.
+
+        An exclusion, a likely cut-off or an earlier release's SQL rules add a column, which
+        pandas' own exports keep.
+        """
+        try:
+            import pandas
+        except ImportError as error:
+            message = "to_pandas() needs pandas: pip install 'riverbend[notebook]'"
+            raise ImportError(message) from error
+        may_be_biased = bool(self._version_notices or self._omission_notices) or any(
+            count.low > 0 for count in self.cutoff_counts
+        )
+        cells = self.caveats._replace(is_cutoff_detected=may_be_biased).get_warning_cells()
+        table = append_constant_columns(Table(self.rows, self.columns), cells)
+        frame = pandas.DataFrame(table.rows, columns=table.columns)
+        for name in self.columns:
+            values = [row[name] for row in self.rows]
+            # Beside NULL, pandas converts integers to floats.
+            if None in values and any(type(v) is int and float(v) != v for v in values):
+                frame[name] = pandas.array(values, "Int64")
+        frame.attrs.update(self.caveats.get_cells())
+        return frame
+
+    def to_csv(self) -> str:
+        """Return the rows as CSV, with each noise interval as NAME_low and NAME_high."""
+        return format_result_csv(self.columns, self.rows, self.intervals, self.caveats)
+
+    def plot(self, *columns: str) -> "Figure":
+        """Draw the given noised columns, or all, with intervals. This needs the notebook extra."""
+        from riverbend.views.plotting import plot_result
+
+        title, curve_names = self.request.draft.title, list_survival_columns(self._release)
+        return plot_result(title, self.rows, self.intervals, self.caveats, columns, curve_names)
+
+    def list_blocks(self) -> list[Block]:
+        """Return the report that a terminal or a notebook shows."""
+        table = tabulate_estimates(self.columns, self.rows, self.intervals)
+        return [*([table, INTERVAL_NOTE] if self.contributors else ()), *self.list_remarks()]

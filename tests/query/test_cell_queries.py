@@ -1,0 +1,209 @@
+"""SQL over a catalog's cells gives DuckDB's rows, with intervals that cover them."""
+
+import datetime
+import functools
+import itertools
+from decimal import Decimal
+
+import duckdb
+import numpy as np
+import pyarrow
+import pytest
+
+from riverbend.client.catalog_cells import CatalogCells, CatalogResult
+from riverbend.client.models import Run
+from riverbend.model.catalog_columns import map_catalog_columns
+from riverbend.model.request_file import load_request_draft
+from riverbend.privacy.sensitivity import compute_noise_scales
+from riverbend.protocol.documents import RequestDocument
+from riverbend.protocol.schema import load_default_schema
+from riverbend.protocol.values import Draw
+from riverbend.query.cell_queries import list_identifying_keys
+from riverbend.query.compiler import compile_statistic
+from riverbend.system.errors import InvalidRequestError
+
+KEYS = {"code": ["E10", "E11", "I10", "I50", "J45"], "band": {"min": 0, "max": 80, "step": 20}}
+VISITS = """SELECT left(diagnosis_code, 3) AS code, age // 20 * 20 AS band, sex,
+    hba1c > 7 AS is_high, count(*) AS n, sum(length_of_stay) AS days FROM visits GROUP BY ALL"""
+PATIENTS = """WITH last AS (
+    SELECT patient_id, left(diagnosis_code, 3) AS code, max(age) AS age, max(sex) AS sex
+    FROM visits GROUP BY ALL)
+    SELECT code, age // 20 * 20 AS band, sex, count(DISTINCT patient_id) AS n
+    FROM last GROUP BY ALL"""
+OVERLAPPING = """SELECT left(diagnosis_code, 3) AS code, age // 20 * 20 AS band, sex,
+    count(DISTINCT patient_id) AS n FROM visits GROUP BY ALL"""
+NO_NOISE = 10**18
+
+
+@functools.cache
+def compile_catalog(sql, noise="laplace"):
+    source = {"title": "t", "purpose": "p", "datasets": ["a/visits"], "epsilon": 1, "max_runs": 1}
+    source |= {"max_rows_per_patient": 4, "sql": sql, "keys": KEYS, "noise": noise}
+    draft, schema = load_request_draft(source), load_default_schema()
+    release = compile_statistic(draft.statistic, schema).release
+    request = RequestDocument(author="rika", draft=draft, release=release, columns_read=())
+    return request, list_identifying_keys(draft.statistic, [schema])
+
+
+class RandomCatalog:
+    """Two hospitals with fixed random cells, and noise that depends on seed."""
+
+    def __init__(self, sql, epsilon=NO_NOISE, seed=0, noise="laplace", cutoff_count=0):
+        request, keys = compile_catalog(sql, noise)
+        release, table = request.release, request.release.tables[0]
+        fields = {"parameters": {}, "datasets": [], "epsilon": Decimal(1), "deadline_seconds": 1}
+        now = datetime.datetime.now(datetime.UTC)
+        run = Run(id="r", request_id="q", state="complete", submitted_at=now, **fields)
+        self.cells = CatalogCells(request, run, None, keys)
+        exact = np.random.default_rng(0).integers(500, 5000, (2, release.value_count))
+        exact[:, table.value_count :] = cutoff_count
+        random = np.random.default_rng(seed)
+        for owner, values, owner_epsilon in zip("ab", exact, (epsilon, epsilon // 2), strict=True):
+            scales = np.repeat(compute_noise_scales(release, owner_epsilon)[0], table.cell_count)
+            noised = values.copy()
+            sample = random.normal if release.is_gaussian else random.laplace
+            noised[: table.value_count] += np.rint(sample(0, scales)).astype(int)
+            self.cells.add_partial(owner, Draw("r", owner_epsilon, noised.tolist(), 0))
+        columns = list(zip(*itertools.product(*(key.values for key in table.keys)), strict=True))
+        columns += list(exact.sum(axis=0)[: table.value_count].reshape(-1, table.cell_count))
+        self.table = pyarrow.table(columns, names=[column.name for column in release.columns])
+
+    def query(self, sql):
+        return CatalogResult(self.cells, sql, dict.fromkeys("ab", "delivered"), False)
+
+    def query_duckdb(self, sql):
+        with duckdb.connect() as connection:
+            return connection.register("cells", self.table).sql(sql).fetchall()
+
+    def check_rows(self, sql):
+        rows = [tuple(row.values()) for row in self.query(sql).rows]
+        assert rows == [pytest.approx(row) for row in self.query_duckdb(sql)]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(n) FROM cells",
+        "SELECT count(*), max(n), avg(days) FROM cells WHERE sex = 'F'",
+        "SELECT * FROM cells WHERE code = 'E11' AND band > 40 ORDER BY ALL",
+        "SELECT sex, sum(n) AS n FROM cells GROUP BY sex ORDER BY 1;",
+        "SELECT sum(n) FROM cells WHERE code LIKE 'E1%' AND band BETWEEN 20 AND 60 AND is_high",
+        "SELECT sum(n) FROM cells WHERE is_high IS NULL OR NOT is_high",
+        "SELECT sum(n) FROM cells WHERE code = 'E11' OR sex = 'F'",
+        "SELECT sum(n) FROM cells WHERE code = 'absent'",
+        "SELECT sex, sum(n) FROM cells WHERE band > 200 GROUP BY sex",
+        "SELECT sum(n) FROM cells WHERE n > 5000",
+        "SELECT sum(n), count(*) FROM cells WHERE band = 20",
+        "SELECT sum(n * band), sum(days) FROM cells",
+        "SELECT band > 20, sum(n) FROM cells WHERE band > 20 GROUP BY 1",
+        "SELECT band >= 40 AS old, sum(days) / sum(n) FROM cells GROUP BY 1 ORDER BY 1",
+        "SELECT sum(n) FILTER (WHERE sex = 'F') / sum(n) FROM cells WHERE code IN ('E10', 'I10')",
+        "SELECT code, sum(n) AS n FROM cells GROUP BY 1 ORDER BY n DESC LIMIT 3",
+        "SELECT code, sum(n) FROM cells GROUP BY 1 HAVING code < 'I' ORDER BY 1",
+        "SELECT band, sum(sum(n)) OVER (ORDER BY band) FROM cells GROUP BY 1 ORDER BY 1",
+        "SELECT code, sex, sum(n) FROM cells GROUP BY ROLLUP (code, sex) ORDER BY ALL",
+        "SELECT DISTINCT code FROM cells WHERE band = 0 ORDER BY 1",
+        "SELECT sum(n) / (SELECT sum(n) FROM cells WHERE sex = 'F') FROM cells WHERE sex = 'M'",
+        "SELECT sum(n) FROM (SELECT * FROM cells ORDER BY 1, 2, 3, 4 LIMIT 100) WHERE sex = 'F'",
+        """WITH t AS (SELECT code, sex, sum(n) AS n FROM cells WHERE band > 0 GROUP BY ALL)
+        SELECT code, f.n - m.n FROM t f JOIN t m USING (code)
+        WHERE f.sex = 'F' AND m.sex = 'M' ORDER BY 1""",
+    ],
+)
+def test_rows_equal_those_of_duckdb(sql):
+    RandomCatalog(VISITS).check_rows(sql)
+
+
+@pytest.mark.parametrize("noise", ["laplace", "gaussian"])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT code, sex, sum(n) AS x FROM cells WHERE band > 0 GROUP BY ALL ORDER BY ALL",
+        "SELECT code, band // 40, sum(n) AS x FROM cells GROUP BY ALL ORDER BY ALL",
+        """SELECT code, sex, sum(n) FILTER (band = 0) / sum(n) AS x FROM cells
+        GROUP BY ALL ORDER BY ALL""",
+    ],
+)
+def test_intervals_cover_95_percent(sql, noise):
+    expected, outcomes = RandomCatalog(VISITS).query_duckdb(sql), []
+    for seed in range(80):
+        intervals = RandomCatalog(VISITS, 10**9, seed, noise).query(sql).intervals
+        for interval, row in zip(intervals, expected, strict=True):
+            outcomes.append(interval["x"][0] <= row[-1] <= interval["x"][1])
+    assert 0.93 <= np.mean(outcomes) <= 0.98
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(n) FROM cells WHERE code = 'E11'",
+        "SELECT sex, sum(n) FROM cells WHERE code LIKE 'J%' GROUP BY 1 ORDER BY 1",
+        "SELECT code, sum(n) FROM cells GROUP BY 1 ORDER BY 2 DESC LIMIT 2",
+        "SELECT sum(n) FILTER (code = 'E11') / sum(n) FILTER (code = 'I10') FROM cells",
+        "SELECT sum(CASE WHEN code = 'E11' THEN n ELSE 0 END) FROM cells",
+        "SELECT max(n) FROM (SELECT code, sum(n) AS n FROM cells GROUP BY 1)",
+        """SELECT code, sex, sum(n) / sum(sum(n)) OVER (PARTITION BY code) FROM cells
+        GROUP BY 1, 2 ORDER BY 1, 2""",
+        """SELECT code, sum(n) FILTER (sex = 'F') + sum(n) FILTER (sex = 'M') FROM cells
+        GROUP BY 1 ORDER BY 1""",
+        """SELECT n / (SELECT sum(n) FROM cells WHERE code = c.code) FROM cells c
+        WHERE band = 0 ORDER BY code, sex""",
+    ],
+)
+def test_distinct_patients_add_up_over_disjoint_cells(sql):
+    RandomCatalog(PATIENTS).check_rows(sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(n) FROM cells",
+        "SELECT sex, sum(n) FROM cells WHERE code IN ('E10', 'E11') GROUP BY 1",
+        "SELECT left(code, 1), sum(coalesce(n, 0)::DOUBLE) FROM cells GROUP BY 1",
+        "SELECT sum(n * 1) FROM cells WHERE code = 'E11' OR sex = 'F'",
+        "SELECT sum(n) FROM (SELECT code, sum(n) AS n FROM cells GROUP BY 1)",
+        "SELECT code, sum(sum(n)) OVER () FROM cells GROUP BY 1",
+        "SELECT sum(n) FILTER (code = 'E11') + sum(n) FILTER (code = 'I10') FROM cells",
+        "SELECT (SELECT sum(n) FROM cells WHERE sex = c.sex) FROM cells c",
+        """SELECT sum(n) FROM (SELECT n FROM cells WHERE code = 'E10'
+        UNION ALL SELECT n FROM cells WHERE code = 'E11')""",
+        """SELECT a.n + b.n FROM cells a JOIN cells b USING (band, sex)
+        WHERE a.code = 'E10' AND b.code = 'E11'""",
+    ],
+)
+def test_a_sum_of_distinct_patients_across_conditions_is_refused(sql):
+    with pytest.raises(InvalidRequestError, match="distinct patients across code, and"):
+        RandomCatalog(PATIENTS).query(sql)
+
+
+def test_a_patient_can_be_in_two_age_bands_unless_the_catalog_chooses_one():
+    with pytest.raises(InvalidRequestError, match="across band, sex,"):
+        RandomCatalog(OVERLAPPING).query("SELECT sum(n) FROM cells WHERE code = 'E11'")
+
+
+def test_a_detected_cutoff_opens_the_interval_of_a_sum():
+    result = RandomCatalog(VISITS, cutoff_count=1000).query("SELECT sum(n) AS total FROM cells")
+    assert result.intervals == [{"total": (result.rows[0]["total"], np.inf)}]
+    assert result.cutoff_notices[0].startswith("total: biased. About 2,000 patients")
+
+
+@pytest.mark.parametrize(
+    ("sql", "message"),
+    [
+        ("SELECT count(*) FROM visits", "only the table cells"),
+        ("SELECT * FROM read_csv('cells.csv')", "only the table cells"),
+        ("SELECT 1", "must read the table cells"),
+        ("SELECT age FROM cells", "the columns here are code, band, sex"),
+        ("SELECT sum(n) FROM cells WHERE band = $band", "band"),
+        ("", "character count of sql"),
+    ],
+)
+def test_invalid_sql_is_refused(sql, message):
+    with pytest.raises(InvalidRequestError, match=message):
+        RandomCatalog(VISITS).query(sql)
+
+
+@pytest.mark.parametrize("suffix", ["HAVING n > 5", "LIMIT 3"])
+def test_a_catalog_has_plain_cells(suffix):
+    with pytest.raises(InvalidRequestError, match="only the keys and the plain aggregates"):
+        map_catalog_columns(compile_catalog(f"{VISITS} {suffix}")[0].release)
