@@ -181,6 +181,7 @@ class CallGenerator:
             tasks.RunTask(0, replace(task, exact_parts=exact_parts)),
             tasks.RunTask(0, tasks.PlanStatistic(self._request_id, DATASET, self._snapshot_id)),
             tasks.GetPeerStatus(),
+            tasks.ProbeHub(),
             tasks.ReadSnapshotChunk(snapshot_id, "manifest.json", 0),
         ]
         return [

@@ -24,7 +24,7 @@ def test_year_opens_at_midnight_with_statuses_from_before_it(monkeypatch):
 
     replica = Mock(members=[SimpleNamespace(name=name, address=name) for name in "abc"])
     peers = Peers(SimpleNamespace(name="a"), Mock(), replica)
-    status = PeerStatus(1, frozenset(), NEW_YEAR_TIME - 4, (), True)
+    status = PeerStatus(1, frozenset(), NEW_YEAR_TIME - 4)
     peers._peers = {name: Peer(Mock(call=AsyncMock(return_value=status))) for name in "bc"}
     assert choose_year(-4) is None
     asyncio.run(peers.refresh_statuses())

@@ -195,7 +195,6 @@ class DatasetApi:
             self._snapshots.list_snapshot_ids(),
             time.time(),
             self._workers.memory_shares,
-            self._peers.reaches_hub(),
         )
 
     async def _read_chunk(self, _caller: Identity, call: tasks.ReadSnapshotChunk) -> bytes:

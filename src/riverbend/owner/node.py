@@ -19,10 +19,11 @@ from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.compute.memory_shares import choose_worker_count
 from riverbend.owner.compute.supervisor import WorkerSupervisor
-from riverbend.owner.compute.tasks import FetchSnapshots
+from riverbend.owner.compute.tasks import FetchSnapshots, ProbeHub
 from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
+from riverbend.owner.leader.hub_failover import HubFailover
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.runs import RUN_RESULTS
 from riverbend.owner.leader.session import HubSession
@@ -45,7 +46,6 @@ from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import bind_socket, listen
 
 _logger = logging.getLogger(__name__)
-_MAX_HUB_SILENCE_SECONDS = 3.0
 _MAX_QUEUE_AGE_SECONDS = 60.0
 _MAX_STALL_SECONDS = 5.0
 _SESSION_RETRY_SECONDS, _SNAPSHOT_RETRY_SECONDS = 0.2, 0.5
@@ -76,7 +76,8 @@ class OwnerNode(Node):
             self.state, defer_command, code, self.workers, self.peers, self.snapshots
         )
         self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
-        self.peers.reaches_hub = self._reaches_hub
+        self._failover = HubFailover(self.hub, self.peers, self.replica)
+        self.service.register(ProbeHub, ["owner"], self._failover.answer_probe)
         self._uptime_clock = UptimeClock()
         self._api = OwnerApi(self.state, self.replica, self.credentials)
         self._api.register_calls(self.service)
@@ -244,11 +245,6 @@ class OwnerNode(Node):
         """Count the copies of each dataset's rows."""
         await self._dataset_api.check_removal(removed_name)
 
-    def _reaches_hub(self) -> bool:
-        """One hub replica that answers pings may itself be cut off from the others."""
-        endpoints = self.hub.endpoints
-        return sum(item.is_responsive for item in endpoints) >= min(len(endpoints), 2)
-
     def _accept_connection(self, connection: Connection) -> None:
         peer = connection.peer
         if peer.group != self.config.group and peer.role != "admin":
@@ -264,9 +260,7 @@ class OwnerNode(Node):
             self._session = self._create_session(asyncio.get_running_loop().time())
             self.compute.clear_slots()
             watch = self.peers.watch_peers(self._list_snapshot_ids)
-            transfer = self.peers.transfer_when_cut_off(
-                lambda: (self.get_hub_silence_seconds() or 0) > _MAX_HUB_SILENCE_SECONDS
-            )
+            transfer = self._failover.transfer_when_cut_off()
             coroutines = (self._serve_sessions(), watch, transfer)
             self._leader_tasks = list(map(self.start_task, coroutines))
         elif not self.replica.is_leader:

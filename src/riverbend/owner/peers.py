@@ -19,8 +19,6 @@ _STATUS_INTERVAL_SECONDS, _CHECK_INTERVAL_SECONDS = 0.1, 0.25
 # A peer that is ready is asked this rarely, unless it has left a task unanswered for the second.
 _MAX_STATUS_AGE_SECONDS, _MAX_SILENCE_SECONDS = 5.0, 0.1
 _STATUS_TIMEOUT_SECONDS = 1.0
-# After an outage of the hub, a follower may only have reconnected sooner than its leader.
-_HUB_CHECK_SECONDS, _HUB_CHECK_COUNT = 1.0, 4
 
 
 @dataclass(slots=True, eq=False)
@@ -56,8 +54,6 @@ class Peers:
     _replica: Replica
     # Called when a peer has answered a status call, or failed to.
     on_status: Callable[[], None] = lambda: None
-    # Tells whether two hub replicas answer this replica.
-    reaches_hub: Callable[[], bool] = lambda: True
     _peers: dict[str, Peer] = field(default_factory=dict)
 
     def list_peers(self) -> list[Peer]:
@@ -118,23 +114,6 @@ class Peers:
         finally:
             for peer in self._peers.values():
                 peer.status = None
-
-    async def transfer_when_cut_off(self, is_hub_silent: Callable[[], bool]) -> None:
-        """Until cancelled, transfer leadership to a peer that reaches the hub if this cannot."""
-        check_counts: dict[str, int] = {}
-        while True:
-            await asyncio.sleep(_HUB_CHECK_SECONDS)
-            if not self.reaches_hub():
-                await self.refresh_statuses()
-            peers = {} if self.reaches_hub() else self._peers
-            check_counts = {
-                member.name: check_counts.get(member.name, 0) + 1
-                for member in self._replica.members
-                if (peer := peers.get(member.address)) and peer.status and peer.status.reaches_hub
-            }
-            for name, count in check_counts.items():
-                if count >= _HUB_CHECK_COUNT and is_hub_silent():
-                    await self._replica.transfer_leadership(name)
 
     async def _refresh_status(self, peer: Peer) -> None:
         status = None

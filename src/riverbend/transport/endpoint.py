@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from riverbend.protocol.calls import Call, Reply
@@ -315,3 +315,30 @@ class Endpoint:
             self._check_time = math.inf
         else:
             silence.set_result(None)
+
+
+async def find_first_responder(
+    endpoints: Sequence[Endpoint], call: Call[Any], timeout_seconds: float
+) -> Endpoint | None:
+    """Send call to all endpoints at once, and return the first at which it succeeds in time."""
+    loop, body = asyncio.get_running_loop(), encode(call)
+    attempts = {endpoint.send_call(body): endpoint for endpoint in endpoints}
+    deadline, is_extended = loop.time() + timeout_seconds, False
+    try:
+        while pending := [attempt for attempt in attempts if not attempt.done()]:
+            done, _ = await asyncio.wait(
+                pending, timeout=deadline - loop.time(), return_when=asyncio.FIRST_COMPLETED
+            )
+            for attempt in pending:
+                if attempt.done() and not attempt.exception():
+                    return attempts[attempt]
+            if not done and is_extended:
+                break
+            if not done:
+                deadline = loop.time() + compute_lag_extension(loop.time() - deadline)
+                is_extended = True
+        return None
+    finally:
+        for attempt in attempts:
+            if not attempt.cancel():
+                discard_outcome(attempt)

@@ -96,6 +96,8 @@ class GroupClient:
         self._resume_time = -math.inf
         self._list_checks: dict[Endpoint, asyncio.Task[None]] = {}
         self._keeps_standby = False
+        # Set while an attempt has failed or been overdue since the last reply.
+        self.has_failed_attempt = asyncio.Event()
         self._connecting: asyncio.Task[None] | None = None
 
     def prefer_address(self, address: str) -> None:
@@ -177,6 +179,7 @@ class GroupClient:
                             self._current = source
                         for other in attempts.values():
                             other.abandon_dial()
+                        self.has_failed_attempt.clear()
                         return call.decode_reply(attempt.result())
                     definite_refusal = error if is_definite else definite_refusal
                     cause = str(error)
@@ -187,6 +190,7 @@ class GroupClient:
                         f"{self._group} refused one attempt ({definite_refusal}), but another may "
                         "have applied; repeating the call is safe"
                     )
+                self.has_failed_attempt.set()
                 if not done and endpoint.is_connected:
                     self._silence_times[endpoint] = loop.time()
                 endpoint = self._choose_next_endpoint(endpoint, tried_endpoints)

@@ -157,11 +157,14 @@ class PeerStatus(msgspec.Struct, frozen=True):
     clock: float
     # The memory of each worker, in bytes.
     memory_shares: tuple[int, ...] = ()
-    reaches_hub: bool = False
 
 
 class GetPeerStatus(Call[PeerStatus], frozen=True):
     """Also serves as the check that the peer is alive."""
+
+
+class ProbeHub(Call[None], frozen=True):
+    """Fail unless the hub answers the receiving replica now."""
 
 
 class FetchSnapshots(Call[frozenset[str]], frozen=True):
