@@ -97,6 +97,7 @@ class FaultInjector:
         self._proxies, self._recorder = proxies, recorder
         self.configs = {name: cluster.load_node_config(name) for name in cluster.get_node_names()}
         self._paused_names, self._cut_links, self._armed_owners = set(), set(), set()
+        self._link_conditions = {}
 
     def list_nodes(self, group):
         return [name for name, config in self.configs.items() if config.group == group]
@@ -225,10 +226,18 @@ class FaultInjector:
             self._armed_owners.remove(owner)
             self._set_cut_links(self._cut_links)
 
+    def slow_down_link(self, hospital, round_trip_seconds, kilobits_per_second=10**6):
+        """Delay and limit what hospital exchanges with the hub, until repair_all."""
+        self.record_fault("slow_down_link", [hospital])
+        self._link_conditions[hospital] = (round_trip_seconds / 2, kilobits_per_second * 125)
+        self._set_cut_links(self._cut_links)
+
     def _set_cut_links(self, links):
         self._cut_links = links
         for proxy in self._proxies:
-            proxy.stdin.write(msgspec.json.encode([links, self._armed_owners]) + b"\n")
+            proxy.stdin.write(
+                msgspec.json.encode([links, self._armed_owners, self._link_conditions]) + b"\n"
+            )
             proxy.stdin.flush()
         for proxy in self._proxies:
             assert proxy.stdout.readline() == b"applied\n"
@@ -284,6 +293,7 @@ class FaultInjector:
 
     async def repair_all(self):
         """End every fault, and wait until every node is healthy."""
+        self._link_conditions.clear()
         self.heal_links(self._cut_links)
         self.resume(*self._paused_names)
         for disk in self.cluster.disks.values():

@@ -2,11 +2,13 @@
 
 A node names itself as the proxy user, and only the cluster's own addresses are served. Connections
 to the hub's API are decrypted with the cluster's keys. A cut holds back the bytes and the close of
-one direction, as TCP does while packets are lost, and they arrive when the cut ends.
+one direction, as TCP does while packets are lost, and they arrive when the cut ends. A hospital's
+connections to the hub can also share a link with a delay and a limited bandwidth.
 """
 
 import asyncio
 import base64
+import collections
 import contextlib
 import functools
 import http
@@ -24,6 +26,8 @@ from riverbend.system.configuration import HUB_GROUP, split_address
 from tests.faults.history import Fault, HistoryWriter, HubVerdict
 from tests.faults.tap import Tap
 
+_PACKET_BYTES = 1460
+
 
 def build_proxy_url(address, node_name):
     """Return the value for NodeConfig.proxy or NodeConfig.peer_proxy."""
@@ -37,6 +41,8 @@ class _TunnelEnd(asyncio.Protocol):
         self._proxy, self._link, self._observe = proxy, link, observe
         self.transport = self.other_end = None
         self._chunks = []
+        # The (arrival time, bytes) on their way over a slow link.
+        self._packets = collections.deque()
         self._is_closed = False
 
     def connection_made(self, transport):
@@ -46,7 +52,21 @@ class _TunnelEnd(asyncio.Protocol):
     def data_received(self, data):
         if self._observe:
             self._observe(data)
-        self._chunks.append(data)
+        if not (self._packets or self._proxy.link_conditions):
+            self._chunks.append(data)
+            self.forward()
+            return
+        is_delivering = bool(self._packets)
+        self._packets += self._proxy.schedule_packets(self._link, data)
+        if not is_delivering:
+            self._deliver_packets()
+
+    def _deliver_packets(self):
+        loop = self._proxy.loop
+        while self._packets and self._packets[0][0] <= loop.time():
+            self._chunks.append(self._packets.popleft()[1])
+        if self._packets:
+            loop.call_at(self._packets[0][0], self._deliver_packets)
         self.forward()
 
     def connection_lost(self, exc):
@@ -60,7 +80,7 @@ class _TunnelEnd(asyncio.Protocol):
         elif output and not output.is_closing():
             output.write(b"".join(self._chunks))
             self._chunks.clear()
-            if self._is_closed:
+            if self._is_closed and not self._packets:
                 output.close()
 
 
@@ -118,6 +138,9 @@ class Proxy:
         self._cut_links, self.blocked_ends = set(), set()
         # The owners whose next new envelope cuts their links, and those for which one has.
         self._armed_owners, self._triggered_owners = set(), set()
+        # The (one-way delay in seconds, bytes per second) of slow links, by hospital.
+        self.link_conditions = {}
+        self._link_free_times = collections.defaultdict(float)
         # Each (owner, run_id) with an envelope or a verdict.
         self._observed_claims = set()
         self.loop = asyncio.get_running_loop()
@@ -134,6 +157,20 @@ class Proxy:
         is_triggered = sender_group in self._triggered_owners and receiver_group == HUB_GROUP
         return is_triggered or link in self._cut_links
 
+    def schedule_packets(self, link, data):
+        """Yield the packets of data with their arrival times."""
+        groups, now = tuple(self.configs[name].group for name in link), self.loop.time()
+        hospital = groups[1 - groups.index(HUB_GROUP)] if HUB_GROUP in groups else None
+        if hospital not in self.link_conditions:
+            yield now, data
+            return
+        delay_seconds, bytes_per_second = self.link_conditions[hospital]
+        for offset in range(0, len(data), _PACKET_BYTES):
+            packet = data[offset : offset + _PACKET_BYTES]
+            sent_at = max(self._link_free_times[groups], now) + len(packet) / bytes_per_second
+            self._link_free_times[groups] = sent_at
+            yield sent_at + delay_seconds, packet
+
     def _record_event(self, event):
         """Record a tap's event, before the bytes that complete its frame are forwarded."""
         self._writer.append(event)
@@ -148,7 +185,8 @@ class Proxy:
                     Fault(injected_at=time.monotonic(), action="delay_envelope", targets=[*claim])
                 )
 
-    def set_cuts(self, links, armed_owners):
+    def set_cuts(self, links, armed_owners, link_conditions):
+        self.link_conditions = link_conditions
         self._cut_links, self._armed_owners = links, armed_owners
         self._triggered_owners &= armed_owners
         ends, self.blocked_ends = self.blocked_ends, set()
@@ -181,13 +219,13 @@ class Proxy:
 async def serve_proxy(cluster_directory, address, history_path, reads_cuts):
     """Serve until cancelled or, with reads_cuts, until stdin ends.
 
-    Each line of stdin is a JSON pair, and is acknowledged: all cut [sender, receiver] links, and
-    the owners whose links to the hub are cut from their next new envelope on.
+    Each line of stdin is a JSON list, and is acknowledged: all cut [sender, receiver] links, the
+    owners whose links to the hub are cut from their next new envelope on, and link_conditions.
     """
     proxy = Proxy(cluster_directory, address, history_path)
     print("ready", flush=True)
     if not reads_cuts:
         await asyncio.Future()
     while line := await asyncio.to_thread(sys.stdin.buffer.readline):
-        proxy.set_cuts(*msgspec.json.decode(line, type=tuple[set[tuple[str, str]], set[str]]))
+        proxy.set_cuts(*msgspec.json.decode(line, type=tuple[set[tuple[str, str]], set[str], dict]))
         print("applied", flush=True)

@@ -12,6 +12,7 @@ from riverbend.hub.admission import (
     Overload,
     Undecided,
 )
+from riverbend.protocol.hub_calls import OwnerLoad
 
 
 class Hub:
@@ -25,9 +26,15 @@ class Hub:
             inboxes={"a": self.inbox, "b": {}},
             running_counts=collections.Counter(),
         )
-        self._state = SimpleNamespace(runs=runs, answer_counts=collections.Counter())
+        self.loads, self.silent_owners = {"a": OwnerLoad()}, set()
+        self._state = SimpleNamespace(
+            runs=runs, answer_counts=collections.Counter(), owner_loads=self.loads
+        )
+        self.running_counts = runs.running_counts
         config = SimpleNamespace(max_open_runs_per_owner=2000, max_open_runs_per_researcher=1000)
-        self.control = AdmissionControl(config, self._state, lambda: self.now, lambda: 1)
+        self.control = AdmissionControl(
+            config, self._state, lambda: self.now, lambda: 1, self.silent_owners.__contains__
+        )
 
     def add_runs(self, count):
         for sequence in itertools.islice(self._sequences, count):
@@ -100,7 +107,6 @@ def test_a_backlog_of_the_hub_is_not_taken_for_a_slow_owner(hub):
     assert isinstance(hub.assess_run(), OverloadedError)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its owners seem slow")
 def test_a_saturated_hub_with_commits_below_a_second_refuses_no_run_that_fits(hub):
     hub.answer_runs(40, 2)
     hub.delay_runs()
@@ -146,7 +152,37 @@ def test_refused_runs_that_return_at_their_retry_times_just_fit(hub):
         assert len(hub.inbox) > UNTIMED_RUN_COUNT - 10
 
 
+@pytest.mark.parametrize("commit_seconds", [0.01, 1.5])
+def test_a_flood_is_refused_at_once_by_the_queue_time_that_its_owner_reports(commit_seconds):
+    hub = Hub()
+    hub.add_runs(400)
+    hub.running_counts["rika"], hub.loads["a"] = 400, OwnerLoad(400, 20_000)
+    hub.control.record_commit(commit_seconds)
+    assert hub.assess_run(deadline_seconds=60) is None
+    hub.delay_runs()
+    refusal = hub.assess_run()
+    assert "a needs at least 20 s" in str(refusal)
+    assert refusal.retry_after_seconds == pytest.approx(15.5, abs=0.2)
+    assert isinstance(hub.assess_run(deadline_seconds=60), OverloadedError)
+    assert hub.assess_run(deadline_seconds=150) is None
+
+
+def test_the_reported_queue_of_one_researcher_refuses_no_run_of_another():
+    hub = Hub()
+    hub.add_runs(400)
+    hub.running_counts["other"], hub.loads["a"] = 400, OwnerLoad(400, 60_000)
+    assert hub.assess_run() is None
+
+
+def test_an_owner_that_reports_without_answering_is_not_taken_for_a_silent_one(hub):
+    hub.running_counts["rika"], hub.loads["a"] = 900, OwnerLoad(900, 60_000)
+    hub.answer_runs(0, 4)
+    hub.delay_runs()
+    assert isinstance(hub.assess_run(), OverloadedError)
+
+
 def test_a_silent_owner_causes_no_refusal(hub):
+    hub.silent_owners.add("a")
     hub.answer_runs(0, 2)
     assert isinstance(hub.assess_run(), Undecided)
     hub.answer_runs(0, 1)
@@ -171,6 +207,7 @@ def test_an_owner_that_slows_down_loses_its_earlier_credit(hub):
 def test_an_owner_that_fell_silent_between_two_submissions_causes_no_refusal(hub):
     hub.answer_runs(1, 1)
     hub.control.record_answers()
+    hub.silent_owners.add("a")
     hub.answer_runs(0, 15)
     assert hub.assess_run() is None
 
@@ -178,7 +215,9 @@ def test_an_owner_that_fell_silent_between_two_submissions_causes_no_refusal(hub
 def test_a_run_counts_once_while_its_reply_or_its_hedged_copy_is_outstanding():
     hub = Hub()
     for run_id in range(1, UNTIMED_RUN_COUNT):
-        run = SimpleNamespace(run_id=run_id, researcher="rika", owners=["a"])
+        run = SimpleNamespace(
+            run_id=run_id, researcher="rika", owners=["a"], deadline_milliseconds=1
+        )
         assert hub.control.reserve_capacity(run) is hub.control.reserve_capacity(run) is None
         hub.add_runs(1)
         hub.control.release_run(run_id)

@@ -1,8 +1,9 @@
 """Admission control: a run is refused unless its owners can be expected to answer in time.
 
 A fixed limit cannot promise that, since hospitals differ in speed and statistics in cost. So an
-owner with a long queue is timed, on this replica's own clock. Owners seem far too slow in the first
-seconds of a burst, so a few runs may wait. After them, every refusal is immediate.
+owner reports the padded time of its queue, and one with a long queue is also timed on this
+replica's own clock, which covers its link and disks. Owners seem far too slow in the first seconds
+of a burst, so a few runs may wait. After them, every refusal is immediate.
 """
 
 import collections
@@ -16,10 +17,14 @@ from riverbend.node.counts import decrement_count
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import OverloadedError
 
-# An owner may have this many open runs whatever its speed, so that a burst is never delayed.
+# An owner may have this many open runs however slow it seems, so that a burst is never delayed.
 UNTIMED_RUN_COUNT = 900
 # Past that, the expected time in its queue may be this share of a new run's deadline.
 DEADLINE_SHARE = 0.5
+# The padded time that an owner reports is a lower bound, and may be the first share. While refused
+# runs are due to return, a long queue adds no throughput. The second share then leaves room for
+# padding that grows under load.
+_PADDED_DEADLINE_SHARE, _OVERLOADED_DEADLINE_SHARE = 0.4, 0.15
 # An owner's answers are timed while it has this many open runs.
 _TIMED_RUN_COUNT = UNTIMED_RUN_COUNT // 4
 _MIN_MEASUREMENT_SECONDS = 0.5
@@ -28,10 +33,10 @@ _MIN_ANSWER_COUNT = 30
 # A measurement covers the last one to two periods of this length.
 _PERIOD_SECONDS = 2.0
 _SAMPLE_INTERVAL_SECONDS = 0.05
-# An owner without an answer for this long is down. Runs then exclude it, which beats a refusal.
+# A silent owner without an answer for this long is down. Runs exclude it, which beats a refusal.
 _SILENCE_SECONDS = 3.0
 # A commit this slow shows that answers are queued at the hub, so that owners only seem slow.
-_BACKLOG_SECONDS = 1.0
+_BACKLOG_SECONDS = 0.25
 # Up to this many runs wait for one owner at one machine, for this long, before any is refused.
 MAX_DELAYED_RUN_COUNT = 300
 _MAX_DELAY_SECONDS = 5.0
@@ -66,6 +71,9 @@ class Overload:
     cause: str
     measurement: _Measurement | None = None
     excess_count: float = 0.0
+    runs_per_second: float = 0.0
+    # False while the measurement is too short for a refusal.
+    is_certain: bool = True
 
 
 class AdmissionControl:
@@ -77,12 +85,14 @@ class AdmissionControl:
         state: HubState,
         get_time: Callable[[], float],
         count_machines: Callable[[], int],
+        is_silent: Callable[[str], bool],
     ) -> None:
         self.refusal_count = 0
         self._config = config
         self._state = state
         self._get_time = get_time
         self._count_machines = count_machines
+        self._is_silent = is_silent
         self._measurements: dict[str, _Measurement] = {}
         self._sample_time = 0.0
         self._backlog_time = -math.inf
@@ -130,7 +140,7 @@ class AdmissionControl:
         """Return the error for one refused run, whose retry follows those of earlier ones."""
         self.refusal_count += 1
         retry_seconds, measurement = _DEFAULT_RETRY_SECONDS, overload.measurement
-        if measurement and (rate := measurement.answers_per_second):
+        if measurement and (rate := overload.runs_per_second):
             now = self._get_time()
             retry_time = max(
                 # Each of the hub's machines refuses about as many runs as this one.
@@ -147,12 +157,14 @@ class AdmissionControl:
         own_count = runs.running_counts[run.researcher] + self._researcher_counts[run.researcher]
         if own_count >= config.max_open_runs_per_researcher:
             return Overload(f"{run.researcher} has {own_count} open runs, the limit")
-        free_count = min(config.max_open_runs_per_owner, UNTIMED_RUN_COUNT)
-        if len(runs.running) + len(self._reserved_runs) < min(free_count, _TIMED_RUN_COUNT):
+        free_count = min(config.max_open_runs_per_owner, _TIMED_RUN_COUNT)
+        if len(runs.running) + len(self._reserved_runs) < free_count:
             return None
         self._sample_owners()
+        # Owners share their workers equally among researchers, so this many runs can precede run.
+        fair_count = (own_count + 1) * (len(runs.running_counts) + 1)
         obstacles = [
-            self._assess_owner(owner, open_count, run)
+            self._assess_owner(owner, open_count, min(open_count + 1, fair_count), run)
             for owner in run.owners
             if (open_count := len(runs.inboxes[owner]) + self._owner_counts[owner]) >= free_count
         ]
@@ -160,37 +172,69 @@ class AdmissionControl:
         return overload or next(filter(None, obstacles), None)
 
     def _assess_owner(
-        self, owner: str, open_count: int, run: Admission
+        self, owner: str, open_count: int, rank: int, run: Admission
     ) -> Overload | Undecided | None:
         measurement, limit = self._measurements.get(owner), self._config.max_open_runs_per_owner
         if open_count >= limit:
             cause = f"{owner} has {limit} open runs, the limit"
-            return Overload(cause, measurement, open_count + 1 - limit)
+            rate = measurement.answers_per_second if measurement else 0.0
+            return Overload(cause, measurement, open_count + 1 - limit, rate)
         if measurement is None:
-            return Undecided()
-        if self._get_time() - measurement.last_answer[0] >= _SILENCE_SECONDS:
+            return Undecided() if open_count >= UNTIMED_RUN_COUNT else None
+        if self._get_time() - measurement.last_answer[0] >= _SILENCE_SECONDS and self._is_silent(
+            owner
+        ):
             return None
-        rate = measurement.answers_per_second
-        if rate == 0:
-            return Undecided()
-        excess_count = open_count + 1 - rate * run.deadline_milliseconds / 1000 * DEADLINE_SHARE
-        if excess_count <= 0:
-            return None
-        if measurement.start[0] < self._backlog_time:
-            return Undecided()
-        min_seconds = min(max(_MIN_ANSWER_COUNT / rate, _MIN_MEASUREMENT_SECONDS), _SILENCE_SECONDS)
+        deadline_seconds = run.deadline_milliseconds / 1000
+        obstacle = self._assess_load(owner, rank, deadline_seconds, measurement)
+        if obstacle is None and open_count >= UNTIMED_RUN_COUNT:
+            obstacle = self._assess_speed(owner, open_count, deadline_seconds, measurement)
+        if not isinstance(obstacle, Overload):
+            return obstacle
         now, delayed_ids = self._get_time(), measurement.delayed_run_ids
         measurement.first_delay_time = min(measurement.first_delay_time, now)
         if may_wait := len(delayed_ids) < MAX_DELAYED_RUN_COUNT:
             delayed_ids.add(run.run_id)
         may_wait &= now - measurement.first_delay_time < _MAX_DELAY_SECONDS
-        if may_wait or measurement.duration_seconds < min_seconds:
+        return Undecided() if may_wait or not obstacle.is_certain else obstacle
+
+    def _assess_load(
+        self, owner: str, rank: int, deadline_seconds: float, measurement: _Measurement
+    ) -> Overload | Undecided | None:
+        """Judge by owner's own report the run that it would compute as the rank-th."""
+        load = self._state.owner_loads[owner]
+        # Equal runs share a scan, so a small part of the queue would overstate the whole.
+        if load.queued_run_count < max(rank / 2, _MIN_ANSWER_COUNT) or not load.queue_milliseconds:
+            return None
+        rate = 1000 * load.queued_run_count / load.queue_milliseconds
+        is_overloaded = measurement.retry_time > self._get_time()
+        share = _OVERLOADED_DEADLINE_SHARE if is_overloaded else _PADDED_DEADLINE_SHARE
+        if rank / rate <= share * deadline_seconds:
+            return None
+        excess_count = rank - rate * deadline_seconds * _OVERLOADED_DEADLINE_SHARE
+        cause = f"{owner} needs at least {rank / rate:.0f} s for the runs before this one"
+        return Overload(cause, measurement, excess_count, rate)
+
+    def _assess_speed(
+        self, owner: str, open_count: int, deadline_seconds: float, measurement: _Measurement
+    ) -> Overload | Undecided | None:
+        """Judge a run by the rate of owner's answers."""
+        rate = measurement.answers_per_second
+        if rate == 0:
             return Undecided()
+        excess_count = open_count + 1 - rate * deadline_seconds * DEADLINE_SHARE
+        if excess_count <= 0:
+            return None
+        if measurement.start[0] < self._backlog_time:
+            return Undecided()
+        min_seconds = min(max(_MIN_ANSWER_COUNT / rate, _MIN_MEASUREMENT_SECONDS), _SILENCE_SECONDS)
         cause = (
             f"{owner} needs about {open_count / rate:.0f} s for its {open_count} open runs, more "
             "than half of the deadline"
         )
-        return Overload(cause, measurement, min(excess_count, open_count + 1 - UNTIMED_RUN_COUNT))
+        excess_count = min(excess_count, open_count + 1 - UNTIMED_RUN_COUNT)
+        is_certain = measurement.duration_seconds >= min_seconds
+        return Overload(cause, measurement, excess_count, rate, is_certain)
 
     def _sample_owners(self) -> None:
         now = self._get_time()

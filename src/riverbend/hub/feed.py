@@ -31,6 +31,7 @@ class Subscription:
 
     owners: set[str] = field(default_factory=set)
     final_runs: list[Run] = field(default_factory=list)
+    stalled_run_ids: list[str] = field(default_factory=list)
     sent_at: float = -math.inf
 
 
@@ -54,6 +55,7 @@ class FeedPublisher:
         self._opened_runs: list[Run] = []
         self._opened_runs_sent_at = -math.inf
         self._opened_runs_timer = Timer(self.publish_opened_runs)
+        self._stall_timer = Timer(self.publish_changes)
         self._changed_owners: set[str] = set()
         self._is_reset = False
         self._progress_time = -math.inf
@@ -101,6 +103,12 @@ class FeedPublisher:
         elif run.phase == Phase.FINAL:
             for subscription in self._watchers.pop(run.id, ()):
                 subscription.final_runs.append(run)
+
+    def record_stall(self, run: Run) -> None:
+        """Tell the gateways that watch run that it has a provisional result."""
+        for subscription in self._watchers.get(run.id, ()):
+            subscription.stalled_run_ids.append(run.id)
+            self._stall_timer.schedule_soon()
 
     def record_owner_change(self, owner: str) -> None:
         """Note that the session of owner has changed, or a part of its inbox other than runs."""
@@ -165,7 +173,12 @@ class FeedPublisher:
             feed.changed_owners = sorted(subscription.owners & self._changed_owners)
             feed.final_runs, subscription.final_runs = subscription.final_runs, []
             changes = (feed.opened_runs, feed.changed_owners, feed.final_runs, feed.is_reset)
-            if any(changes) or now - subscription.sent_at >= _EMPTY_FEED_SECONDS:
+            feed.stalled_run_ids, subscription.stalled_run_ids = subscription.stalled_run_ids, []
+            if (
+                any(changes)
+                or feed.stalled_run_ids
+                or now - subscription.sent_at >= _EMPTY_FEED_SECONDS
+            ):
                 subscription.sent_at = now
                 child.send(encode(feed))
         self._changed_owners, self._is_reset = set(), False

@@ -14,6 +14,7 @@ from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.feed import FeedPublisher, Subscription
 from riverbend.hub.listings import Listings
 from riverbend.hub.proposals import BatchProposer
+from riverbend.hub.silence import SilenceMonitor
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Phase
@@ -52,6 +53,7 @@ class GatewayApi:
         admission: AdmissionControl,
         deadlines: Deadlines,
         exchange: DeadlineExchange,
+        silence: SilenceMonitor,
         commit_command: Callable[[Command], Awaitable[Any]],
     ) -> None:
         self._subscription = subscription
@@ -62,6 +64,7 @@ class GatewayApi:
         self._admission = admission
         self._deadlines = deadlines
         self._exchange = exchange
+        self._silence = silence
         self._commit_command = commit_command
 
     def register_calls(self, service: Service) -> None:
@@ -105,7 +108,7 @@ class GatewayApi:
                 return self._describe_entry(run_id, self._find_entry(run_id))
             if run.phase != Phase.INTERRUPTED:
                 self._feed.watch_run(run, self._subscription)
-            return messages.FoundRun(entry, [])
+            return messages.FoundRun(entry, [], self._silence.is_stalled(run))
         return messages.FoundRun(entry, self._state.results.list_awaited_owners(run_id))
 
     async def _require_zcdp(self, _caller: Identity, call: messages.RequireZcdp) -> None:

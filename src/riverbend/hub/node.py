@@ -20,6 +20,7 @@ from riverbend.hub.network_api import NetworkApi
 from riverbend.hub.pacing import BatchPacer
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.request_api import RequestApi
+from riverbend.hub.silence import SilenceMonitor
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Phase, Run
 from riverbend.hub.sync_window import time_sync_window
@@ -67,6 +68,8 @@ class HubNode(Node):
         pacer = BatchPacer(state, self._deadlines, meter.measure_utilization, self._loop.time)
         self._pacer = pacer
         self._feed = FeedPublisher(state, self._deadlines, pacer.compute_period)
+        self._silence = SilenceMonitor(state, self._feed.record_stall)
+        state.on_report = self._silence.record_report
         self._proposer = BatchProposer(
             config.name, state, self._deadlines, commit, pacer.compute_period
         )
@@ -78,7 +81,13 @@ class HubNode(Node):
         self._deadlines.on_correction = self._feed.record_new_expiry
         state.on_deadlines = self._exchange.handle_command
         self._outage_timer = Timer(self._announce_outage)
-        self._admission = AdmissionControl(config, state, self._loop.time, self._count_machines)
+        self._admission = AdmissionControl(
+            config,
+            state,
+            self._loop.time,
+            self._count_machines,
+            self._silence.silent_owners.__contains__,
+        )
         self._maintenance_api = MaintenanceApi(
             replica, state, self._proposer, commit, config.archive_run_count
         )
@@ -114,6 +123,7 @@ class HubNode(Node):
         """Feed the children, once for all the commands that were applied together."""
         super().handle_applied()
         self._admission.record_answers()
+        self._silence.schedule_check()
         self._confirmer.propose_confirmations()
         is_timed = self._sync_window and not self._sync_window.done()
         if self.state.generations.is_sync_window_open and not is_timed:
@@ -301,7 +311,12 @@ class HubNode(Node):
         if subscription:
             parts = (self.replica, self.state, self._feed, self._proposer, self._admission)
             api = GatewayApi(
-                subscription, *parts, self._deadlines, self._exchange, self.commit_command
+                subscription,
+                *parts,
+                self._deadlines,
+                self._exchange,
+                self._silence,
+                self.commit_command,
             )
             api.register_calls(service)
         else:

@@ -85,10 +85,17 @@ class ResultReader:
         return self.prepare_status(run, omits_partials, others, preferred_address)
 
     def prepare_status(
-        self, run: Run, omits_partials: bool, other_generations: list[int], address: str = ""
+        self,
+        run: Run,
+        omits_partials: bool,
+        other_generations: list[int],
+        address: str = "",
+        *,
+        is_provisional: bool = False,
     ) -> LargeReply:
         """Return the RunStatus of run, whose partials are read once the connection has room."""
-        items = run.partials if run.phase == Phase.FINAL and not omits_partials else []
+        has_result = run.phase == Phase.FINAL or is_provisional
+        items = run.partials if has_result and not omits_partials else []
         answers = run.answers
         if run.phase == Phase.CLOSED:
             # An exclusion at the deadline is final only with the closure's signature.
@@ -109,6 +116,7 @@ class ResultReader:
                 publication_ids=run.publication_ids or [""] * len(answers),
                 charges=run.charges,
                 missing_owners=run.list_missing_owners() if omits_partials else [],
+                is_provisional=is_provisional,
             )
 
         return LargeReply(len(run.signed) + sum(map(get_item_length, items)), build_status)

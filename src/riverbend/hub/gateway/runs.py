@@ -79,6 +79,9 @@ class RunApi:
         # The runs whose end it has brought. One that is None must be read from the replica.
         self._final_runs: collections.OrderedDict[str, Run | None] = collections.OrderedDict()
         self._waiters = Waiters()
+        # The watched runs that have a provisional result, and the calls that would accept one.
+        self._stalled_run_ids: set[str] = set()
+        self._provisional_waiters = Waiters()
         self._preferred_address = ""
         link.handlers[messages.Feed].append(self._handle_feed)
         link.handlers[messages.StoreMap].append(self._forget_locations)
@@ -91,18 +94,25 @@ class RunApi:
         self._preferred_address = feed.researcher_address
         self._admissions.period_seconds = self._reads.period_seconds = feed.batch_period_seconds / 2
         if feed.is_reset:
-            for run_id in self._watched_runs:
-                self._waiters.notify_key(run_id)
-            self._watched_runs.clear()
+            for run_id in list(self._watched_runs):
+                self._end_watch(run_id)
             self._final_runs.clear()
         while len(self._final_runs) > _MAX_FINAL_RUN_COUNT:
             self._final_runs.popitem(last=False)
+        for run_id in feed.stalled_run_ids:
+            self._stalled_run_ids.add(run_id)
+            self._provisional_waiters.notify_key(run_id)
         for run in feed.final_runs:
             # Otherwise the replica may have more of it by the time of a read.
             is_settled = not run.is_resumed and not run.list_missing_owners()
             self._final_runs[run.id] = run if is_settled else None
-            self._watched_runs.pop(run.id, None)
-            self._waiters.notify_key(run.id)
+            self._end_watch(run.id)
+
+    def _end_watch(self, run_id: str) -> None:
+        self._watched_runs.pop(run_id, None)
+        self._stalled_run_ids.discard(run_id)
+        self._waiters.notify_key(run_id)
+        self._provisional_waiters.notify_key(run_id)
 
     async def _admit_runs(self, batch: list[Admission]) -> list[FoundRun | RiverbendError | None]:
         return decode_errors(await self._link.call(messages.AdmitRuns(batch)))
@@ -175,7 +185,10 @@ class RunApi:
             wait_seconds = call.wait_seconds
             if wait_seconds > _WAIT_GRANULARITY_SECONDS:
                 wait_seconds -= (self._loop.time() + wait_seconds) % _WAIT_GRANULARITY_SECONDS
-            await self._wait_until_final(run_id, wait_seconds)
+            if not call.accepts_provisional:
+                await self._wait_until_final(run_id, wait_seconds)
+            elif run_id in self._watched_runs and run_id not in self._stalled_run_ids:
+                await self._provisional_waiters.wait_for_key(run_id, wait_seconds)
         run = self._final_runs.pop(run_id, None)
         if run and run.researcher == caller.name and call.wait and call.generation is None:
             await self._link.check_caller(caller)
@@ -192,6 +205,11 @@ class RunApi:
         if _get_phase(found) == Phase.CLOSED:
             await self._wait_until_final(call.run_id, _SIGNATURE_WAIT_SECONDS)
             found = await self._read_run(caller, call.run_id)
+        if call.accepts_provisional and found.is_stalled and call.generation is None:
+            assert found.entry.unfinished
+            return self._results.prepare_status(
+                found.entry.unfinished, call.omits_partials, [], is_provisional=True
+            )
         return await self._results.load_status(
             call.run_id, found, call.omits_partials, call.generation, address
         )
@@ -230,4 +248,8 @@ class RunApi:
             self._watched_runs[run_id] = caller.name
         else:
             self._watched_runs.pop(run_id, None)
+        if found.is_stalled and run_id in self._watched_runs:
+            self._stalled_run_ids.add(run_id)
+        else:
+            self._stalled_run_ids.discard(run_id)
         await self._link.check_caller(caller)

@@ -22,7 +22,13 @@ from riverbend.node.store import Store, StoreRevocations
 from riverbend.protocol.closures import PENDING
 from riverbend.protocol.documents import RequestDocument, compute_request_id, get_owner
 from riverbend.protocol.encoding import decode, decode_union
-from riverbend.protocol.hub_calls import STALE_MEMBERSHIP_MESSAGE, Outcome, Report, Session
+from riverbend.protocol.hub_calls import (
+    STALE_MEMBERSHIP_MESSAGE,
+    Outcome,
+    OwnerLoad,
+    Report,
+    Session,
+)
 from riverbend.protocol.network_records import MembershipDocument
 from riverbend.system.errors import (
     ConflictError,
@@ -75,6 +81,9 @@ class HubState:
         self.on_deadlines: Callable[[commands.ShareDeadlines], None] = lambda _: None
         # The runs that each owner has answered since this process started. It decides nothing here.
         self.answer_counts: collections.Counter[str] = collections.Counter()
+        # The same holds for each owner's last Report.load.
+        self.owner_loads: dict[str, OwnerLoad] = collections.defaultdict(OwnerLoad)
+        self.on_report: Callable[[str], None] = lambda _: None
 
     def open(self, database: apsw.Connection) -> None:
         """Attach to a database with the tables of migrations/hub_schema.py."""
@@ -307,6 +316,8 @@ class HubState:
             self._apply_ledger_changes(logged)
             adopted_items.append(logged.receipt)
             record.report_number = report.number
+            self.owner_loads[owner] = report.load
+            self.on_report(owner)
             if record.has_returned_records:
                 record.records_version = max(record.records_version, report.records_version)
             self.owners.unsaved_names.add(owner)

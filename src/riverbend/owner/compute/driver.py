@@ -101,6 +101,10 @@ class ComputeDriver:
         """Return how long the oldest queued work has waited."""
         return self._schedule.get_queue_age_seconds(self._loop.time())
 
+    def measure_queue(self) -> tuple[int, float]:
+        """Return the number of queued runs, and the least padded seconds that they need."""
+        return self._schedule.measure_queue()
+
     def get_stall_seconds(self) -> float:
         """Return how long pending work has made no progress."""
         return self._scheduler.get_stall_seconds(self._loop.time())

@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.privacy.charges import compute_window
-from riverbend.protocol.hub_calls import Answer, Outcome, Report
+from riverbend.protocol.hub_calls import REPORT_INTERVAL_SECONDS, Answer, Outcome, OwnerLoad, Report
 from riverbend.system.errors import UnavailableError
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 
@@ -28,6 +29,7 @@ _ENVELOPE_TIMEOUT_SECONDS = 2.0
 # takes longer than this shows an overloaded hub, for which fewer and larger reports are cheaper.
 _OVERLOAD_SECONDS = 0.15
 _RETRY_SECONDS = 0.05
+_LOAD_INTERVAL_SECONDS = 0.1
 # Settlements wait this long for a receipt that has other records too.
 _RECEIPT_DELAY_SECONDS = 1.0
 # A refund is final, so an interrupted run's client first gets this long to resume it.
@@ -45,6 +47,8 @@ class ReportStream:
     _receipts: ReceiptBuilder
     # That of the committed NetworkRecords, and the last that a report has carried.
     records_version: int = 0
+    # Returns the first two fields of OwnerLoad, the second in seconds.
+    measure_queue: Callable[[], tuple[int, float]] = lambda: (0, 0.0)
     _reported_version: int = 0
     _declines: list[Answer] = field(default_factory=list)
     # The debits of the outstanding reports.
@@ -62,11 +66,15 @@ class ReportStream:
     # From this time on, no receipt is deferred.
     _receipt_time = -math.inf
     _has_sent_ledger = False
+    # When the last report started, and whether the next one is due even if it is empty.
+    _report_time, _is_heartbeat_due = -math.inf, False
+    _load, _load_time = OwnerLoad(), -math.inf
     # Set once the hub has confirmed a report that left no record untold.
     is_complete: asyncio.Event = field(default_factory=asyncio.Event)
 
     def __post_init__(self) -> None:
         self._estimator = self._link.estimator
+        self._heartbeat_timer = Timer(self._check_heartbeat)
         # The hub has every record up to this position.
         self.receipted_position = self._receipts.position
 
@@ -79,6 +87,35 @@ class ReportStream:
         """Tell the hub in the next report that a run gets no partial."""
         self._declines.append(Answer(run_id, reason))
         self._queue.needs_report.set()
+
+    def request_heartbeat(self) -> None:
+        """Send a report soon, which shows the hub that this hospital is not silent."""
+        self._is_heartbeat_due = True
+        self._queue.needs_report.set()
+
+    def start_heartbeats(self) -> None:
+        """Report at least once per REPORT_INTERVAL_SECONDS, until every run has a result."""
+        self._heartbeat_timer.schedule_after(REPORT_INTERVAL_SECONDS)
+
+    def _check_heartbeat(self) -> None:
+        if not self._queue.expects_holds:
+            return
+        due_time = self._report_time + REPORT_INTERVAL_SECONDS
+        if self._link.get_time() + TIMER_RESOLUTION_SECONDS < due_time:
+            self._heartbeat_timer.schedule_at(due_time)
+            return
+        # Behind a slow report, an empty one would only delay the next holds.
+        if len(self._has_failed) <= self._link.window_size // 2:
+            self.request_heartbeat()
+        self.start_heartbeats()
+
+    def _measure_load(self, now: float) -> OwnerLoad:
+        if now >= self._load_time + _LOAD_INTERVAL_SECONDS:
+            run_count, queue_seconds = self.measure_queue()
+            durations = (queue_seconds, self._estimator.report_seconds)
+            self._load = OwnerLoad(run_count, *(round(seconds * 1000) for seconds in durations))
+            self._load_time = now
+        return self._load
 
     async def send_reports(self) -> None:
         """Send whatever is new, until cancelled."""
@@ -113,10 +150,12 @@ class ReportStream:
         report = replace(report, answers=self._declines, records_version=self.records_version)
         contents = (report.receipt, report.schemas, report.budgets, report.answers, claims)
         if (
-            not (any(contents) or report.is_complete)
+            not (any(contents) or report.is_complete or self._is_heartbeat_due)
             and self.records_version == self._reported_version
         ):
             return False
+        report = replace(report, load=self._measure_load(now))
+        self._report_time, self._is_heartbeat_due = now, False
         self._declines, self._reported_version = [], self.records_version
         self._number, self._has_failed[report.number] = report.number, False
         is_awaited = receipts.is_awaited or report.number == 1

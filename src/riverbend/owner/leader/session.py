@@ -97,7 +97,9 @@ class HubSession:
         )
         receipts = ReceiptBuilder(state, credentials.sign, position, max_position=position)
         version = state.read_network_records().version
-        self._reports = ReportStream(state, link, session.number, queue, receipts, version)
+        self._reports = ReportStream(
+            state, link, session.number, queue, receipts, version, self._compute.measure_queue
+        )
         PullStream(link, session.number, version, self._handle_work).start_pulls()
         link.tasks.create_task(self._reports.send_reports())
         await self._sync.return_records(self._reports.allow_receipts)
@@ -111,6 +113,10 @@ class HubSession:
 
     async def _handle_work(self, work: hub_calls.Work, answered_at: float) -> None:
         self._state.check_session(self._session_id)
+        if answered_at - self.answered_at > hub_calls.OWNER_SILENCE_SECONDS:
+            self._reports.request_heartbeat()
+        if work.runs:
+            self._reports.start_heartbeats()
         self.answered_at = max(self.answered_at, answered_at)
         self._link.client.prefer_address(work.preferred_address)
         if work.network_records:
