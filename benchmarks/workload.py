@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from riverbend.model.scalars import format_scalar
-from riverbend.model.statistic import EncodedParameters, ParameterDomain
+from riverbend.model.statistic import EncodedParameters, ParameterDomain, round_down_to_step
 from riverbend.system.errors import InvalidRequestError
 
 EXAMPLES_DIRECTORY = Path(__file__).resolve().parent.parent / "examples"
@@ -216,6 +216,8 @@ def _draw_scalar(domain: ParameterDomain, generator: random.Random) -> str:
     limits = (domain.minimum, domain.maximum)
     if domain.type == "date":
         low, high = (datetime.date.fromisoformat(limit).toordinal() for limit in limits)
-        return format_scalar(datetime.date.fromordinal(generator.randint(low, high)))
+        date = datetime.date.fromordinal(generator.randint(low, high))
+        return format_scalar(round_down_to_step(domain, date))
     low, high = (int(Decimal(limit).scaleb(domain.scale)) for limit in limits)
-    return format_scalar(Decimal(generator.randint(low, high)).scaleb(-domain.scale))
+    number = Decimal(generator.randint(low, high)).scaleb(-domain.scale)
+    return format_scalar(round_down_to_step(domain, number))

@@ -12,6 +12,7 @@ from riverbend.system.errors import (
     OverloadedError,
     PermissionDeniedError,
     RiverbendError,
+    UnaffordableMarginError,
     UnavailableError,
 )
 
@@ -28,6 +29,7 @@ __all__ = [
     "OverloadedError",
     "PermissionDeniedError",
     "RiverbendError",
+    "UnaffordableMarginError",
     "UnavailableError",
     "connect",
     "connect_async",

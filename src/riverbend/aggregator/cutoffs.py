@@ -35,9 +35,13 @@ _EXPLANATIONS: dict[CutoffCause, tuple[str, str]] = {
         "Filter or aggregate before joining, use EXISTS, or use fewer costly functions",
     ),
 }
+_CLIPPING_EXPLANATION = (
+    "their rows were cut off or scaled down",
+    "Raise max_row_norm or max_rows_per_patient",
+)
 
 
-class CutoffCount(msgspec.Struct, frozen=True):
+class CutoffCount(msgspec.Struct, frozen=True, omit_defaults=True):
     """About `patient_count` patients have what `description` says, which biases `columns`.
 
     `low` and `high` are the ends of the count's 95% noise interval. None of the three is negative.
@@ -52,11 +56,13 @@ class CutoffCount(msgspec.Struct, frozen=True):
     low: int
     high: int
     is_detected: bool
+    # Whether the cause "rows" includes max_row_norm.
+    is_clipped: bool = False
 
     def describe_count(self) -> str:
         """Return the count, its effect and, if its interval excludes 0, the remedy."""
         subject = ", ".join(self.columns) or "The choice and order of rows"
-        effect, remedy = _EXPLANATIONS[self.cause]
+        effect, remedy = _CLIPPING_EXPLANATION if self.is_clipped else _EXPLANATIONS[self.cause]
         interval = f"95% noise interval {self.low:,} to {self.high:,}"
         if self.is_detected:
             return (
@@ -83,6 +89,7 @@ def combine_cutoff_counts(
     if not components or not partials:
         return []
     noises, counts = compute_total_noises(release, list_epsilons(epsilons, len(partials)))[-1], []
+    has_norm = any(item.max_norm for table in release.tables for item in table.components)
     detection_tail = _FALSE_DETECTION_RATE / len(components)
     for index, component in enumerate(components, -len(components)):
         assert component.cutoff_cause is not None
@@ -93,7 +100,8 @@ def combine_cutoff_counts(
         fields = component.cutoff_cause, component.label, component.affected_columns
         interval = max(total - margin, 0), estimate + margin
         is_detected = total > noises[index].compute_threshold(detection_tail)
-        counts.append(CutoffCount(*fields, estimate, *interval, is_detected))
+        is_clipped = has_norm and component.cutoff_cause == "rows"
+        counts.append(CutoffCount(*fields, estimate, *interval, is_detected, is_clipped))
     return counts
 
 

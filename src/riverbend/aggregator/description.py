@@ -150,6 +150,7 @@ def _describe_component(component: Component) -> str:
         groups = format_count(component.max_contributions, "group")
         return f"A count of patients: {component.label}. A patient counts in at most {groups}."
     limit = f"A patient contributes at most {format_count(component.max_contributions, 'row')}"
+    limit += f", scaled down to {component.describe_norm()}" if component.max_norm else ""
     if component.kind == "count":
         return f"A count: {component.label}. {limit}."
     subject = {

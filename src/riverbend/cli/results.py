@@ -24,6 +24,7 @@ def describe_result(result: "ResultTable") -> dict[str, object]:
         {"id": run.id, "request_id": run.request_id}
         | {"parameters": run.parameters, "epsilon": run.epsilon, "interval_kind": INTERVAL_NAME}
         | {name: getattr(result, name) for name in (*fields, "cutoff_counts", "cutoff_notices")}
+        | {name: getattr(result, name) for name in ("epsilons", "draws", "accuracy")}
     )
 
 

@@ -1,7 +1,7 @@
 """`riverbend run`: runs of integrated requests, and their results."""
 
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -36,7 +36,7 @@ from riverbend.cli.results import print_result
 from riverbend.cli.sql_warnings import print_sql_warnings
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, has_unlisted_texts
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
-from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
 from riverbend.system.text import parse_assignments
 from riverbend.views.formatting import SHORT_ID_LENGTH, format_value
 from riverbend.views.results import format_exclusions
@@ -71,6 +71,17 @@ _MAX_NAMED_OWNERS = 3
 )
 @click.option("--epsilon", metavar="EPSILON", help="Default: the request's.")
 @click.option(
+    "--margin",
+    metavar="NUMBER",
+    help="Pay the least for this 95% noise margin of each count and sum, or of the columns in "
+    "NAME=NUMBER,...",
+)
+@click.option(
+    "--relative-margin",
+    metavar="SHARE",
+    help="Probe, and refine until each number is within this share of itself, such as 0.1 or 10%.",
+)
+@click.option(
     "--deadline",
     "deadline_seconds",
     type=float,
@@ -96,6 +107,8 @@ def submit_run(
     assignments: Sequence[str],
     datasets: Sequence[str],
     epsilon: str | None,
+    margin: str | None,
+    relative_margin: str | None,
     deadline_seconds: float,
     idempotency_key: str | None,
     reuse: bool | None,
@@ -105,6 +118,10 @@ def submit_run(
 ) -> None:
     """Run an integrated request. This spends epsilon of each dataset that contributes."""
     parameters, names = parse_assignments(assignments, "--param"), datasets or None
+    if [epsilon, margin, relative_margin].count(None) < 2:
+        raise InvalidRequestError("give only one of --epsilon, --margin and --relative-margin")
+    if relative_margin is not None and not wait:
+        raise InvalidRequestError("--relative-margin reads each result, so it excludes --no-wait")
     with (
         _connect_for_result(profile) if wait else connect(profile) as client,
         contextlib.ExitStack() as stack,
@@ -112,8 +129,8 @@ def submit_run(
         run = None
         with show_progress("Calling the hub"):
             request_id = client.resolve_id("request", request_id)
-            if reuse is not False:
-                run = client.find_earlier_run(request_id, parameters, names, epsilon)
+            if reuse is not False and relative_margin is None:
+                run = client.find_earlier_run(request_id, parameters, names, epsilon, margin=margin)
             if run and idempotency_key and client.is_key_used(request_id, idempotency_key):
                 run = None
         is_keyed = reuse is None and idempotency_key is not None
@@ -123,8 +140,21 @@ def submit_run(
             _confirm_warnings(client, request_id, parameters, is_confirmed)
             key = stack.enter_context(_advise_repetition(idempotency_key))
             arguments = (request_id, parameters, names, epsilon, deadline_seconds, key)
+            if relative_margin is not None:
+                with _show_run_progress("Submitting the probe") as report_run:
+                    result = client.execute_run(
+                        *arguments,
+                        relative_margin=relative_margin,
+                        reuse=reuse,
+                        on_progress=report_run,
+                        _is_key_new=idempotency_key is None,
+                    )
+                _print_outcome(result, output_format)
+                return
             with show_progress("Submitting the run"):
-                run = client.submit_run(*arguments, _is_key_new=idempotency_key is None)
+                run = client.submit_run(
+                    *arguments, margin=margin, _is_key_new=idempotency_key is None
+                )
         elif run.state == "interrupted":
             with show_progress("Resuming the run"):
                 run = client.resume_run(run.id)
@@ -282,6 +312,20 @@ def list_runs(
     note_truncation(runs, limit)
 
 
+@contextlib.contextmanager
+def _show_run_progress(first_description: str) -> Iterator[Callable[["Run"], None]]:
+    """Yield an on_progress that shows which hospitals a run waits for."""
+
+    def report_run(run: "Run") -> None:
+        awaited = run.list_awaited_owners()
+        names = ", ".join(awaited) if len(awaited) <= _MAX_NAMED_OWNERS else "the hospitals"
+        description = f"Run {run.id[:SHORT_ID_LENGTH]} is waiting for {names}"
+        on_progress(description, len(run.owners) - len(awaited), len(run.owners))
+
+    with show_progress(first_description) as on_progress:
+        yield report_run
+
+
 def wait_for_result(
     client: "Client",
     run_id: str,
@@ -290,15 +334,8 @@ def wait_for_result(
     generation: int | None = None,
 ) -> "Result":
     """Wait for a result, and show which hospitals it waits for."""
-
-    def report_run(run: "Run") -> None:
-        awaited = run.list_awaited_owners()
-        names = ", ".join(awaited) if len(awaited) <= _MAX_NAMED_OWNERS else "the hospitals"
-        description = f"Run {run.id[:SHORT_ID_LENGTH]} is waiting for {names}"
-        on_progress(description, len(run.owners) - len(awaited), len(run.owners))
-
     try:
-        with show_progress(f"Waiting for run {run_id[:SHORT_ID_LENGTH]}") as on_progress:
+        with _show_run_progress(f"Waiting for run {run_id[:SHORT_ID_LENGTH]}") as report_run:
             return client.wait_for_result(
                 run_id,
                 timeout_seconds,

@@ -1,10 +1,11 @@
 """The asynchronous client."""
 
+from riverbend.client.accuracy import AccuracyClient
 from riverbend.client.catalogs import CatalogClient
 from riverbend.client.data_owner import DataOwnerClient
 from riverbend.client.library import LibraryClient
 from riverbend.client.operator import OperatorClient
 
 
-class AsyncClient(CatalogClient, LibraryClient, DataOwnerClient, OperatorClient):
+class AsyncClient(AccuracyClient, CatalogClient, LibraryClient, DataOwnerClient, OperatorClient):
     """Every call of every role. Use it as an async context manager, on one event loop."""

@@ -1,5 +1,6 @@
 """Counts what a statistic's keys, per-patient bound and clamping cut off, on synthetic data."""
 
+import functools
 from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Literal
 
@@ -13,7 +14,8 @@ from riverbend.query.plan import Aggregation, Contribution, Plan, Sample
 if TYPE_CHECKING:
     from riverbend.storage.snapshot import Snapshot
 
-_NO_BOUND = 2**31 - 1
+NO_BOUND = 2**31 - 1
+CountKind = Literal["count", "patient_count"]
 
 
 class Cutoff(msgspec.Struct, frozen=True):
@@ -33,25 +35,31 @@ def count_cutoffs(
     plan: Plan, snapshot: "Snapshot", parameters: Mapping[str, ParameterValue]
 ) -> list[Cutoff]:
     """Return one entry for each limit of each aggregation, whether or not it cuts anything."""
-    from riverbend.engine.executor import prepare_statistic
-
-    def execute_count(aggregation: Aggregation) -> int:
-        release = msgspec.structs.replace(plan.release, tables=(aggregation.table,))
-        count_plan = msgspec.structs.replace(plan, aggregations=(aggregation,), release=release)
-        return int(prepare_statistic(count_plan, snapshot).execute(parameters).sum())
-
+    count_rows = functools.partial(execute_count, plan, snapshot, parameters)
     cutoffs = []
     for aggregation in plan.aggregations:
         for description, (total, kept) in _build_comparisons(aggregation).items():
-            total_count = execute_count(total)
-            cutoffs.append(Cutoff(description, total_count - execute_count(kept), total_count))
+            total_count = count_rows(total)
+            cutoffs.append(Cutoff(description, total_count - count_rows(kept), total_count))
     return cutoffs
+
+
+def execute_count(
+    plan: Plan, snapshot: "Snapshot", parameters: Mapping[str, ParameterValue], count: Aggregation
+) -> int:
+    """Return the total over all cells of count, which build_count made from a part of plan."""
+    from riverbend.engine.executor import prepare_statistic
+
+    release = msgspec.structs.replace(plan.release, tables=(count.table,))
+    count_plan = msgspec.structs.replace(plan, aggregations=(count,), release=release)
+    total = int(prepare_statistic(count_plan, snapshot).execute(parameters).sum())
+    return total // count.table.components[0].exact_unit
 
 
 def _build_comparisons(aggregation: Aggregation) -> dict[str, tuple[Aggregation, Aggregation]]:
     """Return, by description, the counts without and with each limit."""
     comparisons = {}
-    all_rows = _build_count(aggregation, "count")
+    all_rows = build_count(aggregation, "count")
     if aggregation.keys:
         table = msgspec.structs.replace(all_rows.table, keys=())
         without_keys = msgspec.structs.replace(all_rows, keys=(), table=table)
@@ -69,13 +77,18 @@ def _compare_sample(
     suffix = f" in {components[0].label}" if len(aggregation.samples) > 1 else ""
     if any(component.kind != "patient_count" for component in components):
         comparisons[f"Rows beyond {aggregation.max_rows} per patient{suffix}"] = (
-            _build_count(aggregation, "count", conditions=in_sample),
-            _build_count(aggregation, "count", aggregation.max_rows, in_sample),
+            build_count(aggregation, "count", conditions=in_sample),
+            build_count(aggregation, "count", aggregation.max_rows, in_sample),
+        )
+    if clipped := next((component for component in components if component.max_norm), None):
+        comparisons[f"Rows scaled away by {clipped.describe_norm()}{suffix}"] = (
+            build_count(aggregation, "count", aggregation.max_rows, in_sample),
+            build_count(aggregation, "count", aggregation.max_rows, in_sample, clipped.max_norm),
         )
     if aggregation.keys and any(component.kind == "patient_count" for component in components):
         comparisons[f"Groups beyond {aggregation.max_cells} per patient{suffix}"] = (
-            _build_count(aggregation, "patient_count", conditions=in_sample),
-            _build_count(aggregation, "patient_count", aggregation.max_cells, in_sample),
+            build_count(aggregation, "patient_count", conditions=in_sample),
+            build_count(aggregation, "patient_count", aggregation.max_cells, in_sample),
         )
     for index, component in zip(sample.component_indexes, components, strict=True):
         contribution = aggregation.contributions[index]
@@ -88,8 +101,8 @@ def _compare_sample(
         ]
         is_present = _build_condition("not", _build_condition("is_null", value))
         comparisons[f"Values of {component.label} clamped to {component.describe_range()}"] = (
-            _build_count(aggregation, "count", conditions=[*conditions, is_present]),
-            _build_count(aggregation, "count", conditions=[*conditions, *in_range]),
+            build_count(aggregation, "count", conditions=[*conditions, is_present]),
+            build_count(aggregation, "count", conditions=[*conditions, *in_range]),
         )
     return comparisons
 
@@ -103,16 +116,19 @@ def _join_conditions(conditions: Sequence[Expression | None]) -> Expression | No
     return _build_condition("and", *tests) if len(tests) > 1 else next(iter(tests), None)
 
 
-def _build_count(
+def build_count(
     aggregation: Aggregation,
-    kind: Literal["count", "patient_count"],
-    bound: int = _NO_BOUND,
+    kind: CountKind,
+    bound: int = NO_BOUND,
     conditions: Sequence[Expression | None] = (),
+    max_norm: int = 0,
 ) -> Aggregation:
     """Return aggregation with one count, of the rows that satisfy conditions, as its component."""
     return msgspec.structs.replace(
         aggregation,
-        table=CellTable(aggregation.table.keys, (Component(kind, kind, bound),), ()),
+        table=CellTable(
+            aggregation.table.keys, (Component(kind, kind, bound, max_norm=max_norm),), ()
+        ),
         contributions=(Contribution(None, None),),
         max_rows=bound,
         max_cells=bound,

@@ -13,6 +13,7 @@ from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
 from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
 from riverbend.aggregator.description import ErrorEstimate, estimate_errors
+from riverbend.client.bound_proposals import BoundProposal, propose_bounds
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.client.models import Dataset
 from riverbend.client.reviews import add_other_warnings, review_plan
@@ -112,6 +113,7 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
     # As in a Result: noised, and over all datasets.
     cutoff_counts: list[CutoffCount]
     cutoff_notices: list[str]
+    proposal: BoundProposal | None = None
 
     @property
     def caveats(self) -> Caveats:
@@ -133,6 +135,7 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
             tabulate_estimates(self.columns, self.rows, self.intervals),
             self.caveats.get_cutoff_section(),
             Section("Cut off in one dataset, exactly", [c.describe_share() for c in self.cutoffs]),
+            Section("Proposed bound", self.proposal.list_sentences() if self.proposal else []),
         ]
 
     def _repr_html_(self) -> str:
@@ -191,6 +194,7 @@ def dry_run_draft(
         snapshot = open_snapshot(Path(directory, snapshot_id))
         exact_values = prepare_statistic(plan, snapshot).execute(decoded)
         cutoffs = count_cutoffs(plan, snapshot, decoded)
+        proposal = propose_bounds(draft.statistic, snapshot, decoded)
     partials = [
         add_noise(plan.release, exact_values, draft.epsilon, os.urandom(KEY_BYTES))
         for _ in draft.datasets
@@ -205,6 +209,7 @@ def dry_run_draft(
         rows=table.rows,
         intervals=widen_biased_intervals(plan.release, cutoff_counts, table.intervals),
         cutoffs=cutoffs,
+        proposal=proposal,
         cutoff_counts=cutoff_counts,
         cutoff_notices=list_cutoff_notices(cutoff_counts),
     )

@@ -94,6 +94,7 @@ def format_revised_request(draft: RequestDraft) -> str:
         "max_runs": draft.max_runs,
         "max_rows_per_patient": statistic.max_rows_per_patient,
         "noise": statistic.noise,
+        "max_row_norm": statistic.max_row_norm and _convert_scalar(statistic.max_row_norm),
         "sql": f"{statistic.sql}\n",
         "parameters": {name: _convert_parameter(p) for name, p in statistic.parameters.items()},
         "bounds": {

@@ -45,6 +45,7 @@ from riverbend.system.errors import (
 from riverbend.system.text import check_prose, quote_value
 
 if TYPE_CHECKING:
+    from riverbend.client.accuracy_plans import EpsilonLimit, Margin, MarginQuote
     from riverbend.client.estimates import DryRun, RequestCheck
 
 Epsilon = str | Decimal | int | float
@@ -372,6 +373,7 @@ class ResearcherClient(RunReader):
         idempotency_key: str | None = None,
         *,
         reuse: bool | None = None,
+        margin: "Margin | None" = None,
         _is_key_new: bool = False,
     ) -> models.Run:
         """Start a run. Repeating a call with the same idempotency_key costs nothing.
@@ -380,11 +382,22 @@ class ResearcherClient(RunReader):
         and is charged only for what they lack. It is the default for a shared request.
         A run of a paced request raises ConflictError if a hospital's balance cannot pay for it.
 
+        margin, in place of epsilon, pays the least for that 95% noise margin (see quote_margin). If
+        that is more than a run may spend now, UnaffordableMarginError states the best margin.
+
         _is_key_new is for a command that has just generated the key, in order to print it.
         """
         self._require_role("run requests", "researcher")
         started_at = time.monotonic()
         request_id = await self.resolve_id("request", request_id)
+        if margin is not None:
+            if epsilon is not None:
+                raise InvalidRequestError("give either epsilon or margin, not both")
+            quote = await self.quote_margin(request_id, margin, datasets)
+            epsilon, key = quote.epsilon, None if _is_key_new else idempotency_key
+            # A used idempotency key still returns its run.
+            if not quote.is_affordable and not (key and await self.is_key_used(request_id, key)):
+                raise quote.build_error()
         document = self._build_run(
             request_id, parameters, datasets, epsilon, deadline_seconds, idempotency_key
         )
@@ -409,6 +422,30 @@ class ResearcherClient(RunReader):
         self._has_submitted_run = True
         return await self._show_run(run_id, status)
 
+    async def quote_margin(
+        self, request_id: str, margin: "Margin", datasets: Sequence[str] | None = None
+    ) -> "MarginQuote":
+        """Return the least epsilon for margin, and the best margins that are affordable now.
+
+        margin is the 95% noise margin of every count and sum, or a dict of them by output column.
+        It spends nothing.
+        """
+        from riverbend.client.accuracy_plans import quote_margin
+
+        request = await self.get_request_document(await self.resolve_id("request", request_id))
+        limit = await self._find_epsilon_limit(request, datasets)
+        return quote_margin(request.release, len(datasets or request.draft.datasets), margin, limit)
+
+    async def _find_epsilon_limit(
+        self, request: RequestDocument, datasets: Sequence[str] | None
+    ) -> "EpsilonLimit":
+        from riverbend.client.accuracy_plans import find_epsilon_limit
+
+        names = request.draft.datasets if datasets is None else parse_dataset_names(datasets)
+        statuses = await self.call_hub(hub_calls.ListDatasets(list(names)))
+        budgets = [models.build_budget(status.budget) for status in statuses]
+        return find_epsilon_limit(request, budgets, self.name)
+
     async def is_key_used(self, request_id: str, idempotency_key: str) -> bool:
         """Tell whether one has a run of the request with idempotency_key."""
         request_id = await self.resolve_id("request", request_id)
@@ -426,6 +463,8 @@ class ResearcherClient(RunReader):
         parameters: Mapping[str, object] | None = None,
         datasets: Sequence[str] | None = None,
         epsilon: Epsilon | None = None,
+        *,
+        margin: "Margin | None" = None,
     ) -> models.Run | None:
         """Return one's latest run of this question on today's data. Its result is free.
 
@@ -434,6 +473,10 @@ class ResearcherClient(RunReader):
         exactly the given ones contributed to it.
         """
         request_id = await self.resolve_id("request", request_id)
+        if margin is not None:
+            epsilon = (await self.quote_margin(request_id, margin, datasets)).epsilon
+            if parse_epsilon(epsilon) > (await self.get_request_document(request_id)).draft.epsilon:
+                return None
         question = self._build_run(request_id, parameters, datasets, epsilon)
         question = await self._complete_run(question, parameters or {})
         incomplete_run = None

@@ -3,7 +3,7 @@
 import functools
 from collections.abc import Sequence
 from decimal import Decimal
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -30,6 +30,9 @@ from riverbend.protocol.values import Draw, merge_draws
 from riverbend.transport.identity import Verifier
 from riverbend.views.blocks import Block, Fields
 from riverbend.views.markup import render_notebook
+
+if TYPE_CHECKING:
+    from riverbend.client.accuracy_plans import AccuracyReport
 
 
 class DrawCost(msgspec.Struct, frozen=True):
@@ -75,6 +78,8 @@ class Result(ResultTable):
         version_notices: Sequence[str],
     ) -> None:
         self.run = run
+        # Set by execute_run, if it had a relative_margin.
+        self.accuracy: AccuracyReport | None = None
         self.state = run.state
         self.generation = status.generation
         self.other_generations = status.other_generations
@@ -168,6 +173,7 @@ class Result(ResultTable):
             f"Contributors: {', '.join(self.contributors) or 'none'}",
             *self.caveats.list_exclusions(),
             *self.list_resumption_notices(),
+            *([self.accuracy.describe_outcome()] if self.accuracy else ()),
             *self.list_catalog_notices(),
         ]
 

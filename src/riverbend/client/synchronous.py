@@ -98,6 +98,8 @@ class Client:
     withdraw_request = _wrap_method(AsyncClient.withdraw_request)
     check_run = _wrap_method(AsyncClient.check_run)
     submit_run = _wrap_method(AsyncClient.submit_run)
+    execute_run = _wrap_method(AsyncClient.execute_run)
+    quote_margin = _wrap_method(AsyncClient.quote_margin)
     find_earlier_run = _wrap_method(AsyncClient.find_earlier_run)
     is_key_used = _wrap_method(AsyncClient.is_key_used)
     list_runs = _wrap_method(AsyncClient.list_runs)

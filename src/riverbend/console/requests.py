@@ -8,8 +8,10 @@ from typing import Any, get_args
 
 from aiohttp import web
 
+from riverbend.aggregator.accuracy import PublicMargins
 from riverbend.aggregator.description import estimate_errors
-from riverbend.client.models import Request
+from riverbend.client.accuracy_plans import describe_margins, find_epsilon_limit
+from riverbend.client.models import Dataset, Request
 from riverbend.client.request_text import diff_requests, find_earlier_request
 from riverbend.client.reviews import Review, review_request
 from riverbend.console.pages import PAGE_SIZE, Page
@@ -77,12 +79,23 @@ async def show_request(http_request: web.Request) -> web.Response:
         # The first two lines only name the two requests.
         difference=diff_requests(earlier, request)[2:] if earlier else [],
         runs=runs,
+        best_margins=_describe_best_margins(page, request, datasets),
         describe_domain=describe_domain,
         nonce=secrets.token_hex(16),
         form=form,
         # A confirmation pays for one run, so a return to this address must not show it again.
         is_repeat_confirmed=form.pop("repeat", None) is not None,
     )
+
+
+def _describe_best_margins(page: Page, request: Request, datasets: Sequence[Dataset]) -> str:
+    """Return the best margins of the counts and sums that the user can afford now, if any."""
+    if page.client.role != "researcher" or request.state != "integrated":
+        return ""
+    budgets = [dataset.budget for dataset in datasets]
+    epsilon = find_epsilon_limit(request.document, budgets, page.client.name).epsilon
+    margins = PublicMargins(request.document.release, len(request.datasets))
+    return describe_margins(margins.compute_margins(epsilon)) if epsilon else ""
 
 
 async def load_reviews(page: Page, requests: Sequence[Request]) -> dict[str, Review]:

@@ -91,10 +91,14 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
         for name in padded_names:
             if name in domains and domains[name].values is None:
                 parameters[name] = parameters[name].strip()
-    question = (request_id, parameters, None, form.get("epsilon") or None)
+    margin, epsilon = form.get("margin", "").strip() or None, form.get("epsilon") or None
+    is_relative = "%" in (margin or "")
+    question = (request_id, parameters, None)
     # The form has a nonce, so sending the same form again returns the same run.
     key = hashlib.sha256(encode(form)).hexdigest()
-    run = None if "repeat" in form else await page.client.find_earlier_run(*question)
+    run = None
+    if "repeat" not in form and not is_relative:
+        run = await page.client.find_earlier_run(*question, epsilon, margin=margin)
     if run and not await page.client.is_key_used(request_id, key):
         text = "You have asked this exact question before. This is that run, and nothing was spent."
         remedy = "To ask again, tick “Run again”. That charges each contributing hospital again."
@@ -111,7 +115,18 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
     # Only this process accepts its forms, so a key that it has not sent can have no result.
     is_key_new = key not in page.console.sent_run_keys
     page.console.sent_run_keys.add(key)
-    run = await page.client.submit_run(*question, float(deadline), key, _is_key_new=is_key_new)
+    # The form always has an epsilon, which a margin replaces.
+    arguments = (*question, None if margin else epsilon, float(deadline), key)
+    if is_relative:
+        result = await page.client.execute_run(
+            *arguments, relative_margin=margin, reuse="repeat" not in form, _is_key_new=is_key_new
+        )
+        path, report = f"runs/{result.run.id}", result.accuracy
+        if not report:
+            return page.build_redirect(path)
+        notice = Notice("success" if report.is_met else "warning", report.describe_outcome())
+        return page.build_redirect(path, notice)
+    run = await page.client.submit_run(*arguments, margin=margin, _is_key_new=is_key_new)
     return page.build_redirect(f"runs/{run.id}")
 
 

@@ -36,6 +36,8 @@ _MAX_CUTOFF_COUNTS = 3 * MAX_COMPONENTS + 2 * MAX_CELL_TABLES
 _MAX_SCALE_MAGNITUDE = 30
 # A sum that drops decimal places counts the patients with a value that changes by more than this.
 MAX_ROUNDING_PERCENT = 2
+CLIPPING_BITS = 8
+CLIPPING_UNIT: int = 2**CLIPPING_BITS
 
 # The bound on a patient's rows or cells, a value's bounds or unit, declared keys, or a row limit.
 CutoffCause = Literal["rows", "groups", "clamping", "rounding", "keys", "join"]
@@ -86,6 +88,15 @@ class Component(msgspec.Struct, frozen=True, omit_defaults=True):
     affected_columns: tuple[str, ...] = ()
     # Its share of a run's cost, relative to the other components that are not cut-off counts.
     weight: int = 1
+    # If positive, each of a patient's contributions is multiplied by her clipping factor: the
+    # largest integer up to CLIPPING_UNIT whose product with the L2 norm of her row counts by cell
+    # is at most max_norm. The exact values are divided by CLIPPING_UNIT only after noise is added.
+    max_norm: int = 0
+
+    @property
+    def exact_unit(self) -> int:
+        """The exact value that stands for a released value of 1."""
+        return CLIPPING_UNIT if self.max_norm else 1
 
     @property
     def bin_starts(self) -> Sequence[int]:
@@ -125,6 +136,10 @@ class Component(msgspec.Struct, frozen=True, omit_defaults=True):
     def format_amount(self, amount: int) -> str:
         """Return an x in the natural unit of the values."""
         return format_scalar(Decimal(amount).scaleb(-self.scale))
+
+    def describe_norm(self) -> str:
+        """Return max_norm in rows."""
+        return f"a row norm of {self.max_norm / CLIPPING_UNIT:.3g}"
 
     def describe_range(self) -> str:
         """Return the range to which the values are clamped."""
@@ -284,6 +299,7 @@ def _is_valid_component(component: Component) -> bool:
         and component.cutoff_cause is None
         and component.max_contributions >= 1
         and 1 <= component.weight <= MAX_WEIGHT
+        and 0 <= component.max_norm * component.max_magnitude <= MAX_SENSITIVITY
         and 1 <= component.max_contributions * component.max_magnitude <= MAX_SENSITIVITY
     )
 

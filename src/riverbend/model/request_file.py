@@ -81,7 +81,15 @@ _LABEL_KEYS = ("study", "ethics_reference")
 # Each is the name of a field of RequestDraft that is unset unless the file has the key.
 TERM_KEYS = (*_FLAG_KEYS, *_LABEL_KEYS, "expires_on")
 _SECTIONS = ("parameters", "bounds", "keys", "weights")
-_OPTIONAL_KEYS = ("collaborators", "revision", "noise", "model", *TERM_KEYS, *_SECTIONS)
+_OPTIONAL_KEYS = (
+    "collaborators",
+    "revision",
+    "noise",
+    "max_row_norm",
+    "model",
+    *TERM_KEYS,
+    *_SECTIONS,
+)
 
 RequestSource = str | os.PathLike[str] | Mapping[str, object]
 
@@ -205,7 +213,9 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
     for section in (*_SECTIONS, "model"):
         for key, value in _parse_table(table.get(section, {}), section).items():
             # Only [weights] takes a scalar, where a column with such a name needs another alias.
-            is_optional = key in _OPTIONAL_KEYS and isinstance(value, int | str | datetime.date)
+            is_optional = key in _OPTIONAL_KEYS and isinstance(
+                value, numbers.Number | str | datetime.date
+            )
             if (key in _REQUIRED_KEYS or is_optional) and key not in table:
                 raise InvalidRequestError(
                     f"{key} is inside [{section}]; move it above the first [section] header"
@@ -225,6 +235,7 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
         version=STATISTIC_VERSION,
         noise=_parse_noise(table.get("noise", "laplace")),
         weights={name: _parse_weight(value, name) for name, value in weights} or UNSET,
+        max_row_norm=_parse_row_norm(table.get("max_row_norm")),
         model=_parse_model(table["model"]) if "model" in table else UNSET,
     )
     collaborators = _parse_collaborators(table.get("collaborators", ()))
@@ -264,6 +275,10 @@ def _parse_noise(value: object) -> Literal["gaussian"] | UnsetType:
             f'noise is {quote_value(value)}; expected "laplace" or "gaussian"'
         )
     return "gaussian" if name == "gaussian" else UNSET
+
+
+def _parse_row_norm(value: object) -> Decimal | UnsetType:
+    return UNSET if value is None else parse_decimal(value, "max_row_norm")
 
 
 def _parse_weight(value: object, name: str) -> int:

@@ -40,6 +40,7 @@ MAX_DOMAIN_VALUES = 10_000
 MAX_LIST_ITEMS = 2_000
 MAX_DECLARATIONS = 128
 MAX_WEIGHT = 10_000
+MAX_ROW_NORM = 1_000
 MAX_DECLARATION_NAME_LENGTH = 1_000
 
 _PARAMETER_NAME_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_]{0,63}")
@@ -114,6 +115,8 @@ class Statistic(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     noise: Literal["gaussian"] | msgspec.UnsetType = msgspec.UNSET
     # By output column, the Component.weight of the components that it derives from.
     weights: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    # The largest L2 norm of a patient's row counts by cell. See Component.max_norm.
+    max_row_norm: Decimal | msgspec.UnsetType = msgspec.UNSET
     # With a model, sql gives one row per patient, and bounds and keys describe its columns.
     model: Model | msgspec.UnsetType = msgspec.UNSET
 
@@ -182,6 +185,13 @@ def validate_statistic(statistic: Statistic) -> None:
         expand_key_domain(key, f"keys.{name}")
     for name, weight in weights.items():
         check_count(weight, f"weights.{name}", MAX_WEIGHT)
+    if statistic.max_row_norm is not msgspec.UNSET:
+        if not statistic.noise:
+            raise InvalidRequestError('max_row_norm needs noise = "gaussian"')
+        if not 1 <= parse_decimal(statistic.max_row_norm, "max_row_norm") <= MAX_ROW_NORM:
+            raise InvalidRequestError(
+                f"max_row_norm must be from 1 to {MAX_ROW_NORM}, got {statistic.max_row_norm}"
+            )
 
 
 def _parse_canonical(scalar_type: ScalarType, text: object, name: str) -> Scalar:

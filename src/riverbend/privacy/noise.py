@@ -1,6 +1,7 @@
 """The noise of a partial. It repeats for a run on unchanged rows, and is unpredictable outside."""
 
 import hashlib
+import operator
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -65,8 +66,15 @@ def add_noise(
         for table in release.tables
         for component in table.components
     ]
-    noise = SAMPLERS[release.mechanism](noise_key, scales, counts)
+    # Each unit is a power of 2, so its product with a scale is exact.
+    units = [component.exact_unit for table in release.tables for component in table.components]
+    noise = SAMPLERS[release.mechanism](noise_key, list(map(operator.mul, scales, units)), counts)
     lower, upper = _INT64_MIN - np.minimum(noise, 0), _INT64_MAX - np.maximum(noise, 0)
     saturated = np.where(noise < 0, np.maximum(values, lower), np.minimum(values, upper))
-    noised_values: list[int] = (saturated + noise).tolist()
+    sums = (saturated + noise).astype(np.int64, copy=False)
+    if max(units) > 1:
+        divisors = np.repeat(units, counts)
+        quotients, remainders = np.divmod(sums, divisors)
+        sums = quotients + (2 * remainders + quotients % 2 > divisors)
+    noised_values: list[int] = sums.tolist()
     return noised_values

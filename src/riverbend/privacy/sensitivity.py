@@ -27,9 +27,11 @@ def compute_sensitivity(component: Component) -> int:
     return component.max_contributions * component.max_magnitude
 
 
-def compute_squared_sensitivity(component: Component) -> int:
+def compute_squared_sensitivity(component: Component) -> Fraction | int:
     """Return the square of the largest L2 change in component that one patient can cause."""
     sensitivity = compute_sensitivity(component)
+    if component.max_norm:
+        return Fraction(component.max_norm * component.max_magnitude, component.exact_unit) ** 2
     # She adds at most 1 to each cell of a patient count. Elsewhere all her rows can be in one cell.
     return sensitivity if component.kind == "patient_count" else sensitivity**2
 
@@ -102,7 +104,9 @@ def _compute_laplace_scale(sensitivity: int, epsilon: int, share: int, total: in
     return scale
 
 
-def _compute_sigma(squared_sensitivity: int, epsilon: int, share: int, total: int) -> float:
+def _compute_sigma(
+    squared_sensitivity: Fraction | int, epsilon: int, share: int, total: int
+) -> float:
     """Return a float sigma that costs at most share / total of rho, and is least within 2 ulps."""
     variance = Fraction(squared_sensitivity * UNITS_PER_EPSILON**2 * total, epsilon**2 * share)
     sigma = math.sqrt(variance)

@@ -40,7 +40,7 @@ class Contribution(msgspec.Struct, frozen=True):
 class CutoffTest(msgspec.Struct, frozen=True):
     """Counts the patients for whom a limit affects the components at `component_indexes`.
 
-    rows      the patient has more than `max_rows` rows in the sample
+    rows      the patient has more than `max_rows` rows in the sample, or is clipped
     groups    her rows in the sample have more than `max_cells` distinct cells
     clamping  one of her rows in the sample, kept or not, satisfies `condition`
     rounding  likewise
@@ -73,6 +73,7 @@ class Aggregation(msgspec.Struct, frozen=True):
        patient's rows satisfies the contribution's condition.
     3. For its other components: keep `max_rows` of the rows in row order, whatever the
        contributions' conditions. Clamp each kept row's value, and add its contribution to its cell.
+       With `max_norm`, first multiply it by the clipping factor of the kept rows (see Component).
 
     Each component is in one sample. The aggregation's cut-off counts are those of the samples'
     tests; if `counts_without_cell`, the patients with a row that has no cell; and if
@@ -105,6 +106,11 @@ class Aggregation(msgspec.Struct, frozen=True):
     # Whether row_limits are on the stored rows of each table, because each row is costly.
     limits_stored_rows: bool = False
     byte_coefficients: tuple[int, ...] = ()
+
+    @property
+    def max_norm(self) -> int:
+        """The max_norm of all components but the patient counts."""
+        return max(component.max_norm for component in self.table.components)
 
     def resolve_row_limits(self) -> Iterator[tuple[list[Relation], int]]:
         """Yield each row limit's relations, without constant tables, and their largest product."""

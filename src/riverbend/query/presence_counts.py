@@ -67,6 +67,7 @@ def _add_count(compilation: Compilation, select_id: int, sum_index: int | None) 
         "patient_count" if model.kind == "patient_count" else "count",
         "all, to find empty groups" if sum_index is None else f"the values of {model.label}",
         model.max_contributions,
+        max_norm=model.max_norm,
     )
     extended = replace(
         aggregation,

@@ -126,11 +126,12 @@ def list_cutoff_components(
 
 
 def _describe_test(aggregation: Aggregation, test: CutoffTest) -> str:
+    component = aggregation.table.components[test.component_indexes[0]]
     if test.cause == "rows":
-        return f"more than {format_count(aggregation.max_rows, 'row')}"
+        norm = f" or {component.describe_norm()}" if component.max_norm else ""
+        return f"more than {format_count(aggregation.max_rows, 'row')}{norm}"
     if test.cause == "groups":
         return f"rows in more than {format_count(aggregation.max_cells, 'group')}"
-    component = aggregation.table.components[test.component_indexes[0]]
     if test.cause == "rounding":
         return (
             f"a value that changes by over {MAX_ROUNDING_PERCENT}% when rounded to a multiple of "

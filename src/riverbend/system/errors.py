@@ -9,6 +9,16 @@ class InvalidRequestError(RiverbendError):
     """The input is malformed, unsupported or past a limit. Nothing was spent."""
 
 
+class UnaffordableMarginError(InvalidRequestError):
+    """A margin costs more than a run may spend now. Only a client raises it."""
+
+    def __init__(self, message: str, best_margins: dict[str, float]) -> None:
+        super().__init__(message)
+        # By column. best_margin is the least number that is affordable as the margin of all.
+        self.best_margins = best_margins
+        self.best_margin = max(best_margins.values())
+
+
 class NotFoundError(RiverbendError):
     """No request, run or dataset has the given identifier."""
 

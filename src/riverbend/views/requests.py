@@ -34,6 +34,8 @@ def list_declarations(statistic: Statistic) -> list[str]:
     lines += [f"key {name}: {_describe_key(key)}" for name, key in sorted(statistic.keys.items())]
     weights = sorted((statistic.weights or {}).items())
     lines += [f"weight of {name}: {weight}" for name, weight in weights]
+    if statistic.max_row_norm:
+        lines.append(f"max_row_norm: {format_scalar(statistic.max_row_norm)}")
     return [*lines, f"noise: {statistic.noise}"] if statistic.noise else lines
 
 

@@ -6,6 +6,7 @@ from functools import partial
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.cells import KeyIndex, bind_cells
+from riverbend.engine.operators.clipping import ClippedSample
 from riverbend.engine.operators.planner import bind_relation
 from riverbend.engine.operators.row_limits import RowLimits
 from riverbend.engine.operators.rows import (
@@ -47,8 +48,10 @@ class Aggregation:
         cell_source = source.add_filter(cells.conjuncts)
         self.source = source if aggregation.counts_without_cell else cell_source
         self._cell_conjuncts = list_conjuncts(cells.conjuncts)
+        sample_class = ClippedSample if aggregation.max_norm else Sample
         self._samples = [
-            Sample(binder, aggregation, item, cells, cell_source) for item in aggregation.samples
+            sample_class(binder, aggregation, item, cells, cell_source)
+            for item in aggregation.samples
         ]
         self._row_limits = None
         if aggregation.row_limits:

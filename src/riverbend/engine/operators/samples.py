@@ -116,14 +116,17 @@ class Sample:
             inherit_vectors(rows, source_rows, passes.sources)
         if isinstance(source_rows, MergedPartitions) and passes.columns:
             rows = source_rows.read_unordered(rows, passes.columns)
+        return self._read_row_addends(rows), excess_count
+
+    def _read_row_addends(self, rows: Rows) -> list[Addition]:
         additions = []
-        for index, item in passes.row_passes:
+        for index, item in self._passes.row_passes:
             subset = rows
             if item.conjuncts:
                 select = filter_rows if item.shares_sources else filter_origin
                 subset = select(rows, item.conjuncts)
             additions.append((index, item.read_addends(subset)))
-        return additions, excess_count
+        return additions
 
     def _filter_patients(self, block: Block, rows: Rows, total: Total) -> Rows:
         """Return those of rows, the sample's rows in block, that satisfy total's conjuncts."""
@@ -172,10 +175,13 @@ class Sample:
             first_rows = find_mask(select_distinct(spans, [others.operand], False), spans)
         return select_rows(rows, first_rows)
 
+    def _collect_totals(self) -> list[Values]:
+        return [item.collect_totals() for item in self._results]
+
     def collect_values(self) -> dict[int, Values]:
         """Return the values of each of the sample's components, by its index in the table."""
         table, indexes, results = self._aggregation.table, self._cells.indexes, {}
-        totals = [item.collect_totals() for item in self._results]
+        totals = self._collect_totals()
         for index, output in zip(self._sample.component_indexes, self._outputs, strict=True):
             component, (terms, first_bin) = table.components[index], output
             addends = []

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from riverbend.engine.reference.relations import RelationRenderer, render_least_order
 from riverbend.model.relations import Filter, Group, Join, Project, Relation, Window
-from riverbend.model.release import CellTable, Component, Key
+from riverbend.model.release import CLIPPING_UNIT, CellTable, Component, Key
 from riverbend.query.plan import Aggregation, Sample
 from riverbend.query.render.evaluation import render_total_expression
 from riverbend.query.render.expression_sql import (
@@ -20,6 +20,8 @@ from riverbend.query.render.expression_sql import (
 )
 
 SEED_BITS = 16
+# A key of a clipped histogram holds a value and a factor.
+_FACTOR_RADIX = CLIPPING_UNIT + 1
 
 
 def render_sample(
@@ -56,10 +58,14 @@ def render_sample(
     rows = f"SELECT * FROM ({rows}) WHERE {has_cell}"
     is_bounded = not _has_one_row_per_patient(aggregation.input)
     is_distinct = [component.kind == "patient_count" for component in table.components]
-    selects = []
+    selects, common_tables = [], f"cell_rows AS ({rows})"
     if not all(is_distinct):
         bound = _render_bound(source.order, aggregation.max_rows) if is_bounded else ""
-        selects.append(_render_totals(table, keys, f"SELECT * FROM cell_rows {bound}", False))
+        kept_rows = f"SELECT * FROM cell_rows {bound}"
+        if aggregation.max_norm:
+            common_tables += f", clipped_rows AS ({_render_factors(aggregation, keys, kept_rows)})"
+            kept_rows = "SELECT * FROM clipped_rows"
+        selects.append(_render_totals(table, keys, kept_rows, False))
     if any(is_distinct):
         values = (f"max(value_{index}) AS value_{index}" for index in range(len(is_distinct)))
         order = [render_least_order(source.order, index) for index in range(len(source.order))]
@@ -70,14 +76,26 @@ def render_sample(
         selects.append(_render_totals(table, keys, cells, True))
     if sample.cutoff_tests:
         selects.append(_render_cutoff_counts(aggregation, sample, keys))
-    return f"WITH cell_rows AS ({rows}) " + " UNION ALL ".join(selects)
+    return f"WITH {common_tables} " + " UNION ALL ".join(selects)
+
+
+def _render_factors(aggregation: Aggregation, keys: list[str], rows_sql: str) -> str:
+    """Return rows_sql with each patient's clipping factor. So small a root is exact."""
+    sizes = f"count(*) OVER (PARTITION BY {', '.join(['patient', *keys])}) AS cell_size"
+    quotient = f"{aggregation.max_norm**2} // sum(cell_size) OVER (PARTITION BY patient)"
+    factor = f"floor(sqrt(least({quotient}, {CLIPPING_UNIT**2})))::BIGINT AS factor"
+    return f"SELECT *, {factor} FROM (SELECT *, {sizes} FROM ({rows_sql}))"
 
 
 def _render_cutoff_counts(aggregation: Aggregation, sample: Sample, keys: list[str]) -> str:
-    flags, counts = [], []
+    flags, counts, is_cut_off = [], [], f"count(*) > {aggregation.max_rows}"
+    if aggregation.max_norm:
+        is_cut_off += (
+            f" OR patient IN (SELECT patient FROM clipped_rows WHERE factor < {CLIPPING_UNIT})"
+        )
     for index, test in enumerate(sample.cutoff_tests):
         sql = {
-            "rows": f"count(*) > {aggregation.max_rows}",
+            "rows": is_cut_off,
             "groups": f"count(DISTINCT row({', '.join(keys)})) > {aggregation.max_cells}",
         }.get(test.cause, f"bool_or(changed_{index})")
         flags.append(f"{sql} AS affected_{index}")
@@ -164,17 +182,22 @@ def _render_total(component: Component, value: str) -> str:
         f"ELSE {value} END)"
     )
     centered = f"(2 * {clamped} - ({lower + upper}))"
+    term = f"({value} IS NOT NULL)::INTEGER"
     match component.kind:
         case "sum":
-            return f"sum({clamped})"
+            term = clamped
         case "centered_sum":
-            return f"sum({centered})"
+            term = centered
         case "centered_square":
             offset = (upper - lower) ** 2 // divisor // 2
-            return f"sum({centered} * {centered} // {divisor} - {offset})"
+            term = f"({centered} * {centered} // {divisor} - {offset})"
+        case "histogram" if component.max_norm:
+            return f"histogram({clamped}::BIGINT * {_FACTOR_RADIX} + factor)"
         case "histogram":
             return f"histogram({clamped}::BIGINT, {component.bin_ends}::BIGINT[])"
-    return f"count({value})"
+        case _ if not component.max_norm:
+            return f"count({value})"
+    return f"sum({term} * factor)" if component.max_norm else f"sum({term})"
 
 
 def add_sample_rows(
@@ -199,7 +222,8 @@ def add_sample_rows(
             if not isinstance(total, dict):
                 blocks[index][cell_index, 0] += total or 0
                 continue
-            starts = table.components[index].bin_starts
-            for bin_end, count in total.items():
-                blocks[index][cell_index, bisect.bisect_right(starts, bin_end) - 1] += count
+            starts, max_norm = table.components[index].bin_starts, table.components[index].max_norm
+            for key, count in total.items():
+                value, factor = divmod(key, _FACTOR_RADIX) if max_norm else (key, 1)
+                blocks[index][cell_index, bisect.bisect_right(starts, value) - 1] += count * factor
     return cutoff_counts

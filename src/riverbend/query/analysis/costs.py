@@ -87,7 +87,7 @@ class CostAnalysis:
 
 def _groups_by_cell(aggregation: Aggregation) -> bool:
     kinds = (component.kind for component in aggregation.table.components)
-    return bool(aggregation.keys) and "patient_count" in kinds
+    return bool(aggregation.max_norm or (aggregation.keys and "patient_count" in kinds))
 
 
 def sorts_rows(relation: Relation) -> bool:

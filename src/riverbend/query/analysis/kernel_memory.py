@@ -38,6 +38,8 @@ from riverbend.query.rewriting import list_expressions
 _VALUE_BYTES = {"boolean": 1, "date": 4}
 # The row indexes, offsets and permutations of a join, a group, a window or the bound.
 _OPERATOR_BYTES = 24
+# The sort keys and the row counts of L2 clipping.
+_CLIPPING_BYTES = 48
 _TEXT_OBJECT_BYTES = 80
 _CHARACTER_BYTES = 4
 # The flag of NULL and the truth values of a table's entry. Its value is also held as a code.
@@ -121,7 +123,7 @@ class KernelMemory:
         relations = [
             item for item in walk_relation(aggregation.input) if not isinstance(item, Values)
         ]
-        steps, text_calls = [], []
+        steps, text_calls = [(parts[0][1], _CLIPPING_BYTES)] if aggregation.max_norm else [], []
         for part, row_count in (
             *parts,
             *((item, self._count_held_rows(item)) for item in relations),

@@ -235,6 +235,7 @@ class MemoryAnalysis:
         kinds = {component.kind == "patient_count" for component in aggregation.table.components}
         copy_count = _SORT_COPY_COUNT + len(kinds) - 1
         copy_count += any(sample.cutoff_tests for sample in aggregation.samples)
+        copy_count += 2 * _SORT_COPY_COUNT * bool(aggregation.max_norm)
         return self._count_rows(root) * (copy_count * row_bytes + _ROW_OVERHEAD_BYTES)
 
 

@@ -68,6 +68,8 @@ _MIN_PADDING_RATIO, _RUN_OVERHEAD_SECONDS = 43, 2
 # All times are in nanoseconds. These are per row.
 _SIMPLE_TIME, _DOUBLE_TIME, _OPERATOR_TIME, _TEXT_TIME = 0.25, 4, 2, 1000
 _SLIDING_DISTINCT_TIME = 300
+# L2 clipping sorts each sample's rows, and adds each component again for each bit of the factors.
+_CLIPPED_SAMPLE_TIME, _CLIPPED_COMPONENT_TIME = 40, 15
 # Over this many rows, each aggregate after the two of a mean waits this long for main memory.
 _MIN_UNCACHED_AGGREGATE_ROWS, _UNCACHED_AGGREGATE_TIME = 2**20, 22
 _FUNCTION_TIMES = {
@@ -200,6 +202,10 @@ class _PatientTime:
         """Return the sum over all operators and expressions."""
         relation = self._aggregation.input
         time = self._estimate_expression_time(self._aggregation, self._count_rows(relation))
+        if self._aggregation.max_norm:
+            row_time = _CLIPPED_SAMPLE_TIME * len(self._aggregation.samples)
+            row_time += _CLIPPED_COMPONENT_TIME * len(self._aggregation.contributions)
+            time += row_time * self._count_rows(relation)
         # Each lookup table has an entry for a code that only she has.
         time += sum(map(self._estimate_text_time, self._lengths))
         return (time + sum(map(self._estimate_operator_time, walk_relation(relation)))) / 1e9

@@ -25,6 +25,7 @@ from riverbend.model.expressions import (
 )
 from riverbend.model.relations import Scan
 from riverbend.model.release import (
+    CLIPPING_UNIT,
     MAX_BOUND_MAGNITUDE,
     MAX_ROUNDING_PERCENT,
     MAX_SENSITIVITY,
@@ -123,7 +124,10 @@ class CellTableBuilder:
         row_bound = self._compilation.cardinalities.get_cardinality(block.relation).row_count
         self._max_rows = min(self._compilation.declarations.max_rows_per_patient, row_bound)
         self._max_cells = min(self._max_rows, self._cell_count)
-        self._may_drop_rows = row_bound > self._max_rows
+        max_norm = self._compilation.declarations.max_norm
+        self._max_norm = max_norm if max_norm < self._max_rows * CLIPPING_UNIT else 0
+        self._max_magnitude = MAX_SENSITIVITY // max(self._max_rows, self._max_norm)
+        self._may_drop_rows = row_bound > self._max_rows or self._max_norm > 0
 
     def _create_name(self, name: str) -> str:
         while name in self._names:
@@ -341,7 +345,7 @@ class CellTableBuilder:
         self, low: Fraction, high: Fraction, scale: int, is_double: bool, is_quantile: bool
     ) -> int:
         """Return the decimal places in which values from `low` to `high` with `scale` are added."""
-        largest = min(MAX_BOUND_MAGNITUDE, MAX_SENSITIVITY // self._max_rows - 2)
+        largest = min(MAX_BOUND_MAGNITUDE, self._max_magnitude - 2)
         # The sensitivity of a histogram does not depend on its values.
         largest = MAX_BOUND_MAGNITUDE if is_quantile else largest
         max_scale = _MAX_DOUBLE_SCALE if is_double else scale
@@ -358,7 +362,7 @@ class CellTableBuilder:
         if kind == "histogram":
             divisor, octave_bins = self._choose_bins(clamped, call.arguments[0].type == DATE)
         elif kind == "centered_square":
-            divisor = width * width // (MAX_SENSITIVITY // self._max_rows) + 1
+            divisor = width * width // self._max_magnitude + 1
         bins = divisor, octave_bins, clamped.is_rounded
         component = Component(kind, label, self._max_rows, *clamped[1:4], *bins)
         return self._add_component(component, Contribution(call.condition, clamped.value), clamped)
@@ -381,6 +385,8 @@ class CellTableBuilder:
         self, component: Component, contribution: Contribution, clamped: _ClampedValue | None = None
     ) -> int:
         """Add `component` unless one differs from it only in its label; return its index."""
+        if component.kind != "patient_count":
+            component = msgspec.structs.replace(component, max_norm=self._max_norm)
         key = (contribution, msgspec.structs.replace(component, label=""))
         if key not in self._components:
             indexes, tests = (len(self._components),), []

@@ -14,7 +14,7 @@ from riverbend.model.expressions import (
     ValueType,
     encode_value,
 )
-from riverbend.model.release import MAX_COMPONENTS, MAX_MODEL_COMPONENTS
+from riverbend.model.release import CLIPPING_UNIT, MAX_COMPONENTS, MAX_MODEL_COMPONENTS
 from riverbend.model.scalars import parse_scalar
 from riverbend.model.statistic import ParameterDomain, Statistic
 from riverbend.query.analysis.domains import Domain, make_listed_domain
@@ -79,6 +79,7 @@ class Declarations:
 
     def __init__(self, statistic: Statistic) -> None:
         self.max_rows_per_patient = statistic.max_rows_per_patient
+        self.max_norm = int((statistic.max_row_norm or 0) * CLIPPING_UNIT)
         self.max_component_count = MAX_MODEL_COMPONENTS if statistic.model else MAX_COMPONENTS
         self.bounds = Section("bounds", statistic.bounds)
         self.keys = Section("keys", statistic.keys)

@@ -1,0 +1,169 @@
+"""The margins of a release's output columns: from public values, or relative to a result."""
+
+import bisect
+import math
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from riverbend.aggregator.margins import TAIL_PROBABILITY, Epsilons, compute_total_noises
+from riverbend.aggregator.totals import Totals, add_partials
+from riverbend.model.epsilon import MAX_EPSILON_UNITS
+from riverbend.model.expressions import Expression
+from riverbend.model.relations import Project, Scan, UnionAll, walk_relation
+from riverbend.model.release import ReleaseSpec
+
+# A relative margin holds in the largest groups, which together have this share of the total.
+COVERED_SHARE = 0.9
+
+# The index of a table, and that of one of its components.
+_ComponentId = tuple[int, int]
+
+
+def find_total_columns(release: ReleaseSpec) -> dict[str, list[_ComponentId]]:
+    """Return the output columns that are a cell's count or sum in each row, with their components.
+
+    Only their margins do not depend on the data.
+    """
+    totals: dict[Expression, _ComponentId] = {}
+    sources: dict[Expression, Sequence[Expression]] = {}
+    for node in walk_relation(release.output):
+        if isinstance(node, Scan):
+            measures = {item.name: item for item in release.tables[node.table_index].measures}
+            for column, name in zip(node.columns, node.sources, strict=True):
+                if name in measures and measures[name].function in ("count", "sum"):
+                    totals[column] = node.table_index, measures[name].component_indexes[0]
+        elif isinstance(node, Project):
+            sources |= {item.output: [item.expression] for item in node.definitions}
+        elif isinstance(node, UnionAll):
+            sources |= zip(node.columns, zip(*node.sources, strict=True), strict=True)
+
+    def list_origins(expression: Expression) -> set[Expression]:
+        if expression not in sources:
+            return {expression}
+        return set().union(*map(list_origins, set(sources[expression])))
+
+    origins = {column.name: list_origins(column.source) for column in release.columns}
+    return {
+        name: [totals[item] for item in items]
+        for name, items in origins.items()
+        if items <= totals.keys()
+    }
+
+
+class PublicMargins:
+    """The 95% noise margins of a release's counts and sums, if owner_count hospitals contribute."""
+
+    def __init__(self, release: ReleaseSpec, owner_count: int) -> None:
+        self._release = release
+        self._owner_count = owner_count
+        self._components = find_total_columns(release)
+        self.column_names = list(self._components)
+
+    def compute_margins(self, epsilon: int) -> dict[str, float]:
+        """Return each column's margin in its own unit. epsilon is in units of 1e-9."""
+        noises = compute_total_noises(self._release, [epsilon])
+
+        def compute_margin(table_index: int, index: int) -> float:
+            margin = noises[table_index][index].sum_copies(self._owner_count).compute_margin()
+            scale = self._release.tables[table_index].components[index].scale
+            return float(f"{margin}e{-scale}")
+
+        return {
+            name: max(compute_margin(*item) for item in items)
+            for name, items in self._components.items()
+        }
+
+    def find_least_epsilon(self, targets: Mapping[str, float]) -> int:
+        """Return the least epsilon at which no column's margin exceeds its target."""
+
+        def is_sufficient(epsilon: int) -> bool:
+            margins = self.compute_margins(epsilon)
+            return all(margins[name] <= target for name, target in targets.items())
+
+        return bisect.bisect_left(range(MAX_EPSILON_UNITS), True, lo=1, key=is_sufficient)
+
+
+def list_numeric_columns(release: ReleaseSpec) -> list[str]:
+    """Return the output columns that can have a relative margin."""
+    return [
+        column.name
+        for column in release.columns
+        if column.is_noised and column.source.type.kind in ("integer", "decimal", "double")
+    ]
+
+
+def measure_relative_margins(
+    release: ReleaseSpec,
+    partials: Sequence[Sequence[int]],
+    epsilons: Epsilons,
+    rows: Sequence[Mapping[str, Any]],
+    noise_intervals: Sequence[Mapping[str, Any]],
+) -> dict[str, float]:
+    """Return each numeric column's largest margin over value, in groups with COVERED_SHARE.
+
+    It is infinite if too much of the total is in groups that noise hides. A column without
+    intervals, such as a rank, is omitted. rows and noise_intervals are the result of partials.
+    """
+    totals, total_names = add_partials(release, partials, epsilons), find_total_columns(release)
+    margins = {}
+    for name in list_numeric_columns(release):
+        sizes = [
+            _measure_size(row[name], *intervals[name])
+            for row, intervals in zip(rows, noise_intervals, strict=True)
+            if intervals.get(name)
+        ]
+        if rows and not sizes:
+            continue
+        visible_sizes, hidden_share = _split_sizes(totals, sizes)
+        # Only counts and sums add up over the groups that noise hides.
+        if name not in total_names and len(visible_sizes) < len(sizes):
+            hidden_share = _estimate_hidden_row_share(totals)
+        margins[name] = _find_covered_margin(visible_sizes, hidden_share)
+    return margins
+
+
+def _measure_size(value: float | None, low: float, high: float) -> float:
+    """Return value in units of its margin. For a mean too, that grows with the group's rows."""
+    if value is None:
+        return 0
+    margin = max(value - low, high - value)
+    return value / margin if margin else math.inf
+
+
+def _split_sizes(totals: Totals, sizes: Sequence[float]) -> tuple[list[float], float]:
+    """Return the magnitudes that noise cannot explain, and a lower bound on the others' share."""
+    noise = totals.get_heaviest_noise()
+    tail = TAIL_PROBABILITY / max(len(sizes), 1)
+    threshold = noise.compute_unit_margin(tail) / noise.compute_unit_margin()
+    visible_sizes = [abs(size) for size in sizes if abs(size) > threshold]
+    hidden_sizes = [size for size in sizes if abs(size) <= threshold]
+    hidden_total = abs(sum(hidden_sizes)) - math.sqrt(len(hidden_sizes))
+    if hidden_total <= 0:
+        return visible_sizes, 0
+    return visible_sizes, hidden_total / (hidden_total + sum(visible_sizes))
+
+
+def _estimate_hidden_row_share(totals: Totals) -> float:
+    """Return the largest share of a table's rows that is in cells whose count noise can explain."""
+    shares = [0.0]
+    for table_index, table in enumerate(totals.release.aggregate_tables):
+        all_sizes = []
+        for index, component in enumerate(table.components):
+            if component.kind in ("count", "patient_count", "histogram"):
+                values, step = totals.values[totals.spans[table_index][index]], component.bin_count
+                margin = totals.noises[table_index][index].sum_copies(step).compute_margin() or 0.5
+                starts = range(0, len(values), step)
+                all_sizes.append([sum(values[start : start + step]) / margin for start in starts])
+        shares.append(_split_sizes(totals, max(all_sizes, key=sum, default=[]))[1])
+    return max(shares)
+
+
+def _find_covered_margin(visible_sizes: Sequence[float], hidden_share: float) -> float:
+    sizes = sorted(filter(math.isfinite, visible_sizes), reverse=True)
+    if visible_sizes and not sizes:
+        return 0.0
+    remainder = COVERED_SHARE * sum(sizes)
+    for size in sizes:
+        if (remainder := remainder - size * (1 - hidden_share)) <= 0:
+            return 1 / size
+    return math.inf

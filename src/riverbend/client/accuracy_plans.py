@@ -1,0 +1,245 @@
+"""Chooses the epsilon of a run from the margin that its researcher needs. It does no I/O.
+
+Every choice is a function of public values and of released results. journal/accuracy-first.md has
+the simulations behind the constants.
+"""
+
+import bisect
+import math
+from collections.abc import Mapping, Sequence
+from decimal import Decimal
+from typing import Literal
+
+import msgspec
+
+from riverbend.aggregator.accuracy import COVERED_SHARE, PublicMargins
+from riverbend.client.models import Budget
+from riverbend.client.pacing import find_max_epsilon
+from riverbend.model.epsilon import to_decimal
+from riverbend.model.release import ReleaseSpec
+from riverbend.protocol.documents import RequestDocument
+from riverbend.system.errors import InvalidRequestError, UnaffordableMarginError
+from riverbend.system.text import format_count, parse_assignments, quote_value
+
+# A number for every column that can have such a margin, or numbers by column, also as "a=5, b=9".
+Margin = float | Decimal | str | Mapping[str, float | Decimal | str]
+StopReason = Literal["met", "unaffordable", "no_progress", "interrupted"]
+
+# Other runs lower a paced limit between the hub's report and this run's debit.
+_PACED_LIMIT_SHARE = Decimal("0.9")
+# The probe's epsilon is this fraction of the largest affordable one.
+_PROBE_FRACTION = 1 / 16
+# The next epsilon is this much above the estimate of the least sufficient one.
+_SAFETY_FACTOR = 1.07
+# Past this relative margin, the estimate says little about the epsilon that is needed.
+_MAX_INFORMATIVE_MARGIN = 0.5
+# A margin that doubling rho leaves above this share of itself is not due to noise.
+_STALLED_SHARE = 0.95
+
+
+def parse_targets(margin: Margin, column_names: Sequence[str], label: str) -> dict[str, float]:
+    """Return the target of each column. column_names are those that can have the margin `label`."""
+    is_relative = label == "relative_margin"
+    kind = "a noised number" if is_relative else "a count or sum"
+    advice = "" if is_relative else " Other margins depend on the data, so use relative_margin."
+    if not column_names:
+        raise InvalidRequestError(f"{label} needs an output column that is {kind}.{advice}")
+    if isinstance(margin, str) and "=" in margin:
+        assignments = parse_assignments(margin.split(","), label)
+        margin = {name.strip(): value for name, value in assignments.items()}
+    items = margin if isinstance(margin, Mapping) else dict.fromkeys(column_names, margin)
+    if not items or not set(items).issubset(column_names):
+        raise InvalidRequestError(
+            f"{label} names the columns {quote_value(list(items))}, but each must be {kind}: "
+            f"{', '.join(column_names)}.{advice}"
+        )
+    return {name: _parse_target(value, label, is_relative) for name, value in items.items()}
+
+
+def _parse_target(value: object, label: str, is_relative: bool) -> float:
+    text = str(value).strip()
+    try:
+        target = float(text[:-1]) / 100 if is_relative and text.endswith("%") else float(text)
+    except ValueError:
+        target = math.nan
+    if not 0 < target < (1 if is_relative else math.inf):
+        expected = "between 0 and 1, such as 0.1 or 10%" if is_relative else "above 0, such as 500"
+        raise InvalidRequestError(f"{label} must be a number {expected}, got {quote_value(value)}")
+    return target
+
+
+class EpsilonLimit(msgspec.Struct, frozen=True):
+    """The largest epsilon, in units of 1e-9, that one run can pay for now, and what sets it."""
+
+    epsilon: int
+    source: str
+
+
+def find_epsilon_limit(
+    request: RequestDocument, budgets: Sequence[Budget], researcher: str
+) -> EpsilonLimit:
+    """Return the limit of a run by researcher, given the reported budgets of its datasets."""
+    limit = EpsilonLimit(request.draft.epsilon, "the request's epsilon")
+    for budget in budgets:
+        is_paced = bool(request.draft.paced and budget.paced_share)
+        max_charge = budget.get_max_charge(is_paced, researcher)
+        if is_paced:
+            max_charge = min(max_charge, budget.paced_run_limit * _PACED_LIMIT_SHARE)
+        if request.draft.all_researchers:
+            max_charge = min(max_charge, budget.library_cap)
+        epsilon = find_max_epsilon(budget, request.release, max_charge, limit.epsilon)
+        if epsilon < limit.epsilon:
+            source = f"the {'paced limit' if is_paced else 'budget'} or cap of {budget.dataset}"
+            limit = EpsilonLimit(epsilon, source)
+    return limit
+
+
+def describe_margins(margins: Mapping[str, float]) -> str:
+    """Return margins as text in which each number is valid as a margin argument."""
+    return ", ".join(f"±{margin:.15g} for {name}" for name, margin in margins.items())
+
+
+class MarginQuote(msgspec.Struct, frozen=True, kw_only=True):
+    """The least epsilon for a margin, beside the most that a run may have now."""
+
+    epsilon: Decimal
+    max_epsilon: Decimal
+    # At max_epsilon. They are infinite if that is 0.
+    best_margins: dict[str, float]
+    limit_source: str
+
+    @property
+    def is_affordable(self) -> bool:
+        """Whether every dataset can pay for epsilon in full, by its latest report."""
+        return self.epsilon <= self.max_epsilon
+
+    def build_error(self) -> UnaffordableMarginError:
+        """Return the refusal of a margin that is not affordable."""
+        remedy = f"The best margin now is {describe_margins(self.best_margins)}"
+        return UnaffordableMarginError(
+            f"that margin needs epsilon {self.epsilon:f}, but {self.limit_source} allows "
+            f"{self.max_epsilon:f}. {remedy if self.max_epsilon else 'Leave out that dataset'}. "
+            "Nothing was charged",
+            self.best_margins,
+        )
+
+
+def quote_margin(
+    release: ReleaseSpec, owner_count: int, margin: Margin, limit: EpsilonLimit
+) -> MarginQuote:
+    """Return the quote for a run to which owner_count hospitals contribute."""
+    margins = PublicMargins(release, owner_count)
+    targets = parse_targets(margin, margins.column_names, "margin")
+    best_margins = margins.compute_margins(limit.epsilon) if limit.epsilon else {}
+    return MarginQuote(
+        epsilon=to_decimal(margins.find_least_epsilon(targets)),
+        max_epsilon=to_decimal(limit.epsilon),
+        best_margins={name: best_margins.get(name, math.inf) for name in targets},
+        limit_source=limit.source,
+    )
+
+
+class RefinementPlan:
+    """The runs that reach a relative margin: a probe, and refinements that at least double rho.
+
+    Run at `epsilon` and call record_result until `stop_reason` is set. Epsilons are in units of
+    1e-9, and max_epsilon is an EpsilonLimit's. With is_refinable, a run pays only for the rho that
+    it adds, so all runs together cost no more than one at max_epsilon.
+    """
+
+    def __init__(self, targets: Mapping[str, float], max_epsilon: int, is_refinable: bool) -> None:
+        assert max_epsilon > 0
+        self.epsilon = math.ceil(max_epsilon * _PROBE_FRACTION)
+        self.stop_reason: StopReason | None = None
+        # For the column that is furthest from its target, at the largest epsilon that is allowed.
+        self.best_margin = math.inf
+        self._targets = targets
+        self._max_epsilon = max_epsilon
+        self._is_refinable = is_refinable
+        self._previous_margins: Mapping[str, float] = {}
+
+    def record_result(self, epsilons: Sequence[int], margins: Mapping[str, float]) -> None:
+        """Plan the next run, given each partial's epsilon and each column's relative margin."""
+        least_epsilon, previous_margins = min(epsilons), self._previous_margins
+        self._previous_margins, self.stop_reason = margins, None
+        name = max(self._targets, key=lambda name: margins.get(name, 0) / self._targets[name])
+        margin, target = margins.get(name, 0), self._targets[name]
+
+        def compute_shrinkage(epsilon: int) -> float:
+            """Return the factor by which a run at epsilon multiplies the margins."""
+            variance = sum(max(item, epsilon) ** -2.0 for item in epsilons)
+            return math.sqrt(variance / sum(item**-2.0 for item in epsilons))
+
+        def find_epsilon(assumed_margin: float) -> int:
+            """Return the least epsilon that takes assumed_margin to target, if it is allowed."""
+            return bisect.bisect_left(
+                range(self._max_epsilon + 1),
+                True,
+                key=lambda epsilon: assumed_margin * compute_shrinkage(epsilon) <= target,
+            )
+
+        self.best_margin = margin * compute_shrinkage(self._max_epsilon)
+        previous_margin = previous_margins.get(name, math.inf)
+        doubled_epsilon = math.isqrt(2 * least_epsilon**2) + 1
+        estimate = min(margin, _MAX_INFORMATIVE_MARGIN)
+        # The relative margins if the true value is at either end of its interval.
+        low_margin, high_margin = estimate / (1 + estimate), estimate / (1 - estimate)
+        if margin <= target:
+            self.stop_reason = "met"
+        elif max(find_epsilon(low_margin), doubled_epsilon) > self._max_epsilon:
+            self.stop_reason = "unaffordable"
+        elif _STALLED_SHARE * previous_margin <= margin < _MAX_INFORMATIVE_MARGIN / 2:
+            self.stop_reason = "no_progress"
+        else:
+            epsilon = max(find_epsilon(estimate * _SAFETY_FACTOR), doubled_epsilon)
+            if 2 * epsilon**2 > self._max_epsilon**2 or not self._is_refinable:
+                # A miss would be final, or would waste all that this run costs.
+                epsilon = max(epsilon, find_epsilon(high_margin))
+            self.epsilon = min(epsilon, self._max_epsilon)
+
+
+class AccuracyReport(msgspec.Struct, frozen=True, kw_only=True):
+    """What execute_run did to reach a relative margin. Margins are by column, and cover only noise.
+
+    A margin is infinite if noise hides too many of the values.
+    """
+
+    targets: dict[str, float]
+    relative_margins: dict[str, float]
+    # The probe, and then each refinement.
+    run_ids: list[str]
+    stop_reason: StopReason
+    # An estimate of the least relative margin that is affordable now.
+    best_margin: float
+    # What limits the cost, or why a refinement did not finish.
+    cause: str
+
+    @property
+    def is_met(self) -> bool:
+        """Whether every column is within its target."""
+        return self.stop_reason == "met"
+
+    def describe_outcome(self) -> str:
+        """Return the sentences that go with the result."""
+        margins = ", ".join(
+            f"{_format_share(self.relative_margins.get(name, 0))} for {name} "
+            f"(target {_format_share(target)})"
+            for name, target in self.targets.items()
+        )
+        best_margin = _format_share(self.best_margin)
+        explanation = {
+            "met": "",
+            "unaffordable": f" The cost is limited by {self.cause}"
+            + (f", which allows about {best_margin}." if self.best_margin < math.inf else "."),
+            "no_progress": " Less noise did not help, as with wide bins or rounded values.",
+            "interrupted": f" A refinement did not finish: {self.cause}",
+        }[self.stop_reason]
+        return (
+            f"The relative margin was {'met' if self.is_met else 'NOT met'} after "
+            f"{format_count(len(self.run_ids), 'run')}. In groups with {COVERED_SHARE:.0%} of the "
+            f"total, it is {margins}.{explanation}"
+        )
+
+
+def _format_share(share: float) -> str:
+    return f"±{100 * share:.3g}%" if share < math.inf else "too wide to measure"
