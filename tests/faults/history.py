@@ -83,6 +83,9 @@ class ResultView(msgspec.Struct):
     widened_digest: str = ""
     generation: int = 0
     is_resumed: bool = False
+    charges: dict[str, int] = {}
+    # By owner, and then by the id of the run that paid for it: the digest of each draw.
+    draws: dict[str, dict[str, str]] = {}
 
 
 class RunView(msgspec.Struct):
@@ -121,6 +124,8 @@ class RequestOperation(Operation, kw_only=True):
 class RequestSubmission(RequestOperation, kw_only=True):
     datasets: list[str]
     max_runs: int
+    is_shared: bool = False
+    is_paced: bool = False
 
 
 class RequestRead(RequestOperation, kw_only=True):
@@ -148,6 +153,7 @@ class RunSubmission(RunOperation, kw_only=True):
     minimum_age: int | None
     parameters: str = ""
     deadline_seconds: float
+    reuse: bool | None = None
 
 
 class RunRead(RunOperation, kw_only=True):
@@ -268,6 +274,11 @@ class Hold(LedgerEntry, kw_only=True):
     parameters: str = ""
     # Under zcdp, as the recorder derives it from the request.
     rho: float = 0.0
+    # As in DebitOptions.
+    reused_run_ids: tuple[str, ...] = ()
+    reserved_run_id: str = ""
+    run_epsilon: int = 0
+    is_paced: bool = False
 
 
 class Settlement(LedgerEntry, kw_only=True):
@@ -331,6 +342,10 @@ class Ledger(Record, kw_only=True):
     spending: dict[str, int] | None = None
     # The UTC year on the recorder's clock.
     true_year: int | None = None
+    # With reuse or pacing: the first rule of the simulator's LedgerModel that a record breaks, and
+    # the lowest limit that a paced run had.
+    model_error: str = ""
+    min_run_limit: int | None = None
 
 
 Event = (

@@ -18,6 +18,7 @@ from riverbend.protocol import ledger, owner_calls
 from riverbend.protocol.documents import DecisionDocument, RequestDocument
 from riverbend.protocol.encoding import decode
 from tests.faults import history
+from tests.simulation.ledger_model import LedgerModel, sum_charges
 
 _POLL_SECONDS = 0.2
 
@@ -42,6 +43,8 @@ def _convert_entry(record, dataset, requests):
             names = ("run_id", "request_id", "researcher", "year", "epsilon", "charge")
             fields = {name: getattr(entry, name) for name in names}
             fields["parameters"] = history.format_parameters(entry.parameters)
+            for name in ("reused_run_ids", "reserved_run_id", "run_epsilon", "is_paced"):
+                fields[name] = getattr(entry.options, name)
             if entry.rho:
                 fields["rho"] = _compute_rho(entry, requests[entry.request_id])
             return history.Hold(commitment=entry.commitment.hex(), **fields, **common)
@@ -76,6 +79,20 @@ def _convert_entry(record, dataset, requests):
     return None
 
 
+def _replay_model(records, result):
+    """The model takes quadratic time, so only a ledger with reuse or pacing is replayed."""
+    model, limits = LedgerModel(), []
+    try:
+        for encoded in records:
+            model.append_record(encoded)
+            if model.pace.share.fraction:
+                used = sum_charges(model.list_paced_entries())
+                limits.append(model.pace.compute_balance(used) // 300)
+    except AssertionError as error:
+        result.model_error = f"position {model.position}: {error}"
+    result.min_run_limit = min(limits, default=None)
+
+
 async def _read_head(client):
     signed = await client.call_hospital(owner_calls.GetLedgerHead())
     head = decode(signed.payload, owner_calls.LedgerHeadDocument)
@@ -86,14 +103,18 @@ async def _read_ledger(client, dataset):
     last_position, _ = await _read_head(client)
     result = history.Ledger(dataset=dataset, entries=[], debits=[], chain=[], heads={})
     result.true_year = datetime.datetime.now(datetime.UTC).year
-    requests = {}
+    requests, records = {}, []
     while len(result.chain) < last_position:
         call = owner_calls.ReadLedger(len(result.chain) + 1, last_position)
         for encoded, _ in await client.call_hospital(call):
             record = decode(encoded, ledger.LedgerRecord)
+            records.append(encoded)
             result.chain.append((record.previous_hash.hex(), hashlib.sha256(encoded).hexdigest()))
             if entry := _convert_entry(record, dataset, requests):
                 result.entries.append(entry)
+    holds = (entry for entry in result.entries if isinstance(entry, history.Hold))
+    if any(hold.run_epsilon or hold.is_paced for hold in holds):
+        _replay_model(records, result)
     result.debits = [
         history.DebitView(debit.run_id, debit.state, history.summarize_partial(debit.partial))
         for debit in await client.list_debits(dataset)

@@ -1,6 +1,7 @@
 """Calls a deployment through the public client, and records each call in the history."""
 
 import asyncio
+import math
 import time
 from pathlib import Path
 
@@ -12,7 +13,8 @@ from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.relations import Scan
 from riverbend.model.statistic import decode_parameters
 from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
-from riverbend.protocol.encoding import decode
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.envelope import read_draws
 from tests.faults import history
 from tests.result_copies import UNWRITABLE_DIRECTORY
 
@@ -68,7 +70,15 @@ def _combine_contributors(result):
     request, run = result.request, result.run
     parameters = decode_parameters(request.draft.statistic.parameters, run.parameters)
     partials = [result.partials[owner] for owner in result.contributors]
-    return combine_partials(request.release, partials, parse_epsilon(run.epsilon), parameters)
+    epsilons = [
+        math.isqrt(sum(draw.epsilon**2 for draw in _list_draws(result, owner)))
+        for owner in result.contributors
+    ]
+    return combine_partials(request.release, partials, epsilons, parameters)
+
+
+def _list_draws(result, owner):
+    return read_draws(result.openings[owner][1], result.run.id, parse_epsilon(result.run.epsilon))
 
 
 def _is_single_count(release):
@@ -88,6 +98,10 @@ def _convert_result(result):
     view = history.ResultView(result.contributors, result.excluded, partials, commitments, None)
     view.is_single_count = _is_single_count(result.request.release)
     view.generation, view.is_resumed = result.generation, result.is_resumed
+    for owner in result.contributors:
+        view.charges[owner] = parse_epsilon(result.charges[owner], allow_zero=True)
+        draws = _list_draws(result, owner)
+        view.draws[owner] = {draw.id: history.compute_digest(encode(draw)) for draw in draws}
     view.table_digest = _compute_table_digest(result.rows, result.noise_intervals)
     view.widened_digest = _compute_table_digest(result.rows, result.intervals)
     if view.is_single_count and result.rows:
@@ -189,7 +203,10 @@ class Recorder:
 
     async def submit_request(self, name, source, address=""):
         operation = history.RequestSubmission(
-            datasets=source["datasets"], max_runs=source["max_runs"]
+            datasets=source["datasets"],
+            max_runs=source["max_runs"],
+            is_shared=source.get("shared", False),
+            is_paced=source.get("paced", False),
         )
 
         def convert(request):
@@ -225,6 +242,7 @@ class Recorder:
                 run.epsilon,
                 run.deadline_seconds,
                 run.idempotency_key,
+                reuse=run.reuse,
             )
 
         operation = history.RunSubmission(
@@ -235,6 +253,7 @@ class Recorder:
             minimum_age=run.minimum_age,
             parameters=history.format_parameters(run.parameters),
             deadline_seconds=run.deadline_seconds,
+            reuse=run.reuse,
         )
         return await self._record(operation, run.researcher, address, invoke, _convert_run)
 

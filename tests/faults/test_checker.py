@@ -442,6 +442,13 @@ BAD_HISTORIES = [
     ("results_match_hub_verdicts", set_field("refusal.outcome", "accepted")),
     ("refunded_envelopes_never_left", set_field("late_ledger.entries.4.refunded", ["run"])),
     ("voids_follow_a_refusal", set_field("refusal", None)),
+    ("reuse_and_pacing_follow_the_model", set_field("ledger.model_error", "a revoked value")),
+    ("only_consenting_runs_reuse", set_field("ledger.entries.3.reused_run_ids", ("earlier",))),
+    ("results_state_their_charges", set_field("result.view.result.charges", {"first": 0})),
+    (
+        "released_draws_are_paid_for",
+        set_field("result.view.result.draws", {"first": {"unknown": "digest"}}),
+    ),
     ("ledger_is_hash_chained", lambda history: history.ledger.chain.reverse()),
     ("replicas_agree_on_the_ledger", set_field("ledger.heads", {"replica": (2, "other")})),
     ("replicas_agree_on_the_ledger", set_field("ledger.heads", {"replica": (1, "hash 1")})),

@@ -39,6 +39,7 @@ class RunPlan(msgspec.Struct, frozen=True):
     parameters: EncodedParameters
     deadline_seconds: float
     minimum_age: int | None = None
+    reuse: bool | None = None
 
 
 def build_run_plan(researcher, request_id, **fields):
@@ -123,8 +124,8 @@ class Workload:
     async def approve_request(self, request_id, datasets):
         await asyncio.gather(*(self.decide_request(request_id, "approve", d) for d in datasets))
 
-    async def integrate_request(self, datasets=None, max_runs=MAX_RUNS):
-        source = self.build_source(datasets, max_runs)
+    async def integrate_request(self, datasets=None, max_runs=MAX_RUNS, **keys):
+        source = self.build_source(datasets, max_runs) | keys
         request_id = await self.submit_request(source)
         await self.approve_request(request_id, source["datasets"])
         return request_id

@@ -6,6 +6,7 @@ import itertools
 import math
 from dataclasses import dataclass
 
+from msgspec import UNSET
 from msgspec.structs import asdict
 
 from riverbend.system.errors import UnavailableError
@@ -83,4 +84,5 @@ class ChangeChecker:
             ]
             if start_times := [write.start_time for write in earlier if write.is_durable]:
                 allowed = [write.value for write in writes if write.end_time >= max(start_times)]
-                assert value in allowed, f"an acknowledged change of {name} was undone"
+                is_allowed = (None if value is UNSET else value) in allowed
+                assert is_allowed, f"an acknowledged change of {name} was undone"

@@ -85,10 +85,21 @@ class ReuseWorkload(NetworkWorkload):
             fields = (request_id, self._draw_datasets(self._datasets), epsilon, milliseconds)
             researcher, document = self.create_run(*fields)
             self.start_operation(researcher.submit_run(document, choose([False, True])))
+        self._repeat_late_run()
         if draw_chance(0.1):
             await self.import_rows()
         elif draw_chance(0.1):
             await self._change_policy({"paced_share": choose(_SHARES) or None})
+
+    def _repeat_late_run(self):
+        models = self._checker.ledgers.models.values()
+        run_ids = {run_id for model in models for run_id in model.list_run_ids("reserved")}
+        if late_runs := [item for item in self.runs if item[1].compute_id() in run_ids]:
+            researcher, run = self._random.choice(late_runs)
+            run = replace(run, idempotency_key=str(len(self.runs)), reuse="allowed")
+            self.runs.append((researcher, run))
+            self._checker.results.submission_times[run.compute_id()] = self._simulation.now
+            self.start_operation(researcher.submit_run(run, is_key_new=True))
 
     async def _repair_owner(self, owner):
         await super()._repair_owner(owner)

@@ -42,6 +42,8 @@ def check_transitions(index):
             match item.previous_state, item.state:
                 case (None, "held") | ("held", "settled" | "reserved") | ("reserved", "refunded"):
                     pass
+                case "reserved", "transferred":
+                    pass
                 case _, "refunded":
                     yield Violation("refunds_follow_one_verdict", log.dataset, item)
                 # An interrupted run was resumed, or a closure came back to a hub that had lost it.
@@ -75,7 +77,8 @@ def check_limits(index):
 def check_policies(index):
     for log in index.ledgers.values():
         for entry, scope, cap, spent in log.replay_caps():
-            if isinstance(entry, history.Hold) and not entry.is_recovered and spent > cap:
+            is_charged = isinstance(entry, history.Hold) and entry.charge
+            if is_charged and not entry.is_recovered and spent > cap:
                 yield Violation("debits_stay_within_caps", log.dataset, (entry, scope, cap, spent))
     for change in index.list_events(history.BudgetChange):
         if change.view and change.view.limit != change.limit:
@@ -86,7 +89,7 @@ def check_audit_views(index):
     for log in index.ledgers.values():
         totals = collections.Counter()
         for run_id, hold in log.holds.items():
-            if log.get_state(run_id) != "voided":
+            if hold.charge and log.get_state(run_id) != "voided":
                 totals.update(dict.fromkeys((hold.researcher, hold.request_id), hold.charge))
         spending = log.ledger.spending
         if spending is not None and spending != totals:

@@ -9,6 +9,8 @@ import operator
 import re
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 
@@ -30,6 +32,7 @@ _MULTIPLES = {
     "settled": (1, 0, 0),
     "reserved": (0, 0, 1),
     "refunded": (0, 0, 0),
+    "transferred": (0, 0, 0),
 }
 
 
@@ -167,6 +170,9 @@ class LedgerLog:
 
     def _apply_entry(self, entry):
         if isinstance(entry, history.Hold):
+            if (source := self.holds.get(entry.reserved_run_id)) and not entry.is_recovered:
+                yield Transition(source, self.states[source.run_id][-1], "transferred")
+                self.holds[source.run_id] = replace(source, charge=0, rho=0.0)
             self.holds[entry.run_id], self.states[entry.run_id] = entry, ["held"]
             yield Transition(entry, None, "held")
         for state in ("settled", "reserved", "refunded"):

@@ -33,7 +33,7 @@ def _replay_zcdp_holds(log, year):
             limit = entry.limit
         for item in (item for item in transitions if item.hold.year == year):
             hold, sign = item.hold, item.get_used_multiple()
-            if entry is hold and hold.rho and not hold.is_recovered:
+            if entry is hold and hold.rho and not (hold.is_recovered or hold.reserved_run_id):
                 yield hold, limit - charge, compute_max_rho(limit - basic_epsilon) - rho
             basic_epsilon += sign * hold.epsilon * (not hold.rho)
             charge, rho = charge + sign * hold.charge, rho + sign * hold.rho

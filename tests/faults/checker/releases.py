@@ -23,7 +23,7 @@ def check_debits(index):
                 continue
             run = index.runs.get(hold.run_id)
             if not run or (
-                (hold.request_id, hold.epsilon)
+                (hold.request_id, hold.run_epsilon or hold.epsilon)
                 != (run.submission.request_id, run.submission.epsilon)
                 or (hold.researcher, hold.parameters)
                 != (run.submission.client, run.submission.parameters)

@@ -10,6 +10,7 @@ from tests.faults.checker import (
     privacy_loss,
     releases,
     restores,
+    reuse,
     runs,
 )
 from tests.faults.checker.index import HistoryIndex
@@ -46,6 +47,8 @@ _CHECKS = (
     privacy_loss.check_zcdp_holds,
     privacy_loss.check_years,
     restores.check_losses,
+    reuse.check_reusing_debits,
+    reuse.check_draws,
 )
 _EXAMPLES_PER_RULE = 3
 _MAX_EXAMPLE_LENGTH = 2000

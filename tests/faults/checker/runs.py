@@ -199,6 +199,9 @@ def check_exclusions(index):
             return debit_count >= request.submission.max_runs and is_any_lost
         if reason == "budget_exhausted" and dataset in index.ledgers:
             return get_minimum_remaining(dataset) < get_max_charge(dataset, run.submission.epsilon)
+        if reason == "pace_limit" and log and (limit := log.ledger.min_run_limit) is not None:
+            is_paced = index.requests[run.submission.request_id].submission.is_paced
+            return is_paced and limit < get_max_charge(dataset, run.submission.epsilon)
         if reason in ("request_cap", "researcher_cap") and dataset in index.ledgers:
             kind, margins = reason.removesuffix("_cap"), get_minimum_cap_margins(dataset)
             key = run.submission.request_id if kind == "request" else run.submission.client
@@ -250,7 +253,12 @@ def check_noise(index):
     for run in index.runs.values():
         for owner, partial in run.result.partials.items() if run.result else ():
             keys = [run.result.commitments[owner]]
-            if isinstance(partial, str) and int(partial.partition(":")[0]) >= _MIN_UNIQUE_LENGTH:
+            is_drawn = run.id in run.result.draws.get(owner, [run.id])
+            if (
+                is_drawn
+                and isinstance(partial, str)
+                and int(partial.partition(":")[0]) >= _MIN_UNIQUE_LENGTH
+            ):
                 keys.append(partial)
             for key in keys:
                 if (first := first_run_ids.setdefault(key, (run.id, owner))) != (run.id, owner):
