@@ -6,6 +6,7 @@ It shares no state or decision with the hospital's state machine, only the arith
 import collections
 import dataclasses
 import datetime
+import functools
 import hashlib
 from collections.abc import Iterable
 from fractions import Fraction
@@ -16,16 +17,18 @@ from msgspec.structs import replace
 from riverbend.audit import reuse
 from riverbend.audit.lines import ViolationError, require_condition
 from riverbend.audit.reuse import AuditedDebit
+from riverbend.model.design import split_epsilon
 from riverbend.model.epsilon import format_epsilon
 from riverbend.model.statistic import EncodedParameters, ParameterDomain, decode_parameters
 from riverbend.privacy import charges, pacing
 from riverbend.privacy.accountant import compute_cost, move_to_zcdp, sum_squared_shares
-from riverbend.protocol import ledger
+from riverbend.protocol import fits, ledger
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import (
     DecisionDocument,
     RequestDocument,
     compute_request_id,
+    compute_run_id,
     get_owner,
 )
 from riverbend.protocol.encoding import decode, encode
@@ -50,6 +53,8 @@ class RunLimits(NamedTuple):
     max_runs: int
     value_count: int
     squared_shares: Fraction
+    # Empty unless the request is a model.
+    round_epsilons: list[int]
     is_paced: bool
     expires_on: datetime.date
     is_library: bool
@@ -68,6 +73,7 @@ def read_limits(request: RequestDocument) -> RunLimits:
         draft.max_runs,
         request.release.value_count,
         sum_squared_shares(request.release),
+        split_epsilon(draft.statistic, draft.epsilon) if draft.statistic.model else [],
         bool(draft.paced),
         draft.expires_on or datetime.date.max,
         bool(draft.all_researchers),
@@ -365,7 +371,7 @@ class LedgerRules:
             )
         require_condition(not entry.options.inputs_id, "the debit has unknown options")
         state = self._request_states[entry.request_id, entry.dataset]
-        state.debit_counts[state.get_quota_key(entry)] += 1
+        state.debit_counts[state.get_quota_key(entry)] += fits.is_counted_run(entry.parameters)
         budget = self._get_budget(entry.dataset, entry.year)
         question = reuse.compute_question(
             entry, state.limits.shared_code_digest if state.limits else b""
@@ -442,6 +448,16 @@ class LedgerRules:
                 f"the debit uses run {run_id}, whose request was no longer approved",
             )
 
+    def _check_round(self, run: ledger.DebitEntry, epsilons: list[int]) -> None:
+        compute_id = functools.partial(compute_run_id, run.researcher, run.request_id)
+        key = fits.check_round(run.parameters, run.epsilon, epsilons)
+        previous_key = fits.find_previous_key(run.parameters)
+        require_condition(
+            run.run_id == compute_id(key)
+            and (not previous_key or compute_id(previous_key) in self._debits),
+            f"run {run.run_id} repeats or skips a round of its fit",
+        )
+
     def _check_charge(
         self, entry: ledger.DebitEntry, state: _RequestState, budget: BudgetStatus
     ) -> None:
@@ -450,6 +466,8 @@ class LedgerRules:
         is_accounted = budget.policy.accountant == "zcdp" or not state.limits.is_gaussian
         require_condition(is_accounted, "Gaussian noise was released without the zcdp accountant")
         check_limits(run, state.limits, state.debit_counts[state.get_quota_key(entry)])
+        if state.limits.round_epsilons:
+            self._check_round(run, state.limits.round_epsilons)
         last_day = (state.limits.expires_on - datetime.date(1970, 1, 1)).days
         require_condition(self._day <= last_day, f"request {entry.request_id} had expired")
         cost = compute_cost(budget.policy, entry.epsilon, state.limits.squared_shares)

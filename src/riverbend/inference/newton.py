@@ -6,72 +6,78 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from riverbend.inference.rounds import Array, PooledRounds, Round
+from riverbend.inference.baseline import Array
+from riverbend.inference.rounds import PooledRounds, Round
 from riverbend.model.design import (
     INFORMATION_SCALE,
+    LAST_PERIOD,
     MAX_PARAMETER_MAGNITUDE,
     MEAN_LIMIT,
+    PERIOD_SCALE,
     RESIDUAL_SCALE,
     Design,
     Sum,
 )
 
-# A Cox model's knots and each model's mean limit are fixed for this many last rounds.
-POOLED_ROUND_COUNT = 3
-_FIRST_KNOTS = (0, 0.02, 0.08, 0.25, 0.55)
-# Events are interpolated between knots on the scale log(time + _TIME_OFFSET).
-_TIME_OFFSET = 0.005
-# The knot at time 0 stays if it has this share of the events.
-_MIN_START_SHARE = 0.02
+# The first round's baseline hazard is constant, apart from this share at time 0.
+_START_SHARE = 0.02
 _MAX_MEAN_LIMIT, _MIN_SCALE = 1000, 1e-6
 # The mean limit rises until the score's noise is this share of its sampling error.
 _NEGLIGIBLE_NOISE = 0.3
 # The most that one step changes the linear predictor through one term.
 _MAX_TERM_STEP = 2.5
+# No step is taken whose square is within this many times the variance of its noise.
+_SHRINKAGE = 2
 
 
 def plan_round(design: Design, rounds: Sequence[Round]) -> dict[str, str]:
     """Return the numeric parameters of the round that follows `rounds`."""
     max_outcome = design.get_range(design.formula.outcome)[1]
+    coefficients: Array = np.zeros(design.feature_count)
+    mean_limit, increments = max_outcome, np.ones(1)
     if rounds:
         pooled = PooledRounds(design, rounds)
-        information = pooled.estimate_information(1.5 * math.sqrt(len(design.covariates) + 1))
-        step = np.linalg.solve(information, pooled.score)
-        coefficients: Array = pooled.last.coefficients + correct_step(pooled, information, step)
-        knots, mean_limit = pooled.last.knots, pooled.last.mean_limit
-        if len(rounds) <= design.model.round_count - POOLED_ROUND_COUNT:
-            mean_limit = max(max_outcome, _find_affordable_limit(design, rounds[0]))
-            if knots.size:
-                knots, coefficients = _move_knots(pooled, coefficients)
-    else:
-        coefficients, mean_limit = np.zeros(design.feature_count), max_outcome
-        knots = np.array(_FIRST_KNOTS[: len(design.knot_indexes)], float)
-        if design.model.family in ("poisson", "cox"):
-            coefficients[0] = math.log(max_outcome / 4 / (knots.size + 1))
-    max_variance = min(max(_compute_max_variance(design, coefficients), _MIN_SCALE), mean_limit)
+        information = pooled.estimate_information(1.5 * math.sqrt(design.feature_count))
+        step = correct_step(pooled, information, compute_shrunk_step(pooled, information))
+        coefficients = pooled.last.coefficients + step
+        mean_limit = max(max_outcome, _find_affordable_limit(design, rounds[0]))
+        if profile := pooled.last.profile:
+            increments = np.diff(pooled.last.hazards, prepend=0) * profile.hazard_factors
+            increments = np.maximum(increments * np.exp(-profile.drifts @ step[1:]), _MIN_SCALE)
+    elif design.model.family in ("poisson", "cox"):
+        coefficients[0] = math.log(max_outcome / 4)
+        if design.period_sums:
+            increments = np.diff(np.linspace(0, 1, LAST_PERIOD + 1) ** 2, prepend=-_START_SHARE)
+    max_variance = _compute_max_variance(design, coefficients)
     values = dict(zip(design.list_coefficient_parameters(), coefficients, strict=False))
-    values |= zip(design.list_knot_parameters(), knots, strict=True)
-    values |= {INFORMATION_SCALE: max_variance, MEAN_LIMIT: mean_limit}
-    values[RESIDUAL_SCALE] = max(max_outcome, max_variance)
+    values |= zip(design.list_hazard_parameters(), increments.cumsum(), strict=False)
+    for name, hazard in ((INFORMATION_SCALE, increments.sum()), (PERIOD_SCALE, increments.max())):
+        values[name] = np.clip(max_variance * hazard, _MIN_SCALE, mean_limit)
+    values |= {RESIDUAL_SCALE: max(max_outcome, values[INFORMATION_SCALE]), MEAN_LIMIT: mean_limit}
     limit = MAX_PARAMETER_MAGNITUDE
     names = design.list_numeric_parameters()
     return {name: f"{np.clip(values[name], -limit, limit):.9f}" for name in names}
 
 
-def _compute_baseline(design: Design, coefficients: Array) -> Array:
-    """Return exp(linear predictor) for covariates of 0, in each period between knots."""
-    offsets = np.append(coefficients[design.knot_indexes.start :], 0)[::-1].cumsum()[::-1]
-    baseline: Array = np.exp(np.clip(coefficients[0] + offsets, -50, 50))
-    return baseline
+def compute_shrunk_step(pooled: PooledRounds, information: Array) -> Array:
+    """Return the Newton step, shortened in each direction in which noise could explain it.
+
+    A step that follows noise moves away from the estimate, and keeps rounds from being pooled.
+    """
+    whitening = np.linalg.inv(np.linalg.cholesky(information))
+    variances, directions = np.linalg.eigh(whitening @ pooled.score_covariance @ whitening.T)
+    step = directions.T @ whitening @ pooled.score
+    gains = 1 - variances / np.maximum(step**2 / _SHRINKAGE, variances)
+    shrunk: Array = whitening.T @ directions @ (gains * step)
+    return shrunk
 
 
 def _compute_max_variance(design: Design, coefficients: Array) -> float:
     """Return the largest variance of the outcome within the bounds. No patient is then clamped."""
-    spread = min(np.abs(coefficients[1 : design.knot_indexes.start]).sum(), 50)
-    baseline = float(_compute_baseline(design, coefficients).sum())
+    spread = np.abs(coefficients[1:]).sum()
     if design.model.family != "logistic":
-        return baseline * math.exp(spread)
-    odds = math.exp(min(spread - abs(math.log(baseline)), 0))
+        return math.exp(min(coefficients[0] + spread, 50))
+    odds = math.exp(min(spread - abs(coefficients[0]), 0))
     return odds / (1 + odds) ** 2
 
 
@@ -80,32 +86,6 @@ def _find_affordable_limit(design: Design, first: Round) -> float:
     event_count = max(first.sums[0] + first.sums[design.sums.index(Sum("information"))], 0)
     noise = math.sqrt(first.variances[0]) / design.get_range(design.formula.outcome)[1]
     return min(_NEGLIGIBLE_NOISE * math.sqrt(event_count) / noise, _MAX_MEAN_LIMIT)
-
-
-def _move_knots(pooled: PooledRounds, coefficients: Array) -> tuple[Array, Array]:
-    """Return knots that divide the events equally, and `coefficients` for those knots."""
-    design, last = pooled.design, pooled.last
-    # A score is the events less their expected number, and that number is an information sum.
-    indexes = [*design.knot_indexes, 0]
-    expected_indexes = [design.sums.index(Sum("information", 0, index)) for index in indexes]
-    counts = last.sums[indexes] + last.sums[expected_indexes]
-    noise = math.sqrt(last.variances[indexes[0]] + last.variances[expected_indexes[0]])
-    increments = np.maximum(np.diff(counts, prepend=0), max(noise, 1e-4 * abs(counts[-1])))
-    shares = np.append(0, increments.cumsum() / increments.sum())
-    keeps_start = last.knots[0] == 0 and counts[0] > max(3 * noise, _MIN_START_SHARE * counts[-1])
-    first_share = shares[1] if last.knots[0] == 0 else 0
-    targets = np.linspace(first_share, 1, last.knots.size + 2 - keeps_start)[
-        -last.knots.size - 1 : -1
-    ]
-    times = np.log(np.array([-1e-6, *last.knots, 1]) + _TIME_OFFSET)
-    new_times = np.interp(targets, shares, times)
-    # The grid keeps the knots distinct once they are rounded.
-    knots = np.round(np.exp(new_times) - _TIME_OFFSET, 7) + np.arange(new_times.size) * 1e-7
-    hazards = np.append(0, _compute_baseline(design, coefficients).cumsum())
-    new_hazards = np.interp([*new_times, times[-1]], times, hazards)
-    logarithms = np.log(np.maximum(np.diff(new_hazards, prepend=0), 1e-3 * hazards[-1]))
-    slopes = coefficients[1 : design.knot_indexes.start]
-    return knots, np.array([logarithms[-1], *slopes, *-np.diff(logarithms)])
 
 
 def correct_step(pooled: PooledRounds, information: Array, step: Array) -> Array:
@@ -157,7 +137,6 @@ def _list_terms(design: Design) -> list[tuple[list[int], bool]]:
     groups = itertools.groupby(binary_features, lambda item: item[1].column)
     return [
         *(([index for index, _ in group], True) for _, group in groups),
-        (list(design.knot_indexes), True),
         ([index for index, covariate in features if not covariate.is_binary], False),
     ]
 
@@ -168,6 +147,4 @@ def _build_indicator_transform(design: Design) -> Array:
     for index, covariate in enumerate(design.covariates, 1):
         if covariate.is_binary:
             transform[index, [0, index]] = 0.5
-    for index in design.knot_indexes[1:]:
-        transform[index, index - 1] = -1
     return transform

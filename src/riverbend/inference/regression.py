@@ -3,13 +3,14 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 import numpy as np
 
-from riverbend.inference.newton import POOLED_ROUND_COUNT, correct_step
-from riverbend.inference.rounds import Array, PooledRounds, Round
-from riverbend.model.design import TERM_UNITS, Design, Sum
+from riverbend.inference.baseline import Array
+from riverbend.inference.newton import compute_shrunk_step, correct_step
+from riverbend.inference.rounds import PooledRounds, Round
+from riverbend.model.design import TERM_UNITS, CountKind, Design, Sum
 
 INTERCEPT = "intercept"
 # A fit has converged if noise leaves each coefficient's variance this relative error at most,
@@ -32,7 +33,8 @@ class ModelEstimate:
     """Coefficients in the units of the columns, or the `failure` because of which there are none.
 
     `covariance` is that of sampling error and noise together. `counts` has the patients in the
-    model, those who are "incomplete" and left out, and those with a "clamped" value.
+    model, those who are "incomplete" and left out, those with a "clamped" value, and those
+    whom the mean limit has "limited".
     """
 
     counts: dict[str, NoisedCount]
@@ -49,13 +51,18 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
     pooled = PooledRounds(design, rounds)
     counts: dict[str, NoisedCount] = {
         item.kind: NoisedCount(pooled.get_sum(item), pooled.get_deviation(item))
-        for item in (Sum("patients"), Sum("incomplete"), Sum("clamped"))
+        for item in design.sums
+        if item.kind in get_args(CountKind)
     }
     information = pooled.estimate_information(1)
     inverse = np.linalg.inv(information)
     step = inverse @ pooled.score
     terms, transform, offsets = _build_unit_transform(design)
-    if weak_terms := _list_weak_terms(pooled, inverse):
+    # The relative error that noise gives each coefficient's variance.
+    uncertainties = np.array([c @ pooled.compute_step_covariance(c) @ c for c in inverse]) ** 0.5
+    uncertainties /= np.diag(inverse)
+    pairs = zip(design.covariates, uncertainties[1:], strict=True)
+    if weak_terms := [item.name for item, error in pairs if not error <= _MAX_INFORMATION_ERROR]:
         return ModelEstimate(
             counts,
             f"noise hides the information on {', '.join(weak_terms)}: the cohort has too few "
@@ -64,12 +71,15 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
         )
     dispersion = _estimate_dispersion(pooled, step)
     noise = inverse @ (pooled.score_covariance + pooled.compute_step_covariance(step)) @ inverse
+    # As with Student's t, an uncertain variance needs a wider interval.
+    noise *= np.outer(1 + 2 * uncertainties**2, 1 + 2 * uncertainties**2)
     covariance = transform @ (dispersion * inverse + noise) @ transform.T
-    corrected = correct_step(pooled, information, step)
+    shrunk = compute_shrunk_step(pooled, information)
+    correction = correct_step(pooled, information, shrunk) - shrunk
     if design.model.family != "linear":
         # The second term is the curvature of numeric terms, which correct_step leaves.
-        errors = np.abs(transform @ (corrected - step))
-        curvature = step @ information @ step / math.sqrt(information[0, 0]) / 4
+        errors = np.abs(transform @ correction)
+        curvature = shrunk @ information @ shrunk / math.sqrt(information[0, 0]) / 4
         errors = np.maximum(errors, curvature * np.sqrt(np.diag(transform @ inverse @ transform.T)))
         is_moving = ~(errors <= _MAX_STEP_ERROR * np.sqrt(np.diag(covariance)))
         if moving_terms := [term for term, flag in zip(terms, is_moving, strict=True) if flag]:
@@ -78,20 +88,9 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
                 f"the last round still moved {', '.join(moving_terms)}: the model needs more "
                 "rounds or a larger epsilon, or a term predicts the outcome perfectly",
             )
-    coefficients = transform @ (pooled.last.coefficients + corrected) + offsets
+    coefficients = transform @ (pooled.last.coefficients + step + correction) + offsets
     noise = transform @ noise @ transform.T
     return ModelEstimate(counts, None, terms, coefficients, covariance, noise, dispersion)
-
-
-def _list_weak_terms(pooled: PooledRounds, inverse: Array) -> list[str]:
-    """Return the covariates whose variance noise leaves too uncertain for an interval."""
-    names = []
-    for index, covariate in enumerate(pooled.design.covariates, 1):
-        column = inverse[index]
-        error = math.sqrt(column @ pooled.compute_step_covariance(column) @ column) / column[index]
-        if not 0 <= error <= _MAX_INFORMATION_ERROR:
-            names.append(covariate.name)
-    return names
 
 
 def _estimate_dispersion(pooled: PooledRounds, step: Array) -> float:
@@ -135,7 +134,8 @@ class CohortSize(NamedTuple):
 
 def estimate_cohort_size(design: Design, noise_variances: Sequence[Sequence[float]]) -> CohortSize:
     """Return the size for the variances of the released integers' totals, by round."""
-    precisions = 1 / np.array(noise_variances[-POOLED_ROUND_COUNT:])
+    # The first two of several rounds are too far from the estimate to count.
+    precisions = 1 / np.array(noise_variances[2:] or noise_variances)
     variances = 1 / precisions.sum(0) / TERM_UNITS**2
     family = design.model.family
     scale = design.get_range(design.formula.outcome)[1] if family == "poisson" else 1

@@ -3,77 +3,90 @@
 import itertools
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
 
+from riverbend.inference.baseline import Array, Profile, profile_baseline
 from riverbend.model.design import (
     INFORMATION_SCALE,
     MEAN_LIMIT,
+    PERIOD_SCALE,
     RESIDUAL_SCALE,
     TERM_UNITS,
     Design,
     Sum,
 )
 
-Array = NDArray[np.floating[Any]]
-# The prior deviation of a covariate's mean in a part of follow-up from its mean in all of it.
-_COVARIATE_DRIFT = 0.1
+_SCALE_PARAMETERS = {
+    "score": RESIDUAL_SCALE,
+    "information": INFORMATION_SCALE,
+    "earlier_mean": INFORMATION_SCALE,
+    "last_mean": PERIOD_SCALE,
+}
+# That of rounding the terms of about a million patients to units. It remains without noise.
+_ROUNDING_VARIANCE = 1e5
 
 
 @dataclass(frozen=True)
 class Round:
     """The sums of a design over all contributors, at the parameters that a round sent.
 
-    Rounds with equal `equations` estimate the same coefficients, so their sums can be pooled.
+    Rounds with equal `mean_limit` and `data_version` solve the same equations, so can be pooled.
     """
 
     coefficients: Array
-    knots: Array
     mean_limit: float
+    data_version: object
     sums: Array
     variances: Array
-    equations: tuple[object, ...]
+    # A Cox model's cumulative baseline hazards. Its scores in `sums` no longer depend on them.
+    hazards: Array
+    profile: Profile | None
 
 
 def build_round(
     design: Design,
     parameters: Mapping[str, object],
-    totals: ArrayLike,
-    noise_variances: ArrayLike,
+    totals: Sequence[float],
+    noise_variances: Sequence[float],
+    earlier_rounds: Sequence[Round],
     data_version: object = None,
 ) -> Round:
-    """Return a round from its released integers, which are in the order of design.sums."""
+    """Return a round from the total of its partials, and the noise variance of each component."""
     values = {name: float(str(parameters[name])) for name in design.list_numeric_parameters()}
-    residual_scale = values.get(RESIDUAL_SCALE, 1)
-    scales = {"score": residual_scale, "squares": residual_scale**2}
-    scales["information"] = values.get(INFORMATION_SCALE, 1)
-    units = np.array([scales.get(item.kind, 1) / TERM_UNITS for item in design.sums])
-    knots = [values[name] for name in design.list_knot_parameters()]
+    scales = {kind: values.get(name, 1) for kind, name in _SCALE_PARAMETERS.items()}
+    scales["squares"] = scales["score"] ** 2
+    items, count = [*design.sums, *design.period_sums], len(design.sums)
+    units = np.array([scales.get(item.kind, 1) / TERM_UNITS for item in items])
+    variances = (np.array(noise_variances[: len(items)], float) + _ROUNDING_VARIANCE) * units**2
+    sums = np.array(totals[:count], float) * units[:count]
+    hazards, profile = np.array([values[name] for name in design.list_hazard_parameters()]), None
+    if design.period_sums:
+        cells = np.array(totals[count : count + hazards.size * len(design.period_sums)], float)
+        period_sums = cells.reshape(-1, hazards.size) * units[count:, None]
+        moments = np.tensordot(sums, build_information_basis(design), 1)
+        event_count = sums[0] + moments[0, 0]
+        moments[0, 0] = max(moments[0, 0], np.sqrt(variances[design.feature_count]))
+        previous = earlier_rounds[-1].profile if earlier_rounds else None
+        profile = profile_baseline(
+            hazards, period_sums, variances[count:], moments, event_count, previous
+        )
+        sums[1 : design.feature_count] -= profile.score_offsets
+        variances[1 : design.feature_count] += profile.score_variances
+    coefficients = [values[name] for name in design.list_coefficient_parameters()]
+    position = np.array(coefficients or [0.0] * design.feature_count)
     mean_limit = values.get(MEAN_LIMIT, np.inf)
-    return Round(
-        np.array([values[name] for name in design.list_coefficient_parameters()] or [0.0])
-        * np.ones(design.feature_count),
-        np.array(knots),
-        mean_limit,
-        np.asarray(totals, float) * units,
-        # Without noise, each patient's rounding remains. This allows for a million patients.
-        (np.asarray(noise_variances, float) + 1e5) * units**2,
-        (*knots, mean_limit, data_version),
-    )
+    return Round(position, mean_limit, data_version, sums, variances[:count], hazards, profile)
 
 
 def build_information_basis(design: Design) -> Array:
     """Return, for each sum, the matrix that one unit of it adds to the information matrix."""
-    size, knots = design.feature_count, design.knot_indexes
+    size = design.feature_count
     basis = np.zeros((len(design.sums), size, size))
     for index, (kind, first, second) in enumerate(design.sums):
         basis[index, first, second] = kind == "information"
     for first, second in itertools.combinations_with_replacement(range(size), 2):
-        if first in knots:
-            basis[:, first, second] = basis[:, 0, first]
-        elif not basis[:, first, second].any():
+        if not basis[:, first, second].any():
             # The square of a binary feature is 1. Two levels a and b have ab = -1 - a - b.
             other = -basis[:, 0, 0] - basis[:, 0, first] - basis[:, 0, second]
             basis[:, first, second] = basis[:, 0, 0] if first == second else other
@@ -91,35 +104,22 @@ class PooledRounds:
     def __init__(self, design: Design, rounds: Sequence[Round]) -> None:
         self.design, self.last = design, rounds[-1]
         self._basis = build_information_basis(design)
-        self._total_index = design.sums.index(Sum("information"))
-        rounds = [item for item in rounds if item.equations == self.last.equations]
+        key = self.last.mean_limit, self.last.data_version
+        rounds = [item for item in rounds if (item.mean_limit, item.data_version) == key]
         self.sums, self.variances = self.last.sums, self.last.variances
         steps = [self.last.coefficients - item.coefficients for item in rounds]
         information = self.estimate_information(1)
         total = information[0, 0]
         # The mean square by which each round's linear predictor differs from the last one's.
         distances = np.array([step @ information @ step / total for step in steps])
+        if design.period_sums:
+            changes = np.array([item.hazards for item in rounds]) - self.last.hazards
+            distances += (changes**2).sum(1) / (self.last.hazards**2).sum() / 10
         errors = [(total / 2) ** 2 * distance for distance in distances]
         weights = 1 / np.array([item.variances + e for item, e in zip(rounds, errors, strict=True)])
         self.variances = 1 / weights.sum(0)
         self.sums = (weights * [item.sums for item in rounds]).sum(0) * self.variances
-        self._shrink_knot_sums()
         self.score, self.score_covariance = self._pool_scores(rounds, steps, distances, total)
-
-    def _shrink_knot_sums(self) -> None:
-        """Where noise hides how the covariates' means change over time, assume that they do not."""
-        sums, design = self.sums, self.design
-        total = max(sums[self._total_index], np.sqrt(self.variances[self._total_index]))
-        for first, knot in itertools.product(
-            range(1, design.knot_indexes.start), design.knot_indexes
-        ):
-            index = design.sums.index(Sum("information", first, knot))
-            share = np.clip(self.get_sum(Sum("information", 0, knot)) / total, 0.02, 0.98)
-            expected = share * self.get_sum(Sum("information", 0, first))
-            prior_variance = (2 * _COVARIATE_DRIFT * total * share * (1 - share)) ** 2
-            gain = prior_variance / (prior_variance + self.variances[index])
-            sums[index] = expected + gain * (sums[index] - expected)
-            self.variances[index] *= gain
 
     def _pool_scores(
         self, rounds: Sequence[Round], steps: Sequence[Array], distances: Array, total: float
@@ -136,7 +136,10 @@ class PooledRounds:
         return covariance @ weighted_score, covariance
 
     def _build_matrix(self, sums: Array) -> Array:
-        return np.tensordot(sums, self._basis, 1)
+        matrix = np.tensordot(sums, self._basis, 1)
+        if self.last.profile:
+            matrix[1:, 1:] -= self.last.profile.information_offsets
+        return matrix
 
     def get_sum(self, item: Sum) -> float:
         """Return the pooled value of one sum."""
@@ -154,24 +157,15 @@ class PooledRounds:
     def estimate_information(self, min_deviations: float) -> Array:
         """Return the information, with no eigenvalue below that many deviations of its noise.
 
-        The baseline's block and the covariates' Schur complement are limited separately, so that
-        a period with few events does not change the covariates' information.
+        The limit applies to the constant, and then to the covariates' Schur complement.
         """
-        matrix, knots = self._build_matrix(self.sums), self.design.knot_indexes
-        baseline, covariates = [0, *knots], list(range(1, knots.start))
-        first, cross = np.ix_(baseline, baseline), matrix[np.ix_(baseline, covariates)]
-        floors = [
-            min_deviations * self.get_deviation(Sum("information", 0, index))
-            for index in (baseline[-1], 1)
-        ]
-        matrix[first] = _raise_eigenvalues(matrix[first], floors[0])
-        second = np.ix_(covariates, covariates)
-        explained = cross.T @ np.linalg.solve(matrix[first], cross)
-        matrix[second] = explained + _raise_eigenvalues(matrix[second] - explained, floors[1])
+        matrix = self._build_matrix(self.sums)
+        variances = np.tensordot(self.variances, self._basis**2, 1)
+        matrix[0, 0] = max(matrix[0, 0], min_deviations * np.sqrt(variances[0, 0]))
+        explained = np.outer(matrix[0, 1:], matrix[0, 1:]) / matrix[0, 0]
+        eigenvalues, eigenvectors = np.linalg.eigh(matrix[1:, 1:] - explained)
+        minimum = max(min_deviations * np.sqrt(variances[1:, 1:].mean()), 1e-12 * matrix[0, 0])
+        matrix[1:, 1:] = (
+            explained + eigenvectors * np.maximum(eigenvalues, minimum) @ eigenvectors.T
+        )
         return matrix
-
-
-def _raise_eigenvalues(matrix: Array, minimum: float) -> Array:
-    eigenvalues, eigenvectors = np.linalg.eigh(matrix)
-    raised: Array = eigenvectors * np.maximum(eigenvalues, minimum) @ eigenvectors.T
-    return raised

@@ -1,8 +1,10 @@
 """What each round of a model's fit takes and releases. See docs/privacy.md#models.
 
 A patient has features from -1 to 1: first the constant 1, and then one for each numeric term and
-for each level of a categorical term but its first. A Cox model then has one for each knot of its
-baseline hazard, which is 1 until that time and 0 after it.
+for each level of a categorical term but its first.
+
+A Cox model also releases sums by the period in which a patient's follow-up ends. Period k ends at
+(k / LAST_PERIOD)**2 of the time's bounds, so period 0 is the first instant.
 """
 
 import itertools
@@ -10,7 +12,7 @@ import math
 from collections import Counter
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, get_args
 
 from riverbend.model.formula import (
     FIT_PREFIX,
@@ -34,26 +36,35 @@ from riverbend.system.errors import InvalidRequestError
 FIT_ID, FIT_ROUND = f"{FIT_PREFIX}id", f"{FIT_PREFIX}round"
 # A patient's residual and information are divided by these before they are clamped.
 RESIDUAL_SCALE, INFORMATION_SCALE = f"{FIT_PREFIX}residual_scale", f"{FIT_PREFIX}information_scale"
+# Likewise her expected events in one period.
+PERIOD_SCALE = f"{FIT_PREFIX}period_scale"
 # The most events that are expected of one patient. Past it, a Poisson model reduces her weight,
 # and a Cox model censors her. Neither depends on her outcome, so neither biases the estimate.
 MEAN_LIMIT = f"{FIT_PREFIX}mean_limit"
 MAX_COEFFICIENT_COUNT = 20
 MAX_PARAMETER_MAGNITUDE = 10**6
-KNOT_COUNT = 5
+LAST_PERIOD = 32
 # A patient adds an integer from -TERM_UNITS to TERM_UNITS to each sum.
 TERM_UNITS = 10**8
 
-SumKind = Literal["score", "information", "squares", "patients", "incomplete", "clamped"]
-# The shares of a round's cost, by a sum's kind and whether it involves a knot.
-_SHARES: dict[tuple[SumKind, bool], int] = {
-    ("score", False): 5600,
-    ("score", True): 400,
-    ("information", False): 4000,
-    ("information", True): 1000,
-    ("squares", False): 300,
-    ("patients", False): 100,
-    ("incomplete", False): 100,
-    ("clamped", False): 100,
+CountKind = Literal["patients", "incomplete", "clamped", "limited"]
+SumKind = Literal[
+    "score", "information", "squares", "events", "last_mean", "earlier_mean", CountKind
+]
+# The shares of a round's cost, by a sum's kind and its number of covariates. The sums of each
+# group divide its share equally. See journal/model-fits.md.
+_SHARES: dict[tuple[SumKind, int], int] = {
+    ("score", 0): 1000,
+    ("score", 1): 4400,
+    ("information", 0): 500,
+    ("information", 1): 1900,
+    ("information", 2): 2200,
+    ("squares", 0): 300,
+    ("events", 0): 1600,
+    ("last_mean", 0): 300,
+    ("earlier_mean", 0): 800,
+    ("earlier_mean", 1): 1500,
+    **{(kind, 0): 50 for kind in get_args(CountKind)},
 }
 
 
@@ -97,44 +108,34 @@ class Design:
         ]
 
     @property
-    def knot_indexes(self) -> range:
-        """The indexes of the knots' features."""
-        start = len(self.covariates) + 1
-        return range(start, start + KNOT_COUNT * (self.model.family == "cox"))
-
-    @property
     def feature_count(self) -> int:
         """The number of features."""
-        return self.knot_indexes.stop
+        return len(self.covariates) + 1
 
     @cached_property
     def sums(self) -> list[Sum]:
-        """The released sums in order, without the products that follow from other sums."""
-        first_knot = self.knot_indexes.start
+        """The released totals in order, without the products that follow from other sums."""
+        family = self.model.family
         pairs = itertools.combinations_with_replacement(range(self.feature_count), 2)
-        has_dispersion = self.model.family in ("linear", "poisson")
         return [
             *(Sum("score", 0, index) for index in range(self.feature_count)),
-            *(
-                Sum("information", first, second)
-                for first, second in pairs
-                if first < first_knot and not self._is_implied(first, second)
-            ),
-            *[Sum("squares")] * has_dispersion,
+            *(Sum("information", *pair) for pair in pairs if not self._is_implied(*pair)),
+            *[Sum("squares")] * (family in ("linear", "poisson")),
+            *[Sum("limited")] * (family in ("poisson", "cox")),
             *(Sum("patients"), Sum("incomplete"), Sum("clamped")),
         ]
 
+    @cached_property
+    def period_sums(self) -> list[Sum]:
+        """A Cox model's sums by last period: events, and expected events in it and before it."""
+        earlier_means = (Sum("earlier_mean", 0, index) for index in range(self.feature_count))
+        return [Sum("events"), Sum("last_mean"), *earlier_means] * (self.model.family == "cox")
+
     def _is_implied(self, first_index: int, second_index: int) -> bool:
-        if first_index == 0 or second_index in self.knot_indexes:
+        if first_index == 0:
             return False
         first, second = self.covariates[first_index - 1], self.covariates[second_index - 1]
         return first.is_binary and first.column == second.column
-
-    def compute_weights(self) -> list[int]:
-        """Return each sum's share of a round's cost."""
-        groups = [(item.kind, item.second_index in self.knot_indexes) for item in self.sums]
-        sizes = Counter(groups)
-        return [_SHARES[group] // sizes[group] for group in groups]
 
     def get_range(self, column: str) -> tuple[float, float]:
         """Return the bounds of a numeric column."""
@@ -145,16 +146,16 @@ class Design:
         count = self.feature_count * (self.model.family != "linear")
         return [f"{FIT_PREFIX}coefficient_{index}" for index in range(count)]
 
-    def list_knot_parameters(self) -> list[str]:
-        """Return the parameter for each knot's time, as a fraction of the time's bounds."""
-        return [f"{FIT_PREFIX}knot_{index}" for index in range(len(self.knot_indexes))]
+    def list_hazard_parameters(self) -> list[str]:
+        """Return the parameter for the cumulative baseline hazard at the end of each period."""
+        count = (LAST_PERIOD + 1) * (self.model.family == "cox")
+        return [f"{FIT_PREFIX}hazard_{index}" for index in range(count)]
 
     def list_numeric_parameters(self) -> list[str]:
         """Return the parameters that the SQL of a round reads, beside those of the request."""
-        scales = {"linear": [], "logistic": [INFORMATION_SCALE]}.get(
-            self.model.family, [INFORMATION_SCALE, RESIDUAL_SCALE, MEAN_LIMIT]
-        )
-        return [*self.list_coefficient_parameters(), *self.list_knot_parameters(), *scales]
+        scales = [INFORMATION_SCALE, RESIDUAL_SCALE, MEAN_LIMIT, PERIOD_SCALE]
+        del scales[{"linear": 0, "logistic": 1, "poisson": 3, "cox": 4}[self.model.family] :]
+        return [*self.list_coefficient_parameters(), *self.list_hazard_parameters(), *scales]
 
     def build_parameter_domains(self) -> dict[str, ParameterDomain]:
         """Return the domains of all parameters that start with FIT_PREFIX."""
@@ -166,6 +167,13 @@ class Design:
             FIT_ID: ParameterDomain(type="text", minimum="0", maximum="~"),
             FIT_ROUND: ParameterDomain(type="int", minimum="1", maximum=round_count),
         }
+
+
+def compute_weights(sums: list[Sum]) -> list[int]:
+    """Return the share of a round's cost for each of a design's sums, or of its period_sums."""
+    groups = [(kind, (first > 0) + (second > 0)) for kind, first, second in sums]
+    sizes = Counter(groups)
+    return [_SHARES[group] // sizes[group] for group in groups]
 
 
 def validate_model(model: Model) -> Formula:

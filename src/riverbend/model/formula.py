@@ -12,6 +12,7 @@ Family = Literal["linear", "logistic", "poisson", "cox"]
 FAMILIES: tuple[Family, ...] = get_args(Family)
 # Only a model has parameters with this prefix, and its client gives them their values.
 FIT_PREFIX = "_fit_"
+FIT_ADVICE = "the request is a model; fit it with fit_model or `riverbend model fit`"
 DEFAULT_ROUND_COUNT, MIN_ROUND_COUNT, MAX_ROUND_COUNT = 5, 4, 20
 MAX_FORMULA_LENGTH = 2_000
 

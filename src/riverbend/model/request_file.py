@@ -167,8 +167,10 @@ def validate_draft(draft: RequestDraft) -> None:
     if draft.statistic.model:
         validate_model(draft.statistic.model)
         validate_epsilon(split_epsilon(draft.statistic, draft.epsilon)[0], "each round's epsilon")
-        if draft.shared or draft.catalog or draft.statistic.weights:
-            raise InvalidRequestError("a model cannot have shared, catalog or [weights]")
+        if draft.shared or draft.catalog or draft.statistic.weights or draft.statistic.max_row_norm:
+            raise InvalidRequestError(
+                "a model cannot have shared, catalog, max_row_norm or weights"
+            )
     check_count(len(msgspec.msgpack.encode(draft)), "the request's byte count", MAX_REQUEST_BYTES)
 
 

@@ -14,7 +14,7 @@ from typing import Final, Literal, TypeVar
 
 import msgspec
 
-from riverbend.model.formula import FIT_PREFIX, Model
+from riverbend.model.formula import FIT_ADVICE, FIT_PREFIX, Model
 from riverbend.model.scalars import (
     MAX_DECIMAL_PLACES,
     Scalar,
@@ -156,7 +156,9 @@ def validate_statistic(statistic: Statistic) -> None:
     check_count(len(statistic.sql), "the character count of sql", MAX_SQL_LENGTH)
     check_visible_text(statistic.sql, "sql", multiline=True)
     check_count(statistic.max_rows_per_patient, "max_rows_per_patient", MAX_ROWS_PER_PATIENT)
-    check_count(len(statistic.parameters), "the number of parameters", MAX_PARAMETERS, 0)
+    own_count = len(statistic.own_parameters)
+    for count in (own_count, len(statistic.parameters) - own_count):
+        check_count(count, "the number of parameters", MAX_PARAMETERS, 0)
     for name, domain in statistic.parameters.items():
         if not _PARAMETER_NAME_PATTERN.fullmatch(name):
             raise InvalidRequestError(
@@ -165,7 +167,7 @@ def validate_statistic(statistic: Statistic) -> None:
             )
         _validate_parameter_domain(domain, f"parameters.{name}")
     check_distinct((name.lower() for name in statistic.parameters), "parameters")
-    if not statistic.model and len(statistic.own_parameters) < len(statistic.parameters):
+    if not statistic.model and own_count < len(statistic.parameters):
         raise InvalidRequestError(f"a parameter's name cannot start with {FIT_PREFIX}")
     weights = statistic.weights or {}
     sections = ("bounds", statistic.bounds), ("keys", statistic.keys), ("weights", weights)
@@ -469,6 +471,8 @@ def _check_parameter_names(
                 f"unknown parameter {quote_value(name)}; "
                 f"the request declares {', '.join(domains) or 'none'}"
             )
+    if any(name.startswith(FIT_PREFIX) for name in domains.keys() - values.keys()):
+        raise InvalidRequestError(FIT_ADVICE)
     missing = [
         f"{name} ({describe_domain(domains[name])})" for name in domains if name not in values
     ]

@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from riverbend.model.design import split_epsilon
 from riverbend.model.epsilon import format_epsilon, validate_epsilon
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.request_file import RequestDraft
@@ -16,6 +17,7 @@ from riverbend.model.statistic import (
     Statistic,
     decode_parameters,
 )
+from riverbend.protocol import fits
 from riverbend.protocol.encoding import Count, Name, Reason, Signed, decode, encode
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
 from riverbend.system.text import quote_value
@@ -135,8 +137,12 @@ class RunDocument(Document, frozen=True, kw_only=True):
 
     def compute_id(self) -> str:
         """Return the run id, which only the researcher, request and idempotency key determine."""
-        fields = (self.researcher, self.request_id, self.idempotency_key)
-        return hashlib.sha256(encode(fields)).hexdigest()[:32]
+        return compute_run_id(self.researcher, self.request_id, self.idempotency_key)
+
+    def compute_previous_id(self) -> str:
+        """Return the run id of the preceding round of a fit, or "" if max_runs counts this run."""
+        key = fits.find_previous_key(self.parameters)
+        return compute_run_id(self.researcher, self.request_id, key) if key else ""
 
     def compute_fingerprint(self) -> bytes:
         """Return a digest that is equal for runs that ask the same question."""
@@ -144,6 +150,11 @@ class RunDocument(Document, frozen=True, kw_only=True):
         partial_key = b"" if self.has_own_key else self.partial_key
         fields = (self.request_id, parameters, self.datasets, self.epsilon, partial_key)
         return hashlib.sha256(encode((self.researcher, *fields))).digest()[:16]
+
+
+def compute_run_id(researcher: str, request_id: str, idempotency_key: str) -> str:
+    """Return the id of a researcher's run."""
+    return hashlib.sha256(encode((researcher, request_id, idempotency_key))).hexdigest()[:32]
 
 
 def generate_idempotency_key() -> str:
@@ -211,6 +222,12 @@ class RunLimits:
                 f"{format_epsilon(draft.epsilon)}"
             )
         check_deadline(run.deadline_milliseconds / 1000)
+        if draft.statistic.model:
+            epsilons = split_epsilon(draft.statistic, draft.epsilon)
+            if run.idempotency_key != (
+                key := fits.check_round(run.parameters, run.epsilon, epsilons)
+            ):
+                raise InvalidRequestError(f"this round must have the idempotency key {key!r}")
         return decode_parameters(draft.statistic.parameters, run.parameters)
 
 

@@ -8,15 +8,15 @@ The fit id and the round number are parameters of the run, so its signature and 
 """
 
 import re
+from collections.abc import Sequence
 
-from riverbend.model.design import FIT_ID, FIT_ROUND, split_epsilon
+from riverbend.model.design import FIT_ID, FIT_ROUND
 from riverbend.model.epsilon import format_epsilon
-from riverbend.model.request_file import RequestDraft
+from riverbend.model.formula import FIT_ADVICE
 from riverbend.model.statistic import EncodedParameters, check_count
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 
-FIT_ADVICE = "the request is a model; fit it with fit_model or `riverbend model fit`"
 _FIT_ID_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 
 
@@ -51,16 +51,13 @@ def find_previous_key(parameters: EncodedParameters) -> str | None:
     return f"{parameters.get(FIT_ID)}/{get_round_number(parameters) - 1}"
 
 
-def check_round(draft: RequestDraft, parameters: EncodedParameters, key: str, epsilon: int) -> None:
-    """Raise InvalidRequestError unless a run is a round of a fit."""
+def check_round(parameters: EncodedParameters, epsilon: int, epsilons: Sequence[int]) -> str:
+    """Return the idempotency key that a round must have, or raise unless it has its epsilon."""
     if FIT_ROUND not in parameters:
         raise InvalidRequestError(FIT_ADVICE)
-    epsilons = split_epsilon(draft.statistic, draft.epsilon)
     check_count(number := get_round_number(parameters), "the round's number", len(epsilons))
-    expected_key = format_round_key(parameters.get(FIT_ID), number)
-    expected_epsilon = epsilons[number - 1]
-    if (key, epsilon) != (expected_key, expected_epsilon):
+    if epsilon != epsilons[number - 1]:
         raise InvalidRequestError(
-            f"round {number} of this fit must have the idempotency key {expected_key!r} and "
-            f"epsilon {format_epsilon(expected_epsilon)}"
+            f"round {number} of a fit must have epsilon {format_epsilon(epsilons[number - 1])}"
         )
+    return format_round_key(parameters.get(FIT_ID), number)

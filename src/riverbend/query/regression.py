@@ -1,10 +1,11 @@
 """Lowers a model to the ordinary statistic that one round of its fit runs.
 
-Privacy rests on the last SELECT alone. Each of its sums takes one row of a patient, and an integer
-that is clamped to TERM_UNITS. An overflow or a division by zero is NULL, and so adds 0.
+Privacy rests on the aggregations alone. Each of their sums takes one row of a patient, and an
+integer that is clamped to TERM_UNITS. An overflow or a division by zero is NULL, and so adds 0.
 """
 
 import math
+from collections.abc import Iterable
 from decimal import Decimal
 from typing import NamedTuple
 
@@ -16,13 +17,16 @@ from riverbend.model.design import (
     FIT_ID,
     FIT_ROUND,
     INFORMATION_SCALE,
+    LAST_PERIOD,
     MEAN_LIMIT,
+    PERIOD_SCALE,
     RESIDUAL_SCALE,
     TERM_UNITS,
     Covariate,
     Design,
     Sum,
     build_design,
+    compute_weights,
 )
 from riverbend.model.expressions import ValueType, decode_value
 from riverbend.model.formula import FIT_PREFIX, parse_formula
@@ -42,8 +46,6 @@ _LEVEL_TYPES: dict[str, ScalarType] = {
     "decimal": "decimal",
     "text": "text",
 }
-# Follow-up starts this long before time 0, so that a knot at 0 gives events at 0 their own hazard.
-_START_TIME = "-0.000001"
 
 
 class _ColumnFacts(NamedTuple):
@@ -149,11 +151,13 @@ def lower_statistic(statistic: Statistic) -> tuple[Statistic, exp.Expr]:
     if parameters != statistic.parameters:
         raise InvalidRequestError("the model does not declare the parameters of its rounds")
     del parameters[FIT_ID], parameters[FIT_ROUND]
+    periods = KeyDomain(type="int", minimum="0", maximum=str(LAST_PERIOD))
+    keys = {"period": periods} if design.period_sums else {}
     root = parse_sql(format_round_sql(design))
     # The author's SQL is parsed alone, so that it cannot close the parenthesis around it.
     root.args["with_"].expressions[0].set("this", parse_sql(statistic.sql))
     return replace(
-        statistic, parameters=parameters, bounds={}, keys={}, max_rows_per_patient=1
+        statistic, parameters=parameters, bounds={}, keys=keys, max_rows_per_patient=1
     ), root
 
 
@@ -161,7 +165,8 @@ def assign_weights(aggregation: Aggregation, statistic: Statistic) -> Aggregatio
     """Return `aggregation`, whose components have their shares of the cost if it is a round."""
     if not statistic.model:
         return aggregation
-    table, weights = aggregation.table, build_design(statistic).compute_weights()
+    table, design = aggregation.table, build_design(statistic)
+    weights = compute_weights(design.period_sums if table.keys else design.sums)
     if len(table.components) != len(weights):
         raise InvalidRequestError("model.formula has a constant or repeated column; remove it")
     components = (
@@ -172,34 +177,32 @@ def assign_weights(aggregation: Aggregation, statistic: Statistic) -> Aggregatio
 
 def format_round_sql(design: Design) -> str:
     """Return the SQL of a round. Its first CTE is a placeholder for the patients' rows."""
-    steps = [_select_columns(design), *_select_residuals(design)]
     # In units, and 0 for a patient who lacks a value.
-    steps.append(
-        {
-            f"{name}_units": f"greatest(least(coalesce({name} * patients, 0), 1), -1)"
-            f" * {TERM_UNITS}"
-            for name in dict.fromkeys(_split_sum(design, item)[0] for item in design.sums)
-        }
-        | {"incomplete_units": f"(1 - patients) * {TERM_UNITS}"}
-    )
-    ctes = [f"{FIT_PREFIX}0 AS (SELECT 1)"]
+    units = {
+        f"{kind}_units": f"greatest(least(coalesce({kind} * patients, 0), 1), -1) * {TERM_UNITS}"
+        for kind, *_ in (*design.sums, *design.period_sums)
+    }
+    units["incomplete_units"] = f"(1 - patients) * {TERM_UNITS}"
+    steps = [_select_columns(design), *_select_residuals(design), units]
+    ctes, rows = [f"{FIT_PREFIX}0 AS (SELECT 1)"], f"{FIT_PREFIX}{len(steps)}"
     for index, step in enumerate(steps):
         items = ", ".join(["*"] * bool(index) + [f"{sql} AS {name}" for name, sql in step.items()])
         ctes.append(f"{FIT_PREFIX}{index + 1} AS (SELECT {items} FROM {FIT_PREFIX}{index})")
-    sums = []
-    for item in design.sums:
-        name, indexes = _split_sum(design, item)
-        product = " * ".join([f"{name}_units", *(f"x{index}" for index in indexes)])
-        sums.append(f"sum(coalesce(({product})::BIGINT, 0)) AS {'_'.join(map(str, item))}")
-    return f"WITH {', '.join(ctes)} SELECT {', '.join(sums)} FROM {FIT_PREFIX}{len(steps)}"
+    # A fit reads the partials themselves, so the result needs only one column of each aggregation.
+    totals = f"(SELECT {_format_sums(design.sums)} FROM {rows})"
+    sql = f"WITH {', '.join(ctes)} SELECT patients_0_0 AS units FROM {totals}"
+    if design.period_sums:
+        periods = f"(SELECT period, {_format_sums(design.period_sums)} FROM {rows} GROUP BY period)"
+        sql += f" UNION ALL SELECT events_0_0 FROM {periods}"
+    return sql
 
 
-def _split_sum(design: Design, item: Sum) -> tuple[str, list[int]]:
-    """Return the column that a sum adds, and the indexes of the covariates that multiply it."""
-    name, indexes = str(item.kind), [item.first_index, item.second_index]
-    if item.second_index in design.knot_indexes:
-        name += str(indexes.pop())
-    return name, [index for index in indexes if index]
+def _format_sums(sums: list[Sum]) -> str:
+    items = []
+    for kind, *indexes in sums:
+        product = " * ".join([f"{kind}_units", *(f"x{index}" for index in indexes if index)])
+        items.append(f"sum(coalesce(({product})::BIGINT, 0)) AS {kind}_{indexes[0]}_{indexes[1]}")
+    return ", ".join(items)
 
 
 def _format_level(level: Scalar) -> str:
@@ -234,13 +237,18 @@ def _select_columns(design: Design) -> dict[str, str]:
     if design.model.family == "linear":
         columns["outcome"] = f"{_scale_column(design, formula.outcome)} * 2 - 1"
     if formula.time:
+        # Follow-up ends at the upper bound, so a later event is censored there.
+        is_observed = f'"{formula.time}"::DOUBLE <= {design.bounds[formula.time].high:f}'
+        columns["outcome"] = f"if({is_observed}, {columns['outcome']}, 0)"
         columns["duration"] = _scale_column(design, formula.time)
     if formula.exposure:
         tests.append(f'"{formula.exposure}"::DOUBLE > 0')
         high = design.bounds[formula.exposure].high
         columns["exposure"] = f"{_clamp_column(design, formula.exposure)} / {high:f}"
     is_clamped = " OR ".join(
-        f'"{name}"::DOUBLE NOT BETWEEN {bounds.low:f} AND {bounds.high:f}'
+        f'"{name}"::DOUBLE < {bounds.low:f}'
+        if name == formula.time
+        else f'"{name}"::DOUBLE NOT BETWEEN {bounds.low:f} AND {bounds.high:f}'
         for name, bounds in design.bounds.items()
     )
     for index, covariate in enumerate(design.covariates, 1):
@@ -257,9 +265,7 @@ def _select_residuals(design: Design) -> list[dict[str, str]]:
     if family == "linear":
         return [{"score": "outcome", "information": "1", "squares": "outcome * outcome"}]
     coefficients = [f"${name}::DOUBLE" for name in design.list_coefficient_parameters()]
-    products = (
-        f"{coefficients[index]} * x{index}" for index in range(1, design.knot_indexes.start)
-    )
+    products = (f"{coefficients[index]} * x{index}" for index in range(1, design.feature_count))
     steps = [{"risk": f"exp(least({' + '.join([coefficients[0], *products])}, 50))"}]
     information_scale, residual_scale = f"${INFORMATION_SCALE}", f"${RESIDUAL_SCALE}"
     if family == "logistic":
@@ -273,18 +279,42 @@ def _select_residuals(design: Design) -> list[dict[str, str]]:
             {"mean": "risk * exposure" if design.formula.exposure else "risk"},
             {"weight": f"${MEAN_LIMIT} / greatest(mean, ${MEAN_LIMIT})"},
             {"score": score, "information": f"mean * weight / {information_scale}"},
-            {"squares": "score * score"},
+            {"squares": "score * score", "limited": f"if(mean > ${MEAN_LIMIT}, 1, 0)"},
         ]
-    # A patient's cumulative hazard up to each knot, and then up to the end of her follow-up.
-    knots = [_START_TIME, *(f"${name}::DOUBLE" for name in design.list_knot_parameters()), "1"]
-    suffixes, previous, columns = [*map(str, design.knot_indexes), ""], "0", {}
-    for index, suffix in enumerate(suffixes):
-        start, end = knots[index : index + 2]
-        exponent = " + ".join(coefficients[design.knot_indexes.start + index :]) or "0"
-        fraction = f"greatest(least((duration - ({start})) / ({end} - ({start})), 1), 0)"
-        steps.append({f"hazard{suffix}": f"{previous} + risk * exp({exponent}) * {fraction}"})
-        previous, mean = f"hazard{suffix}", f"least(hazard{suffix}, ${MEAN_LIMIT})"
-        event = f"if(hazard <= ${MEAN_LIMIT} AND duration <= {end}, outcome, 0)"
-        columns[f"score{suffix}"] = f"({event} - {mean}) / {residual_scale}"
-        columns[f"information{suffix}"] = f"{mean} / {information_scale}"
-    return [*steps, columns]
+    return [*steps, *_select_martingale_residuals(design)]
+
+
+def _select_martingale_residuals(design: Design) -> list[dict[str, str]]:
+    """The hazard is constant in each period. Follow-up stops at MEAN_LIMIT expected events."""
+    hazards, limit = (
+        [f"${name}::DOUBLE" for name in design.list_hazard_parameters()],
+        f"${MEAN_LIMIT}",
+    )
+
+    def format_case(branches: Iterable[tuple[str, object]], default: object) -> str:
+        return f"CASE {' '.join(f'WHEN {a} THEN {b}' for a, b in branches)} ELSE {default} END"
+
+    def select_hazard(offset: int) -> str:
+        pairs = enumerate(hazards[: len(hazards) - offset], offset)
+        return format_case(((f"period = {index}", hazard) for index, hazard in pairs), 0)
+
+    stops = ((f"max_hazard <= {hazard}", index) for index, hazard in enumerate(hazards))
+    elapsed = f"(duration * {LAST_PERIOD**2} - (period - 1) * (period - 1)) / (2 * period - 1)"
+    return [
+        {
+            "end_period": f"ceil(sqrt(duration) * {LAST_PERIOD})::INTEGER",
+            "max_hazard": f"{limit} / risk",
+        },
+        {"period": f"least(end_period, {format_case(stops, LAST_PERIOD)})"},
+        {"start_hazard": select_hazard(1), "end_hazard": select_hazard(0)},
+        {"fraction": f"if(period = 0, 1, least({elapsed}, 1))"},
+        {"hazard": "start_hazard + (end_hazard - start_hazard) * fraction"},
+        {"mean": f"least(hazard * risk, {limit})", "limited": "if(hazard >= max_hazard, 1, 0)"},
+        {"events": "outcome * (1 - limited)"},
+        {
+            "score": f"(events - mean) / ${RESIDUAL_SCALE}",
+            "information": f"mean / ${INFORMATION_SCALE}",
+            "earlier_mean": f"start_hazard * risk / ${INFORMATION_SCALE}",
+            "last_mean": f"(mean - start_hazard * risk) / ${PERIOD_SCALE}",
+        },
+    ]

@@ -7,6 +7,7 @@ from riverbend.hub.state.run import ClockReading, Run
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Count, Name, Signed, encode
+from riverbend.protocol.fits import is_counted_run
 from riverbend.protocol.hub_calls import Report
 from riverbend.transport.identity import Identity, RevocationList
 
@@ -58,6 +59,8 @@ class Admission(_Record, frozen=True):
     waited_milliseconds: Count
     attempt_id: bytes = b""
     is_key_new: bool = False
+    # Whether it counts toward max_runs. See protocol/fits.py.
+    is_counted: bool = True
 
     def count_bytes(self) -> int:
         """Return an upper bound on the encoded size. The other texts also occur in signed."""
@@ -78,6 +81,7 @@ class Admission(_Record, frozen=True):
             admitted_at,
             document.deadline_milliseconds,
             waited_milliseconds,
+            is_counted=is_counted_run(document.parameters),
         )
 
 

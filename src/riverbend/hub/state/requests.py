@@ -32,12 +32,14 @@ class RunQuota:
         if self.library_run_counts is not None:
             self.library_run_counts[self.sequence, researcher] += 1
 
-    def count_run(self, researcher: str) -> None:
-        """Count a new run against max_runs, or raise ConflictError."""
+    def count_run(self, researcher: str, is_counted: bool) -> None:
+        """Count a new run against max_runs if is_counted, or raise ConflictError."""
         if self.state != "integrated":
             raise ConflictError(
                 f"the request is {self.state}, and only an integrated request can run"
             )
+        if not is_counted:
+            return
         if self.get_run_count(researcher) >= self.max_runs:
             scope = "" if self.library_run_counts is None else f", for {researcher}"
             raise ConflictError(f"{MAX_RUNS_MESSAGE}, {self.max_runs}{scope}")

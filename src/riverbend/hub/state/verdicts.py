@@ -63,7 +63,7 @@ class VerdictRule:
         self, admission: Admission, quota: RunQuota, generation: int, clock: ClockReading
     ) -> Run:
         """Count a run whose id is new toward max_runs, and offer it to its owners."""
-        quota.count_run(admission.researcher)
+        quota.count_run(admission.researcher, admission.is_counted)
         run = build_run(admission, Phase.RUNNING)
         run.generation, run.opened_at = generation, clock
         self._runs.add_run(run, quota.sequence, admission.fingerprint)

@@ -140,6 +140,8 @@ class RunTerms(msgspec.Struct, frozen=True, array_like=True):
     researcher: Name
     epsilon: Count
     plan: ReusePlan | None = None
+    # For a later round of a fit, the run of the round before it. See protocol/fits.py.
+    previous_run_id: str = ""
 
     def get_new_epsilon(self) -> int:
         """Return the epsilon of the noise that has to be drawn, or 0 if the run needs no scan."""

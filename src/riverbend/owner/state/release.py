@@ -125,7 +125,9 @@ class ReleaseRule:
         if not 0 < run.epsilon <= request.epsilon:
             return "invalid_run"
         debit_count = self._governance.get_debit_count(run.request_id, run.dataset, run.researcher)
-        if debit_count >= request.max_runs:
+        if run.previous_run_id and not self._debits.find_debit(run.previous_run_id):
+            return "invalid_run"
+        if debit_count >= request.max_runs and not run.previous_run_id:
             return "max_runs"
         if (
             request.is_gaussian

@@ -19,6 +19,7 @@ from riverbend.node.store import Store
 from riverbend.protocol.closures import DELIVERED, PENDING, matches_commitment
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.fits import is_counted_run
 from riverbend.protocol.hub_calls import MAX_RUNS_MESSAGE
 from riverbend.system.errors import ConflictError, UnavailableError
 
@@ -136,7 +137,8 @@ class ResultRecovery:
         attempt = replace(run, partials=[None] * len(run.owners))
         if (entry := self._runs.find_entry(run.id)) is None:
             quota = self._requests.load_quota(returned.request_id)
-            quota.add_run(run.researcher)
+            if is_counted_run(decode(decode(run.signed, Signed).payload, RunDocument).parameters):
+                quota.add_run(run.researcher)
             self._requests.save_quota(quota)
             self._runs.add_run(attempt, quota.sequence, returned.fingerprint)
         elif run.closure:
