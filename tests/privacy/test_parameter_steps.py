@@ -13,7 +13,12 @@ from riverbend.model.statistic import (
     expand_key_domain,
     round_down_to_step,
 )
+from riverbend.owner.compute.approved_code import ApprovedCode
+from riverbend.owner.compute.tasks import ComputePartials
+from riverbend.protocol.documents import RequestDocument, RunDocument
+from riverbend.protocol.encoding import Signed, encode
 from riverbend.system.errors import InvalidRequestError
+from tests.privacy.releases import build_release
 from tests.privacy.test_parameters import CODE_RANGE, DATE, DECIMAL, INTEGER, load_domains
 from tests.privacy.test_request_file import DIABETES_TABLE
 
@@ -86,3 +91,26 @@ def test_a_revision_keeps_its_steps():
     draft = load_request_draft(DIABETES_TABLE | {"parameters": parameters})
     revised = load_request_draft(parse_request_text(format_revised_request(draft)))
     assert revised.statistic == draft.statistic
+
+
+def test_a_hospital_gives_no_worker_a_run_between_steps():
+    draft = load_request_draft(DIABETES_TABLE | {"parameters": {"p": INTEGER | {"step": 10}}})
+    request = RequestDocument(author="rika", draft=draft, release=build_release(), columns_read=())
+
+    def authorize_run(value):
+        run = RunDocument(
+            researcher="rika",
+            request_id="request",
+            idempotency_key="key",
+            parameters={"p": value},
+            datasets=draft.datasets,
+            epsilon=1,
+            deadline_milliseconds=1,
+            partial_key=bytes(32),
+        )
+        task = ComputePartials(draft.datasets[0], "", [Signed(encode(run), b"", b"")], bytes(32))
+        return ApprovedCode(lambda *_: encode(request)).authorize_task(task)
+
+    assert authorize_run("5").code
+    with pytest.raises(InvalidRequestError, match="multiple of step"):
+        authorize_run("6")
