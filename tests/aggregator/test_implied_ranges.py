@@ -137,3 +137,71 @@ def test_detected_clamping_opens_an_interval_beyond_the_declared_bounds():
     counts = combine_cutoff_counts(release, [[500] * release.value_count], NOISELESS_EPSILON)
     assert "clamping" in {count.cause for count in counts if count.is_detected}
     assert widen_biased_intervals(release, counts, [{"x": (0.9, 1)}])[0]["x"][1] == math.inf
+
+
+def compile_life_table(curve, at_risk, bin_count):
+    sql = f"""WITH c AS (SELECT age AS k, count_if(sex = 'F') AS d, count(*) AS e,
+        sum(count(*)) OVER (ORDER BY age) AS exited
+        FROM (SELECT max(age) AS age, max(sex) AS sex FROM visits GROUP BY patient_id) GROUP BY age)
+        SELECT k, {curve} AS x FROM (SELECT k, d, {at_risk} AS n FROM c) ORDER BY k"""
+    return compile_sql(sql, 1, keys={"k": list(range(bin_count))}).release
+
+
+def simulate_estimates(release, totals, trial_count):
+    totals = totals + [0] * (release.value_count - len(totals))
+    generator = np.random.default_rng(0)
+    for _ in range(trial_count):
+        partials = simulate_partials(release, totals, 500_000_000, 1, generator)
+        yield [row["x"] for row in combine_partials(release, partials, 500_000_000, {}).rows]
+
+
+def test_a_curve_with_fine_bins_has_no_bias_away_from_1():
+    release = compile_life_table(CURVES[0], "sum(e) OVER (ORDER BY k DESC)", 100)
+    totals = [300] + [0] * 99 + [300] + [30] * 98 + [1_760]
+    errors = np.array(list(simulate_estimates(release, totals, 150))) - 0.94
+    assert abs(errors[:, 20:60].mean()) < 0.002
+
+
+@pytest.mark.parametrize("curve", CURVES)
+@pytest.mark.parametrize(
+    "at_risk",
+    [
+        "sum(e) OVER () - exited + e",
+        "sum(e) OVER () - lag(exited, 1, 0) OVER (ORDER BY k)",
+        """sum(e) OVER () - coalesce(sum(e)
+            OVER (ORDER BY k ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING), 0)""",
+        "(SELECT sum(e) FROM c) - coalesce((SELECT sum(e) FROM c b WHERE b.k < c.k), 0)",
+        "(SELECT count(*) FROM visits) - (exited - e)",
+        "(SELECT sum(e) FROM c b WHERE b.k >= c.k)",
+        "1000 - exited + e",
+    ],
+)
+def test_a_curve_falls_although_its_sql_does_not_prove_the_number_at_risk(curve, at_risk):
+    release = compile_life_table(curve, at_risk, 10)
+    deaths, exits = [0, 0, 80, 0, 0, 1, 0, 1, 0, 0], [200, 200, 200, 200, 185, 5, 4, 3, 2, 1]
+    totals = deaths + exits + [1_000] * ("visits" in at_risk)
+    curves = list(simulate_estimates(release, totals, 15))
+    for values in curves:
+        points = [1, *(value for value in values if value is not None), 0]
+        assert points == sorted(points, reverse=True)
+    assert np.mean([values[2] for values in curves]) == pytest.approx(1 - 80 / 600, abs=0.02)
+
+
+@pytest.mark.parametrize(
+    ("at_risk", "expected"), [("e - 20000", [1.5, 2.25, 3.375]), ("e - 7500", [-1, 1, -1])]
+)
+def test_totals_that_contradict_an_assumed_range_keep_their_product(at_risk, expected):
+    release = compile_life_table(CURVES[0], at_risk, 3)
+    assert release.assumed_term_ranges
+    for values in simulate_estimates(release, [5_000] * 3 + [10_000] * 3, 5):
+        assert values == pytest.approx(expected, abs=0.05)
+
+
+@pytest.mark.parametrize(
+    ("totals", "expected"),
+    [([12, 10], "100.0%"), ([-2, 10], "0.0%"), ([3, 10], "30.0%"), ([1, 0], None)],
+)
+def test_a_rate_is_clamped_before_it_becomes_text(totals, expected):
+    sql = "SELECT round(100 * count_if(age > 9) / count(*), 1) || '%' AS x FROM visits"
+    table = combine_partials(compile_sql(sql, 1).release, [[*totals, 0]], EPSILON, {})
+    assert table.rows == [{"x": expected}]

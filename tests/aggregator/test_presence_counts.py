@@ -117,3 +117,20 @@ def test_a_noised_mean_of_sums_skips_empty_cells(aggregate):
 def test_a_null_test_of_a_left_key_after_a_full_join_is_refused(query):
     with pytest.raises(InvalidRequestError, match="test a count instead"):
         compile_sql(format_sql("count(*)", query), 1, keys=KEYS)
+
+
+@pytest.mark.parametrize("aggregate", [*SUMS, "count(*)"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT a.k, a.s FROM cells a JOIN cells b ON b.k = a.k + 1",
+        "SELECT b.k, a.s - b.s FROM cells a, cells b WHERE b.k = a.k + 1",
+        "SELECT b.k, coalesce(a.s, b.s) + 1 FROM cells a JOIN cells b ON a.k < b.k",
+    ],
+)
+def test_an_inner_join_has_no_row_for_a_match_with_an_empty_cell(snapshot, aggregate, query):
+    sql = format_sql(aggregate, f"{query} ORDER BY 1, 2")
+    rows = [tuple(row.values()) for row in run_statistic(snapshot, sql, 1, keys=KEYS)[0].rows]
+    expected = load_plain_database(snapshot).sql(sql).fetchall()
+    assert expected
+    assert [row for row in rows if row in expected or row[1] != 0] == expected

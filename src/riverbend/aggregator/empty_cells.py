@@ -90,7 +90,11 @@ def keep_matched_cells(left: Table, is_matched: Flags) -> Table:
 def _is_zero_if_empty(table: Table, name: str) -> bool:
     """Return whether the column is 0 or NULL in each row whose only cell is empty."""
     item = table.presences[0].empty_bounds.get(name) if len(table.presences) == 1 else None
-    return item is not None and bool((item.is_null | (item.lows == 0) & (item.highs == 0)).all())
+    return item is not None and bool(_is_zero_or_null(item).all())
+
+
+def _is_zero_or_null(bounds: Bounds) -> Flags:
+    return np.asarray(bounds.is_null | (bounds.lows[:, :1] == 0) & (bounds.highs[:, :1] == 0))
 
 
 def _assume_empty(table: Table, presence: Presence) -> Table:
@@ -173,6 +177,20 @@ def mask_empty_groups(
 ) -> Flags:
     """Return the presence mask of groups, which have mask's rows in ranges of order."""
     return np.asarray(count_ranges((mask & compute_presence_mask(table))[order], *ranges) > 0)
+
+
+def drop_empty_matches(table: Table, noised_names: Sequence[str]) -> Table:
+    """Return a result without the rows that an inner join matched with an empty cell.
+
+    A cell that may be only small keeps its row if a column in noised_names shows it as about 0.
+    """
+    is_kept = np.ones((table.row_count, 1), np.bool_)
+    for presence in table.presences:
+        is_shown = np.zeros_like(is_kept)
+        for item in filter(None, map(presence.empty_bounds.get, noised_names)):
+            is_shown |= _is_zero_or_null(item)
+        is_kept &= np.where(is_shown, presence.mask[:, 2:], presence.mask[:, :1])
+    return table.take_rows(np.flatnonzero(is_kept))
 
 
 def nullify_empty_matches(matches: Table, left_rows: Indexes) -> Table:

@@ -231,6 +231,9 @@ class Evaluator:
     ) -> None:
         self.value_count_indexes = dict(release.value_count_indexes or ())
         self.term_limits = {item.column: item.limits for item in release.term_ranges or ()}
+        self.assumed_term_limits = {
+            item.column: item.limits for item in release.assumed_term_ranges or ()
+        }
         self.enclosure_factor = enclosure_factor
         self._parameters = parameters
         self._string_indexes: dict[str, int] = {}

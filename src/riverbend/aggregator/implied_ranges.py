@@ -1,13 +1,18 @@
-"""Restricts sums and products to what ReleaseSpec.term_ranges implies for them."""
+"""Restricts sums and products to what the ranges of their terms imply.
 
-import math
+See journal/implied-ranges.md.
+"""
+
 from dataclasses import replace
 
 import numpy as np
 
-from riverbend.aggregator.bounds import Bounds
-from riverbend.aggregator.ranges import REDUCTIONS, Floats, Indexes
+from riverbend.aggregator.bounds import Bounds, compute_intervals
+from riverbend.aggregator.ranges import REDUCTIONS, Floats, Indexes, count_ranges
 from riverbend.model.relations import WindowFunction
+
+# Keeps each weight, and its product with a value, positive and finite.
+_VARIANCE_LIMITS = 1e-60, 1e60
 
 
 def clip_enclosures(terms: Bounds, limits: tuple[float, float]) -> Bounds:
@@ -18,18 +23,46 @@ def clip_enclosures(terms: Bounds, limits: tuple[float, float]) -> Bounds:
     return replace(terms, lows=lows, highs=highs)
 
 
+def estimate_variances(terms: Bounds) -> Floats:
+    """Return the noise variance of each term, up to a common factor."""
+    lows, highs = compute_intervals(terms)
+    return np.where(terms.is_null, 0, np.fmin((highs - lows) ** 2, _VARIANCE_LIMITS[1]))
+
+
 def restrict_running_values(
-    item: WindowFunction, values: Floats, limits: tuple[float, float], partition_starts: Indexes
+    item: WindowFunction,
+    values: Floats,
+    variances: Floats,
+    limits: tuple[float, float],
+    partition_starts: Indexes,
 ) -> Floats:
     """Make the sorted values of item monotonic, if its frame grows by terms within limits.
 
-    Each value is the extreme of those so far, so the noisy end of a curve cannot move its start.
+    variances is the mean variance of each value's terms. The isotonic regression has weights
+    1 / variances, so the noisy end of a curve cannot move its start.
     """
     identity, frame = REDUCTIONS[item.function][1], item.frame
     if limits[0] < identity < limits[1] or None not in (frame.start, frame.end):
         return values
-    find_extreme = np.fmin if limits[1] <= identity else np.fmax
-    step = 1 if frame.start is None else -1
-    partitions = np.split(find_extreme(values, identity), np.unique(partition_starts)[1:])
-    results = [find_extreme.accumulate(part[::step])[::step] for part in partitions]
-    return np.where(np.isnan(values), math.nan, np.concatenate(results))
+    from scipy.optimize import isotonic_regression
+
+    is_falling = limits[1] <= identity
+    is_increasing = is_falling != (frame.start is None)
+    weights, results = 1 / np.nan_to_num(variances).clip(*_VARIANCE_LIMITS), values.copy()
+    indexes = np.flatnonzero(~np.isnan(values))
+    for rows in np.split(indexes, np.flatnonzero(np.diff(partition_starts[indexes])) + 1):
+        steps = np.diff(values[rows, 0])
+        if (steps < 0 if is_increasing else steps > 0).any():
+            results[rows, 0] = isotonic_regression(
+                values[rows, 0], weights=weights[rows, 0], increasing=is_increasing
+            ).x
+    return np.asarray((np.minimum if is_falling else np.maximum)(results, identity))
+
+
+def revert_contradicted_partitions(
+    restricted: Floats, values: Floats, bounds: Bounds, partitions: tuple[Indexes, Indexes]
+) -> Floats:
+    """Return restricted, but values in each partition where noise cannot explain the difference."""
+    widths = bounds.highs[:, :1] - bounds.lows[:, :1]
+    is_contradicted = np.abs(restricted - values) > widths
+    return np.where(count_ranges(is_contradicted, *partitions) > 0, values, restricted)

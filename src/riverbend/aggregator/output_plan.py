@@ -72,6 +72,7 @@ from riverbend.model.relations import (
 )
 from riverbend.model.release import Measure
 from riverbend.model.statistic import ParameterValue
+from riverbend.query.analysis.empty_values import has_inner_cell_join
 from riverbend.query.limits import MAX_OUTPUT_ROWS, RECURSION_LIMIT
 
 _TYPE_LIMITS: dict[str, tuple[float, float]] = {"boolean": (0, 1), "date": (MIN_DATE, MAX_DATE)}
@@ -96,6 +97,9 @@ def execute_output_plan(
         final_executor = _Executor(totals, parameters, executor.max_pair_count)
         if final_executor.width > executor.width:
             executor, table = final_executor, final_executor.execute_relation(release.output)
+        if has_inner_cell_join(release.output, release.tables):
+            names = [item.source.name for item in release.columns if item.is_noised]
+            table = empty_cells.drop_empty_matches(table, names)
         sort_columns = executor.evaluator.compute_sort_columns(release.order_by, table)
         order = sort_rows(sort_columns, table.row_count)
         columns = []

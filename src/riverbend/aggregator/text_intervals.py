@@ -4,10 +4,10 @@ from msgspec.structs import replace
 
 from riverbend.model.expressions import DOUBLE, Call, Column, Constant, Expression, Operation
 from riverbend.model.relations import Definition, Group, Project, Relation, UnionAll, get_inputs
+from riverbend.query.analysis.output_ranges import TEXT_CONVERSIONS
 from riverbend.query.rewriting import replace_inputs
 
 _Numbers = dict[Expression, Column]
-_CONVERSIONS = ("integer_to_text", "decimal_to_text", "double_to_text")
 
 
 def add_number_columns(relation: Relation) -> tuple[Relation, _Numbers]:
@@ -37,6 +37,6 @@ def add_number_columns(relation: Relation) -> tuple[Relation, _Numbers]:
 
 
 def _find_number(expression: Expression, numbers: _Numbers) -> Expression | None:
-    if isinstance(expression, Call) and expression.function in _CONVERSIONS:
+    if isinstance(expression, Call) and expression.function in TEXT_CONVERSIONS:
         return expression.arguments[0]
     return numbers.get(expression) if isinstance(expression, Column) else None

@@ -27,7 +27,12 @@ from riverbend.aggregator.empty_cells import (
     nullify_sum,
 )
 from riverbend.aggregator.evaluator import Evaluator, Table
-from riverbend.aggregator.implied_ranges import clip_enclosures, restrict_running_values
+from riverbend.aggregator.implied_ranges import (
+    clip_enclosures,
+    estimate_variances,
+    restrict_running_values,
+    revert_contradicted_partitions,
+)
 from riverbend.aggregator.order_bounds import OrderBounds, list_certain_keys
 from riverbend.aggregator.ranges import (
     REDUCTIONS,
@@ -54,6 +59,7 @@ def _aggregate_ranges(
     starts: Indexes,
     ends: Indexes,
     mask: Flags,
+    is_restricted: bool = False,
 ) -> Floats:
     if item.condition is not None:
         mask = mask & (evaluator.evaluate_column(item.condition, table) == 1)
@@ -67,7 +73,7 @@ def _aggregate_ranges(
         ranks = reduce_ranges("min" if item.function == "first" else "max", ranks, starts, ends)
         return take_or_null(values[order], np.nan_to_num(ranks[:, 0], nan=-1).astype(np.intp))
     values = np.where(mask, evaluator.convert_to_ordered(values, item.argument.type), math.nan)
-    if item.function == "product" and item.output in evaluator.term_limits:
+    if item.function == "product" and is_restricted:
         # Factors above their range stay, since they cancel the noise of those below their value.
         values = np.maximum(values, 0)
     if item.function in REDUCTIONS:
@@ -301,6 +307,19 @@ class _SortedWindow:
         """Return item for each input row. An aggregate reads only the rows in mask."""
         return self._compute_sorted(item, mask[self.order])[np.argsort(self.order)]
 
+    def compute_restricted(
+        self, item: WindowFunction, mask: Flags, term_variances: Floats, limits: tuple[float, float]
+    ) -> Floats:
+        """Like compute_function, for a sum or product whose noise-free terms are within limits."""
+        frames, mask = self.find_frames(item), mask[self.order]
+        values = _aggregate_ranges(
+            self._evaluator, item, self._table, *frames, mask, is_restricted=True
+        )
+        variances = reduce_ranges("sum", np.where(mask, term_variances[self.order], 0), *frames)
+        variances /= count_ranges(mask, *frames)
+        values = restrict_running_values(item, values, variances, limits, self.partition[0])
+        return values[np.argsort(self.order)]
+
     def _compute_sorted(self, item: WindowFunction, mask: Flags) -> Floats:
         partition_starts, partition_ends = self.partition
         match item.function:
@@ -319,10 +338,7 @@ class _SortedWindow:
                 return take_or_null(values, indexes)
             case _:
                 starts, ends = self.find_frames(item)
-                values = _aggregate_ranges(self._evaluator, item, self._table, starts, ends, mask)
-                if limits := self._evaluator.term_limits.get(item.output):
-                    return restrict_running_values(item, values, limits, partition_starts)
-                return values
+                return _aggregate_ranges(self._evaluator, item, self._table, starts, ends, mask)
         return np.asarray(ranks + 1, np.longdouble)[:, None]
 
     def find_frames(self, item: WindowFunction) -> tuple[Indexes, Indexes]:
@@ -368,18 +384,30 @@ class _MaskedWindow:
 
     def compute_function(self, item: WindowFunction) -> Floats:
         """Return the estimates. A positional function is NULL for a row outside the mask."""
-        is_selected = self._mask[:, 0]
-        if not item.is_positional:
-            values = self._all_rows.compute_function(item, self._mask[:, :1])
-            if item.output not in self._evaluator.term_limits:
-                return values
-            # A running extreme would keep the noise of empty cells, so their terms are neutral.
-            mask = self._mask[:, :1] & compute_presence_mask(self._table)[:, :1]
-            present_values = self._all_rows.compute_function(item, mask)
-            identities = np.where(np.isnan(values), math.nan, REDUCTIONS[item.function][1])
-            return np.where(np.isnan(present_values), identities, present_values)
-        values = self._selected_rows.compute_function(item, self._mask[is_selected, :1])
-        return take_or_null(values, np.where(is_selected, np.cumsum(is_selected) - 1, -1))
+        window, rows = self._all_rows, np.ones(self._table.row_count, np.bool_)
+        if item.is_positional:
+            window, rows = self._selected_rows, self._mask[:, 0]
+        indexes = np.where(rows, np.cumsum(rows) - 1, -1)
+        evaluator, table, mask = self._evaluator, self._table, self._mask[:, :1]
+        values = take_or_null(window.compute_function(item, mask[rows]), indexes)
+        assumed_limits = evaluator.assumed_term_limits.get(item.output)
+        if not (limits := assumed_limits or evaluator.term_limits.get(item.output)):
+            return values
+        assert item.argument is not None
+        # Noise becomes bias at the ends of the range, so the terms of empty cells are neutral.
+        mask = mask & compute_presence_mask(table)[:, :1]
+        if item.condition is not None:
+            mask &= evaluator.evaluate_column(item.condition, table) == 1
+        variances = estimate_variances(evaluator.evaluate_bounds(item.argument, table))
+        restricted = window.compute_restricted(item, mask[rows], variances[rows], limits)
+        restricted = take_or_null(restricted, indexes)
+        restricted[np.isnan(restricted) & ~np.isnan(values)] = REDUCTIONS[item.function][1]
+        if not assumed_limits:
+            return restricted
+        order, bounds = self._all_rows.order, self.bound_function(item, item.function)
+        return revert_contradicted_partitions(
+            restricted[order], values[order], bounds.take_rows(order), self._all_rows.partition
+        )[np.argsort(order)]
 
     def bound_function(self, item: WindowFunction, function: str) -> Bounds:
         """Return the bounds. A frame that noise can change may be any subset of its partition."""

@@ -239,6 +239,9 @@ class ReleaseSpec(msgspec.Struct, frozen=True):
     value_count_indexes: tuple[tuple[Column, int | None], ...] | msgspec.UnsetType = msgspec.UNSET
     # For a sum or product of noised quotients in `output`, the range of its terms.
     term_ranges: tuple[ColumnRange, ...] | msgspec.UnsetType = msgspec.UNSET
+    # The same for a running sum or product whose SQL does not prove the range. It restricts only
+    # estimates, and only where the noised totals do not contradict it.
+    assumed_term_ranges: tuple[ColumnRange, ...] | msgspec.UnsetType = msgspec.UNSET
     # The ranges of those `columns` that derive from a noised quotient.
     column_ranges: tuple[ColumnRange, ...] | msgspec.UnsetType = msgspec.UNSET
     # As in Statistic.

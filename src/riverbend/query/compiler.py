@@ -292,6 +292,7 @@ def build_release(
     names = get_column_names(*sources, *list_expressions(query.order_by))
     ranges = OutputRanges(relation, [item for _, item in compilation.aggregations.values()])
     output = optimizer.prune_columns(lower_output_joins(relation, compilation), names)
+    output = ranges.clamp_text_conversions(output)
     return ReleaseSpec(
         apply_weights(tables, statistic, column_measures),
         output,
@@ -303,6 +304,7 @@ def build_release(
         full_join_columns=_list_full_join_columns(output, compilation) or UNSET,
         value_count_indexes=tuple(compilation.value_count_indexes.items()) or UNSET,
         term_ranges=tuple(ranges.term_ranges) or UNSET,
+        assumed_term_ranges=ranges.list_assumed_term_ranges() or UNSET,
         column_ranges=ranges.list_column_ranges(sources) or UNSET,
         noise=statistic.noise,
     )

@@ -26,7 +26,9 @@ def add_presence_counts(
     compilation: Compilation, output: Relation, fields: Sequence[Expression]
 ) -> None:
     """Extend the aggregations of `compilation`, which still have a sample for each component."""
-    analysis, select_ids = EmptyValueAnalysis(output, fields), list(compilation.aggregations)
+    tables = [aggregation.table for _, aggregation in compilation.aggregations.values()]
+    analysis = EmptyValueAnalysis(output, fields, tables)
+    select_ids = list(compilation.aggregations)
     compilation.value_count_indexes.update(dict.fromkeys(analysis.null_sums))
     for scan in list_scans(output):
         select_id = select_ids[scan.table_index]

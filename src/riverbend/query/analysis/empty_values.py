@@ -26,6 +26,7 @@ from riverbend.model.relations import (
     Join,
     Project,
     Relation,
+    Scan,
     UnionAll,
     Window,
     WindowFunction,
@@ -33,6 +34,7 @@ from riverbend.model.relations import (
     get_output_names,
     walk_relation,
 )
+from riverbend.model.release import CellTable
 from riverbend.query.rewriting import list_expressions
 
 # A number in its natural unit, None for NULL, or _UNKNOWN.
@@ -117,8 +119,10 @@ class _Difference(NamedTuple):
 class EmptyValueAnalysis:
     """Answers for the plan `output`, whose result has the columns `fields`."""
 
-    def __init__(self, output: Relation, fields: Sequence[Expression]) -> None:
-        self._fields = fields
+    def __init__(
+        self, output: Relation, fields: Sequence[Expression], tables: Sequence[CellTable]
+    ) -> None:
+        self._fields, self._has_inner_join = fields, has_inner_cell_join(output, tables)
         nodes = list(walk_relation(output))
         self._parents = {id(child): node for node in nodes for child in get_inputs(node)}
         # The sums over cells that must be NULL if all their cells are empty.
@@ -139,7 +143,9 @@ class EmptyValueAnalysis:
     def _changes_answer(self, child: Relation, row: _Difference) -> bool:
         node = self._parents.get(id(child))
         if node is None:
-            return row.changes_null_test(self._fields)
+            shows_empty_cell = any(row.evaluate_both(item)[0] in (0, None) for item in self._fields)
+            is_false_match = self._has_inner_join and row.is_extra_row and not shows_empty_cell
+            return is_false_match or row.changes_null_test(self._fields)
         if isinstance(node, Filter | Join) and node.condition is not None:
             if row.fails_condition(node.condition):
                 if isinstance(node, Filter) or child is node.right or node.kind == "inner":
@@ -186,6 +192,23 @@ class EmptyValueAnalysis:
         elif not keys:
             row = row._replace(is_extra_row=False)
         return self._changes_answer(node, row.define_columns(arguments))
+
+
+def has_inner_cell_join(output: Relation, tables: Sequence[CellTable]) -> bool:
+    """Return whether `output` has an inner join whose two sides can both have empty cells."""
+
+    def has_cell_rows(node: Relation) -> bool:
+        if isinstance(node, Scan):
+            return bool(tables[node.table_index].keys)
+        is_total = isinstance(node, Group) and not node.keys
+        return not is_total and any(map(has_cell_rows, get_inputs(node)))
+
+    return any(
+        isinstance(node, Join)
+        and node.kind == "inner"
+        and all(map(has_cell_rows, get_inputs(node)))
+        for node in walk_relation(output)
+    )
 
 
 def _list_sums_without_own_row(node: Relation) -> Iterator[Aggregate | WindowFunction]:

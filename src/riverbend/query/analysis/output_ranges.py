@@ -9,7 +9,16 @@ import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from riverbend.model.expressions import Call, Column, Constant, Expression, Operation, Value
+from riverbend.model.expressions import (
+    Call,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+    Operator,
+    Value,
+    list_distinct_nodes,
+)
 from riverbend.model.relations import (
     Aggregate,
     Group,
@@ -19,12 +28,22 @@ from riverbend.model.relations import (
     Scan,
     Window,
     WindowFunction,
+    get_inputs,
     list_column_sources,
     walk_relation,
 )
 from riverbend.model.release import ColumnRange
-from riverbend.query.builders import is_null_constant, split_connective
+from riverbend.query.builders import (
+    is_null_constant,
+    make_case,
+    make_is_null,
+    replace_arguments,
+    split_connective,
+)
 from riverbend.query.plan import Aggregation
+from riverbend.query.rewriting import list_expressions, map_expressions, replace_inputs
+
+TEXT_CONVERSIONS = ("integer_to_text", "decimal_to_text", "double_to_text")
 
 
 class _Range(NamedTuple):
@@ -34,6 +53,11 @@ class _Range(NamedTuple):
     high: float = math.inf
     is_noised: bool = False
     has_noised_divisor: bool = False
+
+    @property
+    def restricts_quotient(self) -> bool:
+        """Whether the value derives from a noised quotient, and has a finite end."""
+        return self.has_noised_divisor and (math.isfinite(self.low) or math.isfinite(self.high))
 
 
 class _Total(NamedTuple):
@@ -53,9 +77,21 @@ _INCREASING_FUNCTIONS: dict[str, Callable[[float], float]] = {
 
 
 class OutputRanges:
-    """The ranges in `output`, over `aggregations` that still have a sample for each component."""
+    """The ranges in `output`, over `aggregations` that still have a sample for each component.
 
-    def __init__(self, output: Relation, aggregations: Sequence[Aggregation]) -> None:
+    With `assumes_life_table`, noised divisors and factors of at most 1 count as not negative.
+    """
+
+    def __init__(
+        self,
+        output: Relation,
+        aggregations: Sequence[Aggregation],
+        *,
+        assumes_life_table: bool = False,
+    ) -> None:
+        self._output, self._aggregations = output, aggregations
+        self._assumes_life_table = assumes_life_table
+        self._running_totals: set[Column] = set()
         # ReleaseSpec.term_ranges.
         self.term_ranges: list[ColumnRange] = []
         self._ranges: dict[Expression, _Range] = {}
@@ -80,8 +116,40 @@ class OutputRanges:
         return tuple(
             _create_column_range(column, item)
             for column, item in ranges.items()
-            if item.has_noised_divisor and (math.isfinite(item.low) or math.isfinite(item.high))
+            if item.restricts_quotient
         )
+
+    def list_assumed_term_ranges(self) -> tuple[ColumnRange, ...]:
+        """Return ReleaseSpec.assumed_term_ranges."""
+        unproven = self._running_totals - {item.column for item in self.term_ranges}
+        if not unproven:
+            return ()
+        ranges = OutputRanges(self._output, self._aggregations, assumes_life_table=True)
+        return tuple(item for item in ranges.term_ranges if item.column in unproven)
+
+    def clamp_text_conversions(self, relation: Relation) -> Relation:
+        """Return `relation` with each quotient clamped to its range before it becomes text."""
+        expressions = [item for node in walk_relation(relation) for item in list_expressions(node)]
+        if not any(map(self._find_converted_range, list_distinct_nodes(*expressions))):
+            return relation
+        inputs = [self.clamp_text_conversions(item) for item in get_inputs(relation)]
+        relation = map_expressions(relation, lambda item, _: self._clamp_conversions(item))
+        return replace_inputs(relation, inputs)
+
+    def _find_converted_range(self, node: Expression) -> _Range | None:
+        if not (isinstance(node, Call) and node.function in TEXT_CONVERSIONS):
+            return None
+        limits = self._find_range(node.arguments[0])
+        return limits if limits.restricts_quotient else None
+
+    def _clamp_conversions(self, node: Expression) -> Expression:
+        if not any(map(self._find_converted_range, list_distinct_nodes(node))):
+            return node
+        assert isinstance(node, Operation | Call)
+        arguments = list(map(self._clamp_conversions, node.arguments))
+        if limits := self._find_converted_range(node):
+            arguments[0] = _clamp_value(arguments[0], limits)
+        return replace_arguments(node, arguments)
 
     def _add_scan(self, scan: Scan, aggregation: Aggregation) -> None:
         columns = dict(zip(scan.sources, scan.columns, strict=True))
@@ -105,6 +173,11 @@ class OutputRanges:
             self._ranges[item.output] = _Range(0)
         if item.function not in ("sum", "product"):
             return
+        if isinstance(item, WindowFunction) and terms.has_noised_divisor:
+            if (item.frame.start is None) != (item.frame.end is None):
+                self._running_totals.add(item.output)
+            if self._assumes_life_table and item.function == "product" and 0 < terms.high <= 1:
+                terms = terms._replace(low=max(terms.low, 0))
         low, high = 0 if terms.low >= 0 else -math.inf, math.inf
         if item.function == "sum":
             self._sums[item.output] = node, item
@@ -159,6 +232,9 @@ class OutputRanges:
                     ends = first.low / last.low, first.high / last.low
                 elif first.low >= 0 and last.low >= 0:
                     ends = 0, self._find_max_quotient(*node.arguments)
+                elif self._assumes_life_table and last.is_noised and last.high > 0:
+                    low = 0 if first.low >= 0 else -math.inf
+                    ends = low, self._find_max_quotient(*node.arguments)
             case _ if name in _INCREASING_FUNCTIONS:
                 # Hospitals compare releases, so no end may depend on a math library's last digit.
                 ends = _round_outward(*map(_INCREASING_FUNCTIONS[name], first[:2]))
@@ -173,7 +249,7 @@ class OutputRanges:
         return expression
 
     def _find_max_quotient(self, dividend: Expression, divisor: Expression) -> float:
-        """Return an upper bound on a quotient of values that are not negative."""
+        """Return an upper bound on a quotient whose divisor is not negative."""
         match self._resolve_value(dividend), self._resolve_value(divisor):
             case _, Operation("case", (_, Constant(None), value)):
                 return self._find_max_quotient(dividend, value)
@@ -227,6 +303,19 @@ class OutputRanges:
         if other_node is node and getattr(other, "frame", None) == frame and other.argument:
             return self._is_at_most(other.argument, total.argument)
         return bool(frame and frame.has_current_row) and self._is_at_most(part, total.argument)
+
+
+def _clamp_value(value: Expression, limits: _Range) -> Expression:
+    result, value_type = value, value.type
+    operators: tuple[Operator, ...] = "greatest", "least"
+    for operator, end in zip(operators, limits[:2], strict=True):
+        if math.isfinite(end):
+            number = (
+                float(end) if value_type.kind == "double" else round(end * 10**value_type.scale)
+            )
+            result = Operation(operator, (result, Constant(number, value_type)), value_type)
+    # GREATEST and LEAST skip NULL.
+    return make_case(make_is_null(value), Constant(None, value_type), result)
 
 
 def _is_exact_cast(node: Operation | Call) -> bool:
