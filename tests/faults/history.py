@@ -164,6 +164,13 @@ class RunResumption(RunOperation, kw_only=True):
     pass
 
 
+class ProvisionalRead(Operation, kw_only=True):
+    """A wait that accepts a provisional result. It got one if the view's state is "running"."""
+
+    run_id: str
+    view: RunView | None = None
+
+
 class OtherClosure(Record, kw_only=True):
     """A closure that the hub has beside the one that the run's researcher has seen."""
 
@@ -356,6 +363,7 @@ Event = (
     | RunSubmission
     | RunRead
     | RunResumption
+    | ProvisionalRead
     | OtherClosure
     | BudgetRead
     | BudgetChange

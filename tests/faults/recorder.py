@@ -271,6 +271,13 @@ class Recorder:
         operation = history.RunRead(run_id=run.id)
         return await self._record(operation, run.researcher, address, invoke, _convert_result)
 
+    async def read_provisional_result(self, run, address=""):
+        def invoke(client):
+            return client.wait_for_result(run.id, provisional=True)
+
+        operation = history.ProvisionalRead(run_id=run.id)
+        return await self._record(operation, run.researcher, address, invoke, _convert_result, True)
+
     async def resume_run(self, run, address=""):
         def invoke(client):
             return client.resume_run(run.id)

@@ -123,6 +123,13 @@ def build_history():
     )
 
 
+def add_provisional_read(partials):
+    """Return a mutation after which a researcher has seen partials in a provisional result."""
+    view = model.RunView("running", {}, model.ResultView([*partials], {}, partials, {}, None))
+    read = model.ProvisionalRead(run_id="run", view=view, **build_interval(10))
+    return lambda history: history.additions.append(read)
+
+
 def set_field(path, value):
     """Return a mutation that assigns value to a dotted path, in which digits index a list."""
     *parent_names, name = path.split(".")
@@ -442,6 +449,15 @@ BAD_HISTORIES = [
     ("results_match_hub_verdicts", set_field("refusal.outcome", "accepted")),
     ("refunded_envelopes_never_left", set_field("late_ledger.entries.4.refunded", ["run"])),
     ("voids_follow_a_refusal", set_field("refusal", None)),
+    ("provisional_partials_are_final", add_provisional_read({"first": [102]})),
+    ("provisional_partials_are_final", add_provisional_read({"second": [7]})),
+    (
+        "provisional_partials_are_never_refunded",
+        combine_mutations(
+            add_provisional_read({"second": [7]}),
+            set_field("late_ledger.entries.4.refunded", ["run"]),
+        ),
+    ),
     ("reuse_and_pacing_follow_the_model", set_field("ledger.model_error", "a revoked value")),
     ("only_consenting_runs_reuse", set_field("ledger.entries.3.reused_run_ids", ("earlier",))),
     ("results_state_their_charges", set_field("result.view.result.charges", {"first": 0})),
@@ -562,6 +578,8 @@ _RULES_ACROSS_HUB_RESTORES = (
     "one_envelope_per_run",
     "results_never_change",
     "excluded_owners_are_not_charged",
+    "provisional_partials_are_never_refunded",
+    "provisional_partials_are_final",
 )
 
 

@@ -23,6 +23,7 @@ _MAX_RESEARCHER_COUNT = 20
 _MAX_CONCURRENT_FINAL_READS = 32
 _MAX_RACE_OFFSET_SECONDS = 0.004
 _READS_PER_RUN = 4
+_RUNS_PER_PROVISIONAL_READ = 8
 _RUNS_PER_RACE = 8
 _RUNS_PER_LISTING = 4
 
@@ -154,6 +155,8 @@ class Workload:
         if not operation.error:
             self.runs.append(run)
             self.start_task(self.read_result(run))
+            if len(self.runs) % _RUNS_PER_PROVISIONAL_READ == 0:
+                self.start_task(self.recorder.read_provisional_result(run))
         return operation
 
     async def read_result(self, run, address=""):

@@ -17,7 +17,7 @@ from riverbend.client.synchronous import Client
 from riverbend.protocol import owner_calls
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.ledger import compute_record_hash
-from riverbend.system.errors import InvalidRequestError, UnavailableError
+from riverbend.system.errors import ConflictError, InvalidRequestError, UnavailableError
 
 # Receives the number of entries written, and their total.
 ProgressCallback = Callable[[int, int], None]
@@ -56,6 +56,8 @@ async def stream_ledger(
 
 def format_result(result: Result) -> str:
     """Return the export of a result, with its signed request, run and partials."""
+    if result.is_provisional:
+        raise ConflictError(f"run {result.run.id} is still running; export its final result")
     codec = Codec(result.verifier)
     lines = codec.format_lines(list_result_lines(codec, result))
     return _format_header(RESULT_FORMAT) + "".join(lines)

@@ -21,7 +21,7 @@ def describe_result(result: "ResultTable") -> dict[str, object]:
     run = result.run
     fields = ("state", "columns", "rows", "intervals", "contributors", "excluded")
     return (
-        {"id": run.id, "request_id": run.request_id}
+        {"id": run.id, "request_id": run.request_id, "is_provisional": result.is_provisional}
         | {"parameters": run.parameters, "epsilon": run.epsilon, "interval_kind": INTERVAL_NAME}
         | {name: getattr(result, name) for name in (*fields, "cutoff_counts", "cutoff_notices")}
         | {name: getattr(result, name) for name in ("epsilons", "draws", "accuracy")}

@@ -1,6 +1,7 @@
 """`riverbend run`: runs of integrated requests, and their results."""
 
 import contextlib
+import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -40,6 +41,7 @@ from riverbend.system.errors import InvalidRequestError, RiverbendError, Unavail
 from riverbend.system.text import parse_assignments
 from riverbend.views.formatting import SHORT_ID_LENGTH, format_value
 from riverbend.views.results import format_exclusions
+from riverbend.views.terminal import format_blocks
 
 # The client is imported after the combiner's child has been forked, so that their imports overlap.
 if TYPE_CHECKING:
@@ -165,7 +167,7 @@ def _print_started_run(
     client: "Client", run: "Run", wait: bool, output_format: OutputFormat
 ) -> None:
     if wait:
-        _print_outcome(wait_for_result(client, run.id), output_format)
+        _print_outcome(_wait_for_final_result(client, run.id), output_format)
     else:
         print_record(_describe_run(run), output_format)
 
@@ -241,7 +243,9 @@ def _offer_earlier_run(run: "Run", reuse: bool | None) -> bool:
 @run_id_argument
 @profile_option
 @timeout_option
-@click.option("--provisional", is_flag=True, help="Accept a result that is not final.")
+@click.option(
+    "--provisional", is_flag=True, help="Stop waiting once only silent hospitals are missing."
+)
 @click.option(
     "--generation",
     type=click.IntRange(0, 2**62),
@@ -259,7 +263,10 @@ def wait_for_run(
 ) -> None:
     """Wait for a run's result and print it. This spends nothing."""
     with _connect_for_result(profile) as client:
-        result = wait_for_result(client, run_id, timeout_seconds, provisional, generation)
+        if provisional or generation is not None:
+            result = wait_for_result(client, run_id, timeout_seconds, provisional, generation)
+        else:
+            result = _wait_for_final_result(client, run_id, timeout_seconds)
         _print_outcome(result, output_format)
 
 
@@ -289,6 +296,8 @@ def show_run(run_id: str, profile: Path, output_format: OutputFormat) -> None:
             print_result(wait_for_result(client, run.id), output_format)
         else:
             print_record(_describe_run(run), output_format)
+            if run.state == "running" and (result := client.find_provisional_result(run.id)):
+                print_note(format_blocks(result.list_blocks()))
 
 
 @command.command("list")
@@ -346,6 +355,20 @@ def wait_for_result(
     except (KeyboardInterrupt, SystemExit):
         print_note(f"The run continues. To get its result: riverbend run wait {run_id}")
         raise
+
+
+def _wait_for_final_result(
+    client: "Client", run_id: str, timeout_seconds: float | None = None
+) -> "Result":
+    """Show a provisional result on standard error, so scripts get only the final one."""
+    started_at = time.monotonic()
+    result = wait_for_result(client, run_id, timeout_seconds, provisional=True)
+    if not result.is_provisional:
+        return result
+    print_note(format_blocks(result.list_blocks()))
+    if timeout_seconds is not None:
+        timeout_seconds = max(round(started_at + timeout_seconds - time.monotonic(), 1), 0.1)
+    return wait_for_result(client, run_id, timeout_seconds)
 
 
 def _print_outcome(result: "Result", output_format: OutputFormat) -> None:

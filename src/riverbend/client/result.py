@@ -25,7 +25,7 @@ from riverbend.protocol.closures import decode_closure
 from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.envelope import open_envelope
-from riverbend.protocol.hub_calls import RunStatus
+from riverbend.protocol.hub_calls import FINAL_RUN_STATES, RunStatus
 from riverbend.protocol.values import Draw, merge_draws
 from riverbend.transport.identity import Verifier
 from riverbend.views.blocks import Block, Fields
@@ -58,6 +58,9 @@ class Result(ResultTable):
     charges is what the result took of each contributor's budget: 0 if it only reused values.
     Results of releases before 0.4 do not have them.
 
+    If is_provisional, state is "running", and excluded has the reason "pending" for each hospital
+    that can still answer.
+
     cutoff_counts estimates how many patients each limit of the request affected, and
     cutoff_notices says so in sentences. Both are empty if no limit can affect any patient.
     cutoff_notices also says if the request keeps SQL rules that a later release corrected.
@@ -81,6 +84,7 @@ class Result(ResultTable):
         # Set by execute_run, if it had a relative_margin.
         self.accuracy: AccuracyReport | None = None
         self.state = run.state
+        self.is_provisional = run.state not in FINAL_RUN_STATES
         self.generation = status.generation
         self.other_generations = status.other_generations
         self.is_resumed = bool(
@@ -166,9 +170,10 @@ class Result(ResultTable):
         run = self.run
         epsilons = sorted(set(self.epsilons.values())) or [run.epsilon]
         epsilon = f"{epsilons[0]:f}" + (f" to {epsilons[-1]:f}" if epsilons[1:] else "")
+        state = "running, and this result is provisional" if self.is_provisional else self.state
         return [
             self.caveats.get_cutoff_section(),
-            f"Run {run.id} is {self.state}: {len(self.contributors)} of "
+            f"Run {run.id} is {state}: {len(self.contributors)} of "
             f"{len(run.datasets)} hospitals contributed, each at epsilon {epsilon}.",
             f"Contributors: {', '.join(self.contributors) or 'none'}",
             *self.caveats.list_exclusions(),

@@ -137,8 +137,8 @@ class RunReader(BaseClient):
         If a power loss of the hub interrupts a run that this client submitted, the wait resumes it.
         Any other interrupted run raises ConflictError until resume_run. After timeout_seconds,
         UnavailableError is raised and the run continues. generation selects one of
-        Result.other_generations. provisional accepts a result that is not final; every run has its
-        final result by its deadline, and none is shown earlier.
+        Result.other_generations. With provisional, the wait also ends once some hospital has
+        answered and only silent ones are missing; Result.is_provisional then says so.
         """
         check_timeout(timeout_seconds)
         last_run = None
@@ -159,7 +159,7 @@ class RunReader(BaseClient):
                     status, transfer_seconds = stored, 0.0
                 else:
                     status, transfer_seconds = await self._wait_for_closure(
-                        run_id, generation, note_progress, is_polling=bool(on_progress)
+                        run_id, generation, note_progress, bool(on_progress), provisional
                     )
         except TimeoutError:
             awaited = last_run.list_awaited_owners() if last_run else []
@@ -169,10 +169,27 @@ class RunReader(BaseClient):
             ) from None
         if status is stored:
             return await self._build_result(run_id, status)
+        return await self._accept_result(run_id, status, transfer_seconds)
+
+    async def find_provisional_result(self, run_id: str) -> Result | None:
+        """Return an open run's provisional result, or None if it has none now. This never waits."""
+        run_id, called_at = await self.resolve_id("run", run_id), time.monotonic()
+        status = await self.call_hub(GetRunStatus(run_id, accepts_provisional=True))
+        if not status.is_provisional:
+            return None
+        return await self._accept_result(run_id, status, time.monotonic() - called_at)
+
+    async def _accept_result(
+        self, run_id: str, status: RunStatus, transfer_seconds: float
+    ) -> Result:
+        """Verify a status from the hub, and store it unless it is provisional."""
         call = GetRunStatus(run_id, generation=status.generation)
+        if status.is_provisional:
+            call = GetRunStatus(run_id, wait=True, accepts_provisional=True)
         await self._check_signers(call, status, transfer_seconds)
         result = await self._build_result(run_id, status)
-        await self._store_status(result.run, status)
+        if not result.is_provisional:
+            await self._store_status(result.run, status)
         return result
 
     async def _wait_for_closure(
@@ -181,8 +198,9 @@ class RunReader(BaseClient):
         generation: int | None,
         on_progress: Callable[[models.Run], None],
         is_polling: bool,
+        accepts_provisional: bool,
     ) -> tuple[RunStatus, float]:
-        """Return the final status with its partials, and the duration of the call that gave it."""
+        """Return a status with its partials, and the duration of the call that gave it."""
         started_at = time.monotonic()
         max_wait_seconds = min(hub_calls.MAX_RUN_WAIT_SECONDS, self._timeout_seconds / 4)
         if is_polling:
@@ -193,11 +211,17 @@ class RunReader(BaseClient):
             waited_seconds = min(called_at - started_at, max_wait_seconds)
             wait_seconds = max(waited_seconds, hub_calls.MAX_WAIT_SECONDS)
             status = await self.call_hub(
-                GetRunStatus(run_id, True, wait_seconds, generation=generation),
+                GetRunStatus(
+                    run_id,
+                    True,
+                    wait_seconds,
+                    generation=generation,
+                    accepts_provisional=accepts_provisional,
+                ),
                 hedge_seconds=wait_seconds + WAIT_MARGIN_SECONDS,
                 ping_delay_seconds=max(waited_seconds / 2, _MIN_RESULT_PING_DELAY_SECONDS),
             )
-            if status.state in FINAL_RUN_STATES:
+            if status.state in FINAL_RUN_STATES or (accepts_provisional and status.is_provisional):
                 return status, time.monotonic() - called_at
             if status.state == "interrupted":
                 status = await self._resume_own_run(run_id)
@@ -221,17 +245,21 @@ class RunReader(BaseClient):
         addresses = self.profile.hub_addresses
         # Every address sends the result again, over the same link.
         call_seconds = self._timeout_seconds + 2 * len(addresses) * transfer_seconds
-        await check_partial_signers(
-            self.credentials,
-            status,
-            addresses,
-            lambda address: self._call_node(call, address, HUB_GROUP, call_seconds),
-        )
+
+        async def fetch_status(address: str) -> RunStatus:
+            reply = await self._call_node(call, address, HUB_GROUP, call_seconds)
+            if status.is_provisional and not reply.partials:
+                raise UnavailableError(f"{address} shows no provisional result of the run")
+            return reply
+
+        await check_partial_signers(self.credentials, status, addresses, fetch_status)
 
     async def _build_result(self, run_id: str, status: RunStatus) -> Result:
         run, verifier = read_run(run_id, status), self.credentials.verifier
         signed_part = extract_signed_part(status.run)
-        is_own_run = signed_part == self._own_runs.pop(run_id, None)
+        is_own_run = signed_part == self._own_runs.get(run_id)
+        if run.state in FINAL_RUN_STATES:
+            self._own_runs.pop(run_id, None)
         if not is_own_run and verifier.verify("run", signed_part).name != self.name:
             raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
         signed_request, limits = await self._load_request(run.request_id)

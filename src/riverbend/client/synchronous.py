@@ -106,6 +106,7 @@ class Client:
     resume_run = _wrap_method(AsyncClient.resume_run)
     get_run = _wrap_method(AsyncClient.get_run)
     wait_for_result = _wrap_method(AsyncClient.wait_for_result)
+    find_provisional_result = _wrap_method(AsyncClient.find_provisional_result)
     list_catalogs = _wrap_method(AsyncClient.list_catalogs)
     get_catalog = _wrap_method(AsyncClient.get_catalog)
     query_catalog = _wrap_method(AsyncClient.query_catalog)

@@ -163,6 +163,8 @@ async def show_run(request: web.Request) -> web.Response:
         result = await page.client.wait_for_result(run.id)
         run = result.run
         view = _build_result_view(page, result)
+    elif run.state == "running" and (shown := await page.client.find_provisional_result(run.id)):
+        run, view = shown.run, _build_result_view(page, shown)
     return page.render_template(
         "run", run=run, request=await page.client.get_request(run.request_id), view=view
     )

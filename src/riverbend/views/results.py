@@ -23,6 +23,7 @@ INTERVAL_NOTE = (
 # Counted after the leading zeros of the largest value.
 _MAX_DECIMAL_PLACES = 9
 _EXCLUSION_DESCRIPTIONS = {
+    "pending": "It is silent, but can still answer until the deadline.",
     "deadline": "It did not answer before the deadline.",
     "budget_exhausted": "Its privacy budget for this year is too small for the run.",
     "request_cap": "The run would pass its spending cap for one request.",
@@ -68,7 +69,8 @@ class Caveats(NamedTuple):
     def list_exclusions(self) -> list[str]:
         """Return one line for each excluded hospital."""
         return [
-            f"Excluded: {name} ({reason}). {describe_exclusion(reason)}"
+            f"{'Missing' if reason == 'pending' else 'Excluded'}: {name} ({reason}). "
+            + describe_exclusion(reason)
             for name, reason in self.excluded.items()
         ]
 

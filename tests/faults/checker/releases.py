@@ -68,6 +68,20 @@ def _check_contribution(run, log):
         yield Violation("released_partial_is_the_stored_one", run.id, (hold, debit, run.result))
 
 
+def check_provisional_results(index):
+    logs = {log.owner: log for log in index.ledgers.values()}
+    for read in index.list_events(history.ProvisionalRead):
+        shown, final = read.view and read.view.result, index.runs[read.run_id].result
+        for owner in logs.keys() & (shown.partials if shown else ()):
+            if "refunded" in logs[owner].states.get(read.run_id, ()):
+                yield Violation("provisional_partials_are_never_refunded", read.run_id, read)
+            # A later generation of the hub may exclude the owner, whose charge is then reserved.
+            has_contributed = final and owner in final.partials and not logs[owner].losses
+            is_kept = has_contributed or (final and final.generation == shown.generation)
+            if is_kept and final.partials.get(owner) != shown.partials[owner]:
+                yield Violation("provisional_partials_are_final", read.run_id, (read, final))
+
+
 def check_owner_answers(index):
     logs = {get_owner(dataset): log for dataset, log in index.ledgers.items()}
     for (owner, run_id), answers in index.answers.items():

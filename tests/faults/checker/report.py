@@ -34,6 +34,7 @@ _CHECKS = (
     releases.check_debits,
     releases.check_escrow_windows,
     releases.check_charges,
+    releases.check_provisional_results,
     releases.check_owner_answers,
     releases.check_tapped_releases,
     releases.check_hub_verdicts,
@@ -83,6 +84,8 @@ class Report:
         for event in self.index.events:
             if isinstance(event, history.Operation):
                 counts[f"{type(event).__name__} {event.error or 'ok'}"] += 1
+                if isinstance(event, history.ProvisionalRead) and event.view:
+                    counts["Provisional result"] += event.view.state == "running"
             elif isinstance(event, history.Fault):
                 counts[f"Fault {event.action}"] += 1
             elif isinstance(event, history.ValueCheck):

@@ -4,6 +4,8 @@ import collections
 import functools
 import math
 
+import msgspec
+
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.index import FINAL_RUN_STATES, Violation, find_regression, get_owner
@@ -66,6 +68,9 @@ def check_errors(index):
         is_unknown_run = isinstance(operation, history.RunRead | history.RunResumption) and (
             operation.invoked_at < index.runs[operation.run_id].first_seen_at
         )
+        if isinstance(operation, history.ProvisionalRead):
+            # Its errors have the rules and the excuses of any other read.
+            operation = history.RunRead(**msgspec.structs.asdict(operation))
         if operation.error != "NotFoundError":
             yield Violation("errors_are_documented", operation.client, operation)
         elif not is_unknown_run:
