@@ -15,14 +15,10 @@ import numpy as np
 import pyarrow
 
 from riverbend.engine.synthetic import generate_batches
-from riverbend.inference.newton import plan_round
-from riverbend.inference.regression import estimate_model
-from riverbend.inference.rounds import build_round
+from riverbend.inference.simulation import simulate_fit
 from riverbend.model import design as designs
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import load_request_draft
-from riverbend.privacy.noise import add_noise
-from riverbend.privacy.sensitivity import compute_noise_variances
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic, complete_statistic
 
@@ -160,18 +156,6 @@ class ReferenceSums:
         return np.rint(np.concatenate([sums, *period_sums]) * designs.TERM_UNITS).astype(np.int64)
 
 
-def simulate_fit(statistic, release, compute_sums, epsilon, hospital_count, random):
-    """Return the estimate of a fit in which each hospital adds its own noise."""
-    design, rounds = designs.build_design(statistic), []
-    for units in designs.split_epsilon(statistic, parse_epsilon(epsilon)):
-        parameters, zeros = plan_round(design, rounds), [0] * release.value_count
-        noise = [add_noise(release, zeros, units, random.bytes(32)) for _ in range(hospital_count)]
-        totals = compute_sums(parameters) + np.sum(noise, 0)
-        variances = hospital_count * np.concatenate(compute_noise_variances(release, units))
-        rounds.append(build_round(design, parameters, totals, variances, rounds))
-    return estimate_model(design, rounds)
-
-
 def generate_population(row_count, seed):
     """Return the rows of COHORT_SQL on synthetic visits."""
     database, batches = duckdb.connect(), generate_batches(load_default_schema(), row_count, seed)
@@ -194,7 +178,12 @@ def measure_accuracy(
     population, errors, coverages = population[design.formula.list_columns()], [], []
     for index in range(fit_count):
         cohort = population.iloc[random.integers(len(population), size=size)]
-        arguments = ReferenceSums(design, cohort), epsilon or COSTS[noise], 12, random
+        arguments = (
+            ReferenceSums(design, cohort),
+            parse_epsilon(epsilon or COSTS[noise]),
+            12,
+            random,
+        )
         estimate = simulate_fit(statistic, plan.release, *arguments)
         if estimate.failure:
             continue

@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from riverbend.aggregator.description import describe_release, estimate_errors
+from riverbend.aggregator.description import describe_release
 from riverbend.cli.output import (
     OutputFormat,
     print_blocks,
@@ -13,6 +13,7 @@ from riverbend.cli.output import (
     print_record,
     print_text,
 )
+from riverbend.client.model_checks import describe_model, estimate_run_errors
 from riverbend.client.models import Dataset, Request
 from riverbend.client.reviews import review_request
 from riverbend.model.request_file import ALL_RESEARCHERS
@@ -42,7 +43,9 @@ def describe_request(request: Request) -> dict[str, object]:
         "max_rows_per_patient": draft.statistic.max_rows_per_patient,
         "columns_read": request.document.columns_read,
         "declarations": list_declarations(draft.statistic),
-        "summary": describe_release(request.document.release),
+        "summary": describe_model(draft.statistic, request.document.release)
+        if draft.statistic.model
+        else describe_release(request.document.release),
     }
 
 
@@ -111,7 +114,7 @@ def print_request(
             Code("SQL", request.sql),
             Section("Declarations", list_declarations(draft.statistic)),
             Section("Release", review.summary),
-            build_noise_section(estimate_errors(release, draft.epsilon, len(draft.datasets))),
+            build_noise_section(estimate_run_errors(draft, release)),
             Section("Warnings", review.warnings),
             Table(rows, ["dataset", "budget_remaining", "decision", "data_owner", "reason"]),
         ]

@@ -1,22 +1,24 @@
 """What a request would cost and return, worked out locally without spending any budget."""
 
+import functools
 import os
 import tempfile
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
 from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
-from riverbend.aggregator.description import ErrorEstimate, estimate_errors
+from riverbend.aggregator.description import ErrorEstimate
+from riverbend.client import model_checks
 from riverbend.client.bound_proposals import BoundProposal, propose_bounds
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.client.models import Dataset
-from riverbend.client.reviews import add_other_warnings, review_plan
+from riverbend.client.reviews import add_other_warnings, review_statistic
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.request_file import RequestDraft
@@ -34,6 +36,10 @@ from riverbend.views.formatting import format_value
 from riverbend.views.markup import render_notebook
 from riverbend.views.requests import build_noise_section, describe_cost
 from riverbend.views.results import Caveats, tabulate_estimates
+
+if TYPE_CHECKING:
+    from riverbend.inference.estimates import Estimates
+    from riverbend.inference.regression import CohortSize
 
 DEFAULT_DRY_RUN_ROWS = 200_000
 MAX_DRY_RUN_ROWS = 20_000_000
@@ -54,6 +60,8 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
     columns_read: list[str]
     # For a run at the request's epsilon to which every dataset contributes.
     errors: list[ErrorEstimate]
+    # For a model, in place of errors.
+    cohort_size: "CohortSize | None"
     summary: list[str]
     # Probable mistakes in the SQL.
     warnings: list[str]
@@ -92,6 +100,7 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
             Section("Warnings", self.warnings, is_warning=True),
             Section("Notes", notes),
             build_noise_section(self.errors),
+            Section("Cohort size", [self.cohort_size.describe_need()] if self.cohort_size else []),
             Section("Release", self.summary),
         ]
 
@@ -113,6 +122,8 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
     # As in a Result: noised, and over all datasets.
     cutoff_counts: list[CutoffCount]
     cutoff_notices: list[str]
+    # The fit of a model, whose rows and notices are also those above.
+    coefficients: "Estimates | None" = None
     proposal: BoundProposal | None = None
 
     @property
@@ -131,6 +142,8 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_blocks(self) -> list[Block]:
         """Return the table, and what the request's limits cut off from it."""
+        if self.coefficients:
+            return self.coefficients.list_blocks()
         return [
             tabulate_estimates(self.columns, self.rows, self.intervals),
             self.caveats.get_cutoff_section(),
@@ -148,8 +161,9 @@ def check_draft(
     """Return the cost and expected error of draft, or raise InvalidRequestError."""
     from riverbend.query.compiler import compile_statistic
 
+    draft = model_checks.complete_draft(draft, schema)
     plan = compile_statistic(draft.statistic, schema)
-    release, review = plan.release, review_plan(plan, schema, draft.statistic.parameters)
+    release, review = plan.release, review_statistic(plan, schema, draft.statistic)
     review = add_other_warnings(review, draft.statistic, schema, schemas_by_dataset or {})
     return RequestCheck(
         title=draft.title,
@@ -159,9 +173,10 @@ def check_draft(
         total_epsilon=to_decimal(draft.epsilon * draft.max_runs),
         cell_count=sum(table.cell_count for table in release.aggregate_tables),
         value_count=release.value_count,
-        columns=[column.name for column in release.columns],
+        columns=model_checks.list_output_columns(draft.statistic, release),
         columns_read=list(plan.columns_read),
-        errors=estimate_errors(release, draft.epsilon, len(draft.datasets)),
+        errors=model_checks.estimate_run_errors(draft, release),
+        cohort_size=model_checks.estimate_needed_size(draft, release),
         summary=review.summary,
         warnings=review.warnings,
         executor="duckdb" if plan.duckdb_reason else "kernels",
@@ -186,13 +201,30 @@ def dry_run_draft(
     from riverbend.storage.snapshot import open_snapshot
 
     check_count(row_count, "row_count", MAX_DRY_RUN_ROWS)
+    draft = model_checks.complete_draft(draft, schema)
     plan = compile_statistic(draft.statistic, schema)
     encoded = _complete_parameters(draft, parameters or {})
-    decoded = decode_parameters(draft.statistic.parameters, encoded)
+    decoded = decode_parameters(draft.statistic.own_parameters, encoded)
+    create_dry_run = functools.partial(
+        DryRun, row_count=row_count, dataset_count=len(draft.datasets), parameters=encoded
+    )
     with tempfile.TemporaryDirectory(prefix="riverbend-dry-run-") as directory:
         snapshot_id = create_synthetic_snapshot(schema, row_count, 0, Path(directory))
         snapshot = open_snapshot(Path(directory, snapshot_id))
-        exact_values = prepare_statistic(plan, snapshot).execute(decoded)
+        prepared = prepare_statistic(plan, snapshot)
+        if draft.statistic.model:
+            fit = model_checks.dry_run_model(draft, prepared, encoded)
+            return create_dry_run(
+                columns=fit.columns,
+                rows=fit.rows,
+                intervals=[{} for _ in fit.rows],
+                cutoffs=[],
+                proposal=None,
+                cutoff_counts=[],
+                cutoff_notices=list(fit.notices),
+                coefficients=fit,
+            )
+        exact_values = prepared.execute(decoded)
         cutoffs = count_cutoffs(plan, snapshot, decoded)
         proposal = propose_bounds(draft.statistic, snapshot, decoded)
     partials = [
@@ -201,10 +233,7 @@ def dry_run_draft(
     ]
     table = combine_partials(plan.release, partials, draft.epsilon, decoded)
     cutoff_counts = combine_cutoff_counts(plan.release, partials, draft.epsilon)
-    return DryRun(
-        row_count=row_count,
-        dataset_count=len(draft.datasets),
-        parameters=encoded,
+    return create_dry_run(
         columns=table.columns,
         rows=table.rows,
         intervals=widen_biased_intervals(plan.release, cutoff_counts, table.intervals),
@@ -216,7 +245,7 @@ def dry_run_draft(
 
 
 def _complete_parameters(draft: RequestDraft, values: Mapping[str, object]) -> EncodedParameters:
-    domains = draft.statistic.parameters
+    domains = draft.statistic.own_parameters
     defaults: dict[str, object] = {}
     for name, domain in domains.items():
         value = domain.values[0] if domain.values else domain.minimum

@@ -83,7 +83,7 @@ def _list_lines(request: Request, other: Request) -> list[str]:
 def format_revised_request(draft: RequestDraft) -> str:
     """Return a request file that differs from draft only by its next revision."""
     statistic = draft.statistic
-    fields = {
+    fields: dict[str, object] = {
         "title": draft.title,
         "purpose": draft.purpose,
         "revision": draft.revision + 1,
@@ -96,7 +96,7 @@ def format_revised_request(draft: RequestDraft) -> str:
         "noise": statistic.noise,
         "max_row_norm": statistic.max_row_norm and _convert_scalar(statistic.max_row_norm),
         "sql": f"{statistic.sql}\n",
-        "parameters": {name: _convert_parameter(p) for name, p in statistic.parameters.items()},
+        "parameters": {name: _convert_parameter(p) for name, p in statistic.own_parameters.items()},
         "bounds": {
             name: [_convert_scalar(bounds.low), _convert_scalar(bounds.high)]
             for name, bounds in statistic.bounds.items()
@@ -104,6 +104,12 @@ def format_revised_request(draft: RequestDraft) -> str:
         "keys": {name: _convert_key(key) for name, key in statistic.keys.items()},
         "weights": statistic.weights,
     }
+    if model := statistic.model:
+        fields["model"] = {
+            "family": model.family,
+            "formula": model.formula,
+            "rounds": model.round_count,
+        }
     present_fields = {name: value for name, value in fields.items() if value}
     return tomli_w.dumps(present_fields, multiline_strings=True)
 

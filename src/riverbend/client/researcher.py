@@ -14,6 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from riverbend.client import models, pacing
+from riverbend.client.model_checks import complete_draft
 from riverbend.client.revoked_signers import compute_revocation_digest
 from riverbend.client.run_reader import RunReader
 from riverbend.client.source_lines import locate_sql_errors
@@ -60,7 +61,8 @@ class ResearcherClient(RunReader):
 
     async def _load_draft(self, source: RequestSource) -> tuple[RequestDraft, dict[str, Schema]]:
         draft = load_request_draft(source)
-        return draft, await self._load_schemas(draft)
+        schemas = await self._load_schemas(draft)
+        return complete_draft(draft, schemas[draft.datasets[0]]), schemas
 
     async def _load_schemas(self, draft: RequestDraft) -> dict[str, Schema]:
         """Return the distinct schemas of draft, each under the first dataset that has it."""

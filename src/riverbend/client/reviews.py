@@ -9,6 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from riverbend.aggregator.description import describe_release
+from riverbend.client.model_checks import describe_model
 from riverbend.client.models import Dataset, Request
 from riverbend.model.release import CellTable, ReleaseSpec
 from riverbend.model.schema import Column, Schema
@@ -159,7 +160,19 @@ def _review_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Review:
     except InvalidRequestError as error:
         summary = ["Nothing with the present schema, which refuses its SQL."]
         return Review(summary, [str(error)])
-    return review_plan(plan, schema, statistic.parameters)
+    return review_statistic(plan, schema, statistic)
+
+
+def review_statistic(plan: Plan, schema: Schema, statistic: Statistic) -> Review:
+    """Return the review of statistic, whose plan is given."""
+    review = review_plan(plan, schema, statistic.parameters)
+    if statistic.model:
+        rows = replace(
+            plan.aggregations[0], table=CellTable((), (), ()), contributions=(), samples=()
+        )
+        cohort, _ = describe_aggregation(rows, schema)
+        return review._replace(summary=describe_model(statistic, plan.release, cohort))
+    return review
 
 
 def review_plan(

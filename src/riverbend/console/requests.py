@@ -9,8 +9,8 @@ from typing import Any, get_args
 from aiohttp import web
 
 from riverbend.aggregator.accuracy import PublicMargins
-from riverbend.aggregator.description import estimate_errors
 from riverbend.client.accuracy_plans import describe_margins, find_epsilon_limit
+from riverbend.client.model_checks import estimate_needed_size, estimate_run_errors
 from riverbend.client.models import Dataset, Request
 from riverbend.client.request_text import diff_requests, find_earlier_request
 from riverbend.client.reviews import Review, review_request
@@ -72,7 +72,8 @@ async def show_request(http_request: web.Request) -> web.Response:
         draft=draft,
         review=reviews[request.id],
         previews=previews,
-        errors=estimate_errors(release, draft.epsilon, len(draft.datasets)),
+        errors=estimate_run_errors(draft, release),
+        cohort_size=estimate_needed_size(draft, release),
         budgets={dataset.name: dataset.budget for dataset in datasets},
         own_dataset=own_dataset,
         earlier=earlier,

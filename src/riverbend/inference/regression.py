@@ -124,12 +124,21 @@ def _build_unit_transform(design: Design) -> tuple[list[str], Array, Array]:
     return terms[start:], transform[start:], offsets[start:]
 
 
-class CohortSize(NamedTuple):
+@dataclass(frozen=True)
+class CohortSize:
     """How many `unit` a fit needs to converge, and for noise no larger than its sampling error."""
 
     unit: str
     minimum: int
     recommended: int
+
+    def describe_need(self) -> str:
+        """Return both sizes and their assumptions, in sentences."""
+        return (
+            f"A fit needs about {self.minimum:,} {self.unit} in all to give an estimate, and "
+            f"{self.recommended:,} for noise no larger than its sampling error. It needs more if "
+            "fewer than 10% of them have a level, or if bounds are much wider than the values."
+        )
 
 
 def estimate_cohort_size(design: Design, noise_variances: Sequence[Sequence[float]]) -> CohortSize:

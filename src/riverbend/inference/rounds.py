@@ -16,6 +16,8 @@ from riverbend.model.design import (
     Design,
     Sum,
 )
+from riverbend.model.release import ReleaseSpec
+from riverbend.privacy.sensitivity import compute_noise_variances
 
 _SCALE_PARAMETERS = {
     "score": RESIDUAL_SCALE,
@@ -42,6 +44,12 @@ class Round:
     # A Cox model's cumulative baseline hazards. Its scores in `sums` no longer depend on them.
     hazards: Array
     profile: Profile | None
+
+
+def list_noise_variances(release: ReleaseSpec, epsilon: int, hospital_count: int) -> list[float]:
+    """Return the variance of the noise in each component's total over hospital_count partials."""
+    variances = itertools.chain(*compute_noise_variances(release, epsilon))
+    return [variance * hospital_count for variance in variances]
 
 
 def build_round(

@@ -4,6 +4,7 @@ import io
 import math
 import textwrap
 from collections.abc import Sequence
+from contextlib import AbstractContextManager
 
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import escape_for_terminal, quote_value
@@ -41,6 +42,11 @@ class ResultFigure(Figure):
         return buffer.getvalue()
 
 
+def use_plain_text() -> AbstractContextManager[None]:
+    """Return a context in which users' text is not TeX, even between two dollar signs."""
+    return matplotlib.rc_context({"text.parse_math": False, "text.usetex": False})
+
+
 def plot_result(
     title: str,
     rows: Rows,
@@ -64,8 +70,7 @@ def plot_result(
     heights = [0.6 + 2.8 * math.ceil(len(chart.panels) / _PANELS_PER_ROW) for chart in charts]
     notes = [*caveats.get_cells().values(), INTERVAL_NOTE]
     lines = [line for note in notes for line in textwrap.wrap(escape_for_terminal(note), 140)]
-    # Users' text is not TeX, even between two dollar signs.
-    with matplotlib.rc_context({"text.parse_math": False, "text.usetex": False}):
+    with use_plain_text():
         figure = ResultFigure(
             figsize=(10, 0.6 + sum(heights) + 0.15 * len(lines)), layout="constrained"
         )

@@ -25,8 +25,10 @@ def list_declarations(statistic: Statistic) -> list[str]:
     """Return one line for each declaration beside the SQL. No value is abbreviated."""
     lines = [
         f"parameter {name}: {_describe_parameter(domain)}"
-        for name, domain in sorted(statistic.parameters.items())
+        for name, domain in sorted(statistic.own_parameters.items())
     ]
+    if model := statistic.model:
+        lines[:0] = [f"{model.family} model: {model.formula}", f"rounds: {model.round_count}"]
     lines += [
         f"bounds of {name}: {format_scalar(bounds.low)} to {format_scalar(bounds.high)}"
         for name, bounds in sorted(statistic.bounds.items())

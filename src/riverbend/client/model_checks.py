@@ -1,0 +1,110 @@
+"""What a model's request would release and need, worked out without spending any budget."""
+
+from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from riverbend.aggregator.description import ErrorEstimate, estimate_errors
+from riverbend.model.design import FIT_ID, FIT_ROUND, LAST_PERIOD, build_design, split_epsilon
+from riverbend.model.release import ReleaseSpec
+from riverbend.model.request_file import RequestDraft
+from riverbend.model.scalars import format_scalar
+from riverbend.model.schema import Schema
+from riverbend.model.statistic import Statistic, decode_parameters, encode_parameters
+from riverbend.system.text import format_count
+
+if TYPE_CHECKING:
+    import numpy
+    from numpy.typing import NDArray
+
+    from riverbend.engine.executor import PreparedStatistic
+    from riverbend.inference.estimates import Estimates
+    from riverbend.inference.regression import CohortSize
+
+_FAMILY_DESCRIPTIONS = {
+    "linear": "A linear regression: how the mean of {0.outcome} depends on",
+    "logistic": "A logistic regression: how the odds of {0.outcome} depend on",
+    "poisson": "A Poisson regression: how the rate of {0.outcome} depends on",
+    "cox": "A Cox regression: how the hazard of {0.outcome} over {0.time} depends on",
+}
+
+
+def complete_draft(draft: RequestDraft, schema: Schema) -> RequestDraft:
+    """Return the draft of a request file with its statistic as complete_statistic gives it."""
+    from riverbend.query.compiler import complete_statistic
+
+    return replace(draft, statistic=complete_statistic(draft.statistic, schema))
+
+
+def describe_model(
+    statistic: Statistic, release: ReleaseSpec, cohort: Sequence[str] = ()
+) -> list[str]:
+    """Return what a fit releases, in plain words. cohort says which patients it counts."""
+    design = build_design(statistic)
+    terms = [
+        f"{name} ({', '.join(map(format_scalar, design.levels[name]))})"
+        if name in design.levels
+        else name
+        for name in design.formula.terms
+    ]
+    periods = f" Some are split into {LAST_PERIOD + 1} periods of follow-up." * bool(
+        design.period_sums
+    )
+    lines = [
+        f"{_FAMILY_DESCRIPTIONS[design.model.family].format(design.formula)} {', '.join(terms)}. "
+        "These are the author's names for columns of the SQL.",
+        *cohort,
+        f"One fit takes {format_count(design.model.round_count, 'round')}, and counts as one run. "
+        "Its rounds together spend the request's epsilon, and the hospital answers each only once.",
+        f"A round releases {release.value_count:,} sums over all selected patients, each with "
+        f"{release.mechanism.capitalize()} noise. They add up products of these columns and of the "
+        f"model's predictions.{periods} No patient's row or prediction leaves.",
+        "A patient adds at most one clamped value to each sum, so the noise hides her whatever "
+        "coefficients the researcher sends.",
+    ]
+    counts = dict.fromkeys(item.label for item in release.cutoff_components)
+    return lines + [f"It also counts, with noise, the patients with {label}." for label in counts]
+
+
+def list_output_columns(statistic: Statistic, release: ReleaseSpec) -> list[str]:
+    """Return the columns of a result, or the covariates of a fit."""
+    items = build_design(statistic).covariates if statistic.model else release.columns
+    return [item.name for item in items]
+
+
+def estimate_run_errors(draft: RequestDraft, release: ReleaseSpec) -> list[ErrorEstimate]:
+    """Return the expected noise of each aggregate. A model's sums mean nothing to its author."""
+    if draft.statistic.model:
+        return []
+    return estimate_errors(release, draft.epsilon, len(draft.datasets))
+
+
+def estimate_needed_size(draft: RequestDraft, release: ReleaseSpec) -> "CohortSize | None":
+    """Return the cohort that a fit needs if every dataset contributes, or None without a model."""
+    if not draft.statistic.model:
+        return None
+    from riverbend.inference.regression import estimate_cohort_size
+    from riverbend.inference.rounds import list_noise_variances
+
+    epsilons = split_epsilon(draft.statistic, draft.epsilon)
+    variances = [list_noise_variances(release, item, len(draft.datasets)) for item in epsilons]
+    return estimate_cohort_size(build_design(draft.statistic), variances)
+
+
+def dry_run_model(
+    draft: RequestDraft, prepared: "PreparedStatistic", parameters: Mapping[str, object]
+) -> "Estimates":
+    """Return the coefficients of a fit in which every dataset has the rows of prepared."""
+    from riverbend.inference.coefficients import tabulate_coefficients
+    from riverbend.inference.simulation import simulate_fit
+
+    statistic, count = draft.statistic, len(draft.datasets)
+
+    def compute_totals(values: dict[str, str]) -> "NDArray[numpy.int64]":
+        domains = statistic.parameters
+        encoded = encode_parameters(domains, {**parameters, **values, FIT_ID: "0", FIT_ROUND: 1})
+        return prepared.execute(decode_parameters(domains, encoded)) * count
+
+    estimate = simulate_fit(statistic, prepared.plan.release, compute_totals, draft.epsilon, count)
+    return tabulate_coefficients(build_design(statistic).model, estimate, [])

@@ -1,0 +1,37 @@
+"""A whole fit in one process, for dry runs and for measurements of accuracy."""
+
+import os
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.inference.newton import plan_round
+from riverbend.inference.regression import ModelEstimate, estimate_model
+from riverbend.inference.rounds import Round, build_round, list_noise_variances
+from riverbend.model.design import build_design, split_epsilon
+from riverbend.model.release import ReleaseSpec
+from riverbend.model.statistic import Statistic
+from riverbend.privacy.noise import add_noise
+from riverbend.privacy.sampler import KEY_BYTES
+
+
+def simulate_fit(
+    statistic: Statistic,
+    release: ReleaseSpec,
+    compute_totals: Callable[[dict[str, str]], NDArray[np.int64]],
+    epsilon: int,
+    hospital_count: int,
+    generate_bytes: Callable[[int], bytes] = os.urandom,
+) -> ModelEstimate:
+    """Return a fit's estimate. compute_totals gives all hospitals' exact values for a round."""
+    design, zeros = build_design(statistic), [0] * release.value_count
+    rounds: list[Round] = []
+    for units in split_epsilon(statistic, epsilon):
+        parameters = plan_round(design, rounds)
+        keys = (generate_bytes(KEY_BYTES) for _ in range(hospital_count))
+        noise = np.sum([add_noise(release, zeros, units, key) for key in keys], 0, float)
+        totals = (compute_totals(parameters) + noise).tolist()
+        variances = list_noise_variances(release, units, hospital_count)
+        rounds.append(build_round(design, parameters, totals, variances, rounds))
+    return estimate_model(design, rounds)
