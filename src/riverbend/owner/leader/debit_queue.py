@@ -72,6 +72,8 @@ class DebitQueue:
         self._settlement_time = math.inf
         self._get_time = asyncio.get_running_loop().time
         self._is_due = asyncio.Event()
+        # While a run waits for another's verdict: an event that the next commit sets.
+        self._settlement: asyncio.Event | None = None
         self._timer = Timer(self._is_due.set)
 
     def submit_hold(
@@ -98,7 +100,14 @@ class DebitQueue:
         """Queue the reply to a report with receipts up to position."""
         self.verdicts |= verdicts
         self._receipted_position = max(self._receipted_position, position)
-        self._schedule_settlement(is_urgent)
+        self._schedule_settlement(is_urgent or bool(verdicts and self._settlement))
+
+    async def wait_for_settlement(self) -> None:
+        """Have verdicts committed without their usual delay, and return after the next commit."""
+        self._settlement = self._settlement or asyncio.Event()
+        if self.verdicts:
+            self._schedule_settlement(is_urgent=True)
+        await self._settlement.wait()
 
     def add_run_records(self, records: dict[str, RunRecord]) -> None:
         """Let the hub's records of some runs share the next commit."""
@@ -162,8 +171,8 @@ class DebitQueue:
         self._holds, taken, full_datasets, byte_count = [], [], set[str](), 0
         for queued in holds:
             terms = queued.hold.terms
-            # Only a new debit adds to what one fault can reserve.
-            is_free = isinstance(queued.hold, Resume)
+            # Only a new draw adds to what one fault can reserve.
+            is_free = isinstance(queued.hold, Resume) or not terms.get_new_epsilon()
             is_taken = byte_count < _MAX_BATCH_BYTES and (
                 is_free or terms.dataset not in full_datasets
             )
@@ -232,6 +241,9 @@ class DebitQueue:
         for position, _ in settle.verdicts:
             self.verdicts.pop(position, None)
         self.sender.forget_finished(self._state.debits)
+        if self._settlement:
+            self._settlement.set()
+            self._settlement = None
         for queued, result in zip(holds, results, strict=True):
             if not queued.result.done():
                 queued.result.set_result(result)

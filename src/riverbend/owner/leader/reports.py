@@ -197,7 +197,7 @@ class ReportStream:
 
     def _risks_reserve(self, debit: Debit) -> bool:
         """Tell whether sending the envelope is what would make a refusal reserve its charge."""
-        return not self._queue.sender.may_have_left(debit)
+        return bool(debit.entry.charge) and not self._queue.sender.may_have_left(debit)
 
     def _fits_in_window(self, debit: Debit) -> bool:
         """One pause or partition delays at most the escrow window, or one envelope."""

@@ -18,6 +18,9 @@ from riverbend.protocol.values import Draw, count_max_draws, pack_draws
 from riverbend.transport.approvals import verify_run
 from riverbend.transport.identity import Credentials, Identity
 
+# A run waits this long for the closure that would let it take over a reserved draw.
+_CLOSURE_TIMEOUT_SECONDS = 2.0
+
 
 class DrawReuser:
     """It handles only noised values, so a run that needs no new draw reaches no worker."""
@@ -48,18 +51,24 @@ class DrawReuser:
         return self._state.release.plan_reuse(terms, self.compute_question(terms, run), max_count)
 
     @contextlib.asynccontextmanager
-    async def lock_question(self, question: bytes, deadline: float) -> AsyncIterator[None]:
+    async def lock_question(
+        self, question: bytes, epsilon: int, deadline: float
+    ) -> AsyncIterator[None]:
         """Enter the block once every earlier run of question has its verdict, or has no debit.
 
         The wait only saves budget, so it leaves the run half of the time until deadline.
+        epsilon is that of the draw which the run lacks.
         """
-        lock = self._locks.setdefault(question, asyncio.Lock())
+        lock, rule = self._locks.setdefault(question, asyncio.Lock()), self._state.release.reuse
         async with contextlib.AsyncExitStack() as stack:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout((deadline - asyncio.get_running_loop().time()) / 2):
                     await stack.enter_async_context(lock)
-                    while self._state.release.reuse.has_held_draw(question):
-                        await asyncio.sleep(0.01)
+                    while rule.has_held_draw(question):
+                        await self._queue.wait_for_settlement()
+                    async with asyncio.timeout(_CLOSURE_TIMEOUT_SECONDS):
+                        while rule.lacks_closure(question, epsilon):
+                            await self._queue.wait_for_settlement()
             yield
 
     def load_draws(self, plan: ReusePlan, run_id: str) -> list[Draw] | None:

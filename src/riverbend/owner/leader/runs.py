@@ -175,7 +175,7 @@ class RunServer:
         terms = reuser.plan_run(offer.terms, offer.run)
         if terms.get_new_epsilon():
             question = reuser.compute_question(terms, offer.run)
-            async with reuser.lock_question(question, offer.deadline):
+            async with reuser.lock_question(question, terms.get_new_epsilon(), offer.deadline):
                 terms = reuser.plan_run(offer.terms, offer.run)
                 if terms.get_new_epsilon():
                     return await self._debit_planned_run(offer._replace(terms=terms))

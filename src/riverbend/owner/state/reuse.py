@@ -84,6 +84,12 @@ class ReuseRule:
         outbox = self._debits.outbox.values()
         return any(debit.question == question and debit.state == "held" for debit in outbox)
 
+    def lacks_closure(self, question: bytes, epsilon: int) -> bool:
+        """Tell whether the newest draw of question at epsilon is reserved, and has no closure."""
+        records = self._debits.run_records
+        draws = records.list_equal_draws(question, epsilon, 1)
+        return any(d.state == "reserved" and not records.find_closure(d.run_id) for d in draws)
+
     def _iterate_reserved_ids(
         self, question: bytes, epsilon: int, year: int, is_paced: bool
     ) -> Iterator[str]:
