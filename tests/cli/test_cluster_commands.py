@@ -163,7 +163,9 @@ def test_demo_prints_an_answer_that_is_signal_and_leaves_nothing(tmp_path):
         assert int(high) - int(low) < 0.2 * int(stays)
     assert len(lines) == 4
     assert "12 of 12 hospitals contributed" in stdout
-    assert stdout.splitlines()[-3].split() == ["hospital-12/visits", "1", "9"]
+    assert stdout.splitlines()[-3].split() == ["hospital-12/visits", "2", "8"]
+    assert "12 hospitals send the values" in stdout and "charge epsilon 0 in all" in stdout
+    assert int(stdout.replace(",", "").partition("\npatients")[2].splitlines()[2].split()[1]) > 0
     assert not list_processes(tmp_path)
     assert not list(tmp_path.iterdir())
 

@@ -3,6 +3,7 @@
 import pytest
 
 from riverbend.protocol.hub_calls import Outcome
+from tests.owner.restore_harness import RestoreHarness
 from tests.owner.state_harness import UNIT, OwnerHarness
 
 
@@ -39,3 +40,17 @@ def test_a_reserve_counts_toward_the_cap_and_a_refund_does_not(owner, is_unsent,
     owner.hold("refused", epsilon=UNIT // 2)
     owner.answer_claims(Outcome.REFUSED, is_unsent)
     assert owner.hold("next") == expected
+
+
+def test_both_limits_survive_a_restore_of_the_hospital():
+    harness = RestoreHarness()
+    harness.owner.integrate(max_runs=2, collaborators="all")
+    harness.release_partial("first", researcher="a")
+    backup = harness.owner.copy()
+    backup.hold("never committed", researcher="c")
+    harness.release_partial("second", researcher="a")
+    harness.release_partial("third", UNIT // 2, "b")
+    harness.restore_hospital(backup)
+    harness.run_session()
+    results = [harness.owner.hold(name, researcher=name) for name in "abc"]
+    assert results == ["max_runs", "library_cap", "held"]

@@ -93,6 +93,8 @@ class RandomCatalog:
         "SELECT sum(n) FROM cells WHERE code = 'absent'",
         "SELECT sex, sum(n) FROM cells WHERE band > 200 GROUP BY sex",
         "SELECT sum(n) FROM cells WHERE n > 5000",
+        "SELECT sum(n) FILTER (sex = 'F' AND band = 0), count(*) FILTER (band = 20) FROM cells",
+        "SELECT sum(n) FILTER (sex = 'F'), sum(n) FROM cells WHERE band = 0",
         "SELECT sum(n), count(*) FROM cells WHERE band = 20",
         "SELECT sum(n * band), sum(days) FROM cells",
         "SELECT band > 20, sum(n) FROM cells WHERE band > 20 GROUP BY 1",

@@ -18,7 +18,8 @@ from riverbend.aggregator.ranges import Flags, Indexes
 from riverbend.model.expressions import Column, Expression, get_column_names
 from riverbend.model.relations import Definition, Filter, Group, Project, Relation, Scan, get_inputs
 from riverbend.model.release import CellTable, Key, ReleaseSpec
-from riverbend.query.builders import make_and, split_connective
+from riverbend.query.builders import make_and, make_connective, split_connective
+from riverbend.query.optimizer.passes import push_filters
 from riverbend.query.rewriting import list_expressions, replace_inputs
 
 Integers = NDArray[np.int64]
@@ -70,6 +71,23 @@ def _list_scan_paths(node: Relation, parents: tuple[Relation, ...] = ()) -> Iter
         yield from _list_scan_paths(child, (node, *parents))
 
 
+def _add_implied_filters(node: Relation, table: CellTable) -> Relation:
+    """Filter the cells below a total by what all of its aggregates require of one key."""
+    node = replace_inputs(node, [_add_implied_filters(item, table) for item in get_inputs(node)])
+    if not isinstance(node, Group) or node.keys or not node.aggregates:
+        return node
+    scan = node.input.input if isinstance(node.input, Filter) else node.input
+    if not isinstance(scan, Scan):
+        return node
+    conjuncts = [split_connective("and", item.condition) for item in node.aggregates]
+    columns, tests = [_ScanPath(scan, ()).find_column(key.name) for key in table.keys], []
+    for name in sorted(get_column_names(*columns)):
+        parts = [[t for t in items if get_column_names(t) == {name}] for items in conjuncts]
+        if all(parts):
+            tests.append(make_connective("or", [make_and(*items) for items in parts]))
+    return replace(node, input=push_filters(node.input, tests)) if tests else node
+
+
 def _mask_key_values(evaluator: Evaluator, path: _ScanPath, key: Key) -> Flags:
     if not (tests := path.list_key_tests(key)):
         return np.ones(len(key.values), np.bool_)
@@ -87,6 +105,7 @@ class CellReduction:
 
     def __init__(self, release: ReleaseSpec) -> None:
         (table,) = release.tables
+        release = replace(release, output=_add_implied_filters(release.output, table))
         self._table = table
         self._indexes: list[Indexes] = []
         self._summed_axes: list[int] = []

@@ -7,8 +7,9 @@ import time
 import click
 
 from riverbend.cli.output import print_table, print_text, show_progress
-from riverbend.cli.results import print_result
+from riverbend.cli.results import print_result, print_table_or_csv
 from riverbend.cli.run import wait_for_result
+from riverbend.client.library import build_library
 from riverbend.client.models import Request
 from riverbend.client.synchronous import Client
 from riverbend.deploy.local.cluster import LocalCluster, create_temporary_cluster
@@ -18,12 +19,13 @@ from riverbend.views.formatting import SHORT_ID_LENGTH
 
 _TOTAL_ROWS = 3_000_000
 _PARAMETERS = {"pattern": "E11%"}
+_CATALOG_SQL = "SELECT sum(n) AS patients FROM cells WHERE condition = 'E11' AND age_band >= 60"
 
 
 @click.command("demo")
 def run_demo() -> None:
     """Start 12 hospitals and a hub, play one study, print its answer and stop everything."""
-    settings = ClusterSettings(researcher_count=0, total_rows=_TOTAL_ROWS)
+    settings = ClusterSettings(researcher_count=1, total_rows=_TOTAL_ROWS)
     print_text(
         f"1. Starting {settings.hospital_count} hospitals and the hub, each with "
         f"{settings.replica_count} replicas, on {_TOTAL_ROWS:,} synthetic visits."
@@ -35,6 +37,10 @@ def run_demo() -> None:
             request = _submit_request(rika)
             _approve_request(cluster, request)
             _run_request(rika, request)
+            _reuse_result(rika, request)
+            catalog_id = _publish_catalog(cluster, rika)
+        with cluster.connect(cluster.researchers[1]) as colleague:
+            _query_catalog(colleague, catalog_id)
         _show_budgets(cluster)
     print_text(
         "\nEvery process has stopped. To keep a cluster for yourself: riverbend cluster up DIR"
@@ -79,8 +85,36 @@ def _run_request(rika: Client, request: Request) -> None:
         raise RiverbendError(f"the run is {result.state}")
 
 
+def _reuse_result(rika: Client, request: Request) -> None:
+    result = wait_for_result(rika, rika.submit_run(request.id, _PARAMETERS, reuse=True).id)
+    print_text(
+        f"\n5. Rika asks again, and allows reuse. {len(result.contributors)} hospitals send the "
+        f"values that they released,\n   and charge epsilon {sum(result.charges.values())} in all."
+    )
+
+
+def _publish_catalog(cluster: LocalCluster, rika: Client) -> str:
+    print_text("\n6. The hospitals approve the starter catalog of conditions. Rika runs it once.")
+    with show_progress("Approving the catalog"):
+        request = rika.submit_request(build_library("visits", rika.list_datasets())[0])
+        for hospital in cluster.hospitals:
+            with cluster.connect(get_data_owner_names(hospital)[0]) as data_owner:
+                data_owner.approve_request(request.id)
+    run = rika.submit_run(request.id, {"year": 2025}, deadline_seconds=600)
+    print_text(f"   Her client publishes {len(wait_for_result(rika, run.id).rows):,} noised cells.")
+    return request.id
+
+
+def _query_catalog(colleague: Client, catalog_id: str) -> None:
+    print_text(f"\n7. {colleague.name} counts older patients with diabetes, without an approval.\n")
+    print_text(f"   {_CATALOG_SQL}\n")
+    with show_progress("Loading the cells"):
+        result = colleague.query_catalog(catalog_id, _CATALOG_SQL)
+    print_table_or_csv(result, "table")
+
+
 def _show_budgets(cluster: LocalCluster) -> None:
-    print_text("\n5. Each hospital's own ledger shows this year's privacy budget.\n")
+    print_text("\n8. Each hospital's own ledger shows this year's privacy budget.\n")
     rows = []
     for hospital, dataset in zip(cluster.hospitals, cluster.datasets, strict=True):
         with cluster.connect(get_data_owner_names(hospital)[0]) as data_owner:

@@ -21,17 +21,17 @@ def describe_result(result: "ResultTable") -> dict[str, object]:
     run = result.run
     fields = ("state", "columns", "rows", "intervals", "contributors", "excluded")
     return (
-        {"id": run.id, "request_id": run.request_id, "is_provisional": result.is_provisional}
+        {"id": run.id, "request_id": run.request_id}
         | {"parameters": run.parameters, "epsilon": run.epsilon, "interval_kind": INTERVAL_NAME}
         | {name: getattr(result, name) for name in (*fields, "cutoff_counts", "cutoff_notices")}
-        | {name: getattr(result, name) for name in ("epsilons", "draws", "accuracy")}
     )
 
 
 def print_result(result: "Result", output_format: OutputFormat) -> None:
     """Print a result, and always say who contributed and who did not."""
     if output_format == "json":
-        print_json(describe_result(result) | {"partials": result.partials})
+        names = ("is_provisional", "epsilons", "draws", "accuracy", "partials")
+        print_json(describe_result(result) | {name: getattr(result, name) for name in names})
     else:
         print_table_or_csv(result, output_format)
 

@@ -1,0 +1,50 @@
+"""The starter library in the browser: its submission, its review, and a colleague's use."""
+
+from tests.console.actions import click_button, click_link
+
+COUNT = "SELECT sum(n) AS patients FROM cells"
+
+
+def test_the_library_serves_a_colleague(create_cluster, open_console, check_page):
+    cluster = create_cluster(hospital_count=1)
+    rika, colleague, owner = (
+        open_console(cluster.get_profile_path(name))
+        for name in ("rika", cluster.researchers[1], "hospital-01-owner-1")
+    )
+    click_link(rika, "Library")
+    click_button(rika, "Submit it for visits")
+    check_page(rika, "library-submitted", "You submitted the library")
+
+    owner.reload()
+    owner.get_by_label("Select all on this page").check()
+    click_button(owner, "Approve selected…")
+    texts = ("All researchers:", "Shared:", "Paced:", "cannot recall cells", "Starter library")
+    check_page(owner, "library-review", *texts, "200 runs per researcher")
+    owner.get_by_label("I accept").check()
+    click_button(owner, "Approve selected")
+    check_page(owner, "library-approved", "You approved 4 requests")
+
+    click_link(rika, "Patients by condition")
+    rika.get_by_label("year").fill("2025")
+    click_button(rika, "Start run")
+    check_page(rika, "catalog-published", "The catalog is published", "228,096 rows")
+
+    click_link(colleague, "Library")
+    check_page(colleague, "library", "0 of 200")
+    click_link(colleague, "Patients by condition")
+    colleague.get_by_label("SQL").fill(COUNT)
+    click_button(colleague, "Query")
+    check_page(colleague, "catalog-refusal", "distinct patients across condition")
+    colleague.get_by_label("SQL").fill(f"{COUNT}\nWHERE condition = 'E11'")
+    colleague.get_by_label("Show each hospital").check()
+    click_button(colleague, "Query")
+    check_page(colleague, "catalog", "1 row", "95% noise interval", "Nothing was spent")
+    with colleague.expect_download() as download:
+        click_button(colleague, "Download CSV")
+    assert "hospital,patients,patients_low" in download.value.path().read_text()
+
+    click_link(colleague, "Library")
+    click_link(colleague, "first record")
+    colleague.get_by_label("conditions").fill("E11")
+    click_button(colleague, "Start run")
+    check_page(colleague, "library-run", "1 of 1 hospital contributed")
