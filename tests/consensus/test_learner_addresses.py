@@ -1,6 +1,5 @@
 """A learner's connection to its group after every address has changed."""
 
-import pytest
 from msgspec import convert, to_builtins
 from msgspec.structs import replace
 
@@ -37,7 +36,13 @@ def test_learner_that_lists_every_member_follows_an_address_change(group):
     assert len(group.replicas[-1].call("get_rows")) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both sides dial the old addresses")
-def test_learner_that_lists_only_itself_follows_an_address_change(group):
+def test_learner_that_lists_only_itself_names_the_repair_of_an_address_change(group):
     addresses = move_group_with_learner(group, lists_voters=False)
-    wait_until(lambda: group.replicas[-1].get_addresses() == addresses, timeout_seconds=5)
+    learner = group.replicas[-1]
+    wait_until(lambda: "add the voters to `members`" in learner.call("get_status")["detail"])
+    learner.stop()
+    members = [*group.replicas[0].config.members, *learner.config.members]
+    learner.config = replace(learner.config, members=members)
+    learner.start()
+    wait_until(lambda: learner.get_addresses() == addresses)
+    wait_until(lambda: not learner.call("get_status")["detail"])

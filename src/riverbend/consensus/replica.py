@@ -203,7 +203,11 @@ class Replica:
     def get_status(self) -> ReplicaStatus:
         """Return this replica's view of itself and its group."""
         return build_status(
-            self._node.core, self._config.group, self._node.applied_index, self.members
+            self._node.core,
+            self._config.group,
+            self._node.applied_index,
+            self.members,
+            self._config.members,
         )
 
     def get_membership_problem(self) -> str:

@@ -1,5 +1,6 @@
 """Describes a replica's state for operators."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 from riverbend.consensus.core import RaftCore
@@ -115,8 +116,25 @@ def describe_problem(core: RaftCore) -> str:
     )
 
 
+def _describe_unlisted_voters(core: RaftCore, listed_members: Sequence[Member]) -> str:
+    """If every address has changed, neither such a learner nor a voter can dial the other."""
+    if get_role(core) != "learner" or core.leader:
+        return ""
+    listed_names = {member.name for member in listed_members}
+    if any(name in listed_names or not core.is_unreachable(name) for name in core.voter_names):
+        return ""
+    return (
+        f"It reaches none of {', '.join(sorted(core.voter_names))} at the addresses in its log. If "
+        "those have changed, add the voters to `members` in its node.toml, and restart it."
+    )
+
+
 def build_status(
-    core: RaftCore, group: str, applied_index: int, members: list[Member]
+    core: RaftCore,
+    group: str,
+    applied_index: int,
+    members: list[Member],
+    listed_members: Sequence[Member] = (),
 ) -> ReplicaStatus:
     """Return the replica's view of itself and its group. members have current addresses."""
     match_indexes = {}
@@ -144,5 +162,5 @@ def build_status(
         commit_index=core.commit_index,
         applied_index=applied_index,
         members=member_statuses,
-        detail=describe_problem(core),
+        detail=_describe_unlisted_voters(core, listed_members) or describe_problem(core),
     )
