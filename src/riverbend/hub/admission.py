@@ -185,10 +185,9 @@ class AdmissionControl:
             owner
         ):
             return None
-        deadline_seconds = run.deadline_milliseconds / 1000
-        obstacle = self._assess_load(owner, rank, deadline_seconds, measurement)
+        obstacle = self._assess_load(owner, rank, run, measurement)
         if obstacle is None and open_count >= UNTIMED_RUN_COUNT:
-            obstacle = self._assess_speed(owner, open_count, deadline_seconds, measurement)
+            obstacle = self._assess_speed(owner, open_count, run, measurement)
         if not isinstance(obstacle, Overload):
             return obstacle
         now, delayed_ids = self._get_time(), measurement.delayed_run_ids
@@ -199,7 +198,7 @@ class AdmissionControl:
         return Undecided() if may_wait or not obstacle.is_certain else obstacle
 
     def _assess_load(
-        self, owner: str, rank: int, deadline_seconds: float, measurement: _Measurement
+        self, owner: str, rank: int, run: Admission, measurement: _Measurement
     ) -> Overload | Undecided | None:
         """Judge by owner's own report the run that it would compute as the rank-th."""
         load = self._state.owner_loads[owner]
@@ -207,22 +206,26 @@ class AdmissionControl:
         if load.queued_run_count < max(rank / 2, _MIN_ANSWER_COUNT) or not load.queue_milliseconds:
             return None
         rate = 1000 * load.queued_run_count / load.queue_milliseconds
-        is_overloaded = measurement.retry_time > self._get_time()
-        share = _OVERLOADED_DEADLINE_SHARE if is_overloaded else _PADDED_DEADLINE_SHARE
-        if rank / rate <= share * deadline_seconds:
+        now, deadline_seconds = self._get_time(), run.deadline_milliseconds / 1000
+        if rank / rate <= _OVERLOADED_DEADLINE_SHARE * deadline_seconds:
+            return None
+        # A refusal names one owner, but the run returns to all of them.
+        measurements = filter(None, map(self._measurements.get, run.owners))
+        is_overloaded = any(item.retry_time > now for item in measurements)
+        if not is_overloaded and rank / rate <= _PADDED_DEADLINE_SHARE * deadline_seconds:
             return None
         excess_count = rank - rate * deadline_seconds * _OVERLOADED_DEADLINE_SHARE
         cause = f"{owner} needs at least {rank / rate:.0f} s for the runs before this one"
         return Overload(cause, measurement, excess_count, rate)
 
     def _assess_speed(
-        self, owner: str, open_count: int, deadline_seconds: float, measurement: _Measurement
+        self, owner: str, open_count: int, run: Admission, measurement: _Measurement
     ) -> Overload | Undecided | None:
         """Judge a run by the rate of owner's answers."""
         rate = measurement.answers_per_second
         if rate == 0:
             return Undecided()
-        excess_count = open_count + 1 - rate * deadline_seconds * DEADLINE_SHARE
+        excess_count = open_count + 1 - rate * run.deadline_milliseconds / 1000 * DEADLINE_SHARE
         if excess_count <= 0:
             return None
         if measurement.start[0] < self._backlog_time:
