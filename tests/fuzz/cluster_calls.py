@@ -105,6 +105,7 @@ class CallGenerator:
             hub_calls.GetRunStatus(self._run_ids[-1], rng.random() < 0.5, 0.01),
             hub_calls.ListRuns(request_id, None, self._run_ids[-1], 10),
             hub_calls.ListDatasets([DATASET]),
+            hub_calls.ListAbsentOwners(),
         ]
         node_calls = [
             hub_calls.OpenSession(rng.randbytes(16)),

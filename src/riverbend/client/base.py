@@ -232,6 +232,10 @@ class BaseClient:
                 f"request {request_id[:12]} has no known outcome after {timeout_seconds:g} s"
             ) from None
 
+    async def list_absent_hospitals(self) -> list[str]:
+        """Return the hospitals that have not connected since the hub lost part of its history."""
+        return await self.call_hub(hub_calls.ListAbsentOwners())
+
     async def list_requests(
         self,
         *,
@@ -241,18 +245,22 @@ class BaseClient:
         search: str | None = None,
         before: str | None = None,
         limit: int = 1000,
+        allow_omissions: bool = False,
     ) -> list[models.RequestSummary]:
         """Return the requests that the profile may see, newest first.
 
         decision selects by the decision of the profile's hospital, so that state="pending" and
         decision="pending" are a data owner's inbox. before is the last id of the previous page.
         search is a part of the author's name or of the title, in any case, or an id's prefix.
+        allow_omissions accepts a list without what only list_absent_hospitals can return.
         """
         check_count(limit, "limit", hub_calls.MAX_PAGE_SIZE)
         author = author and author.lower()
         before = before and await self.resolve_id("request", before)
         rows = await self.call_hub(
-            hub_calls.ListRequests(state, author, decision, before, limit, search)
+            hub_calls.ListRequests(
+                state, author, decision, before, limit, search, None, allow_omissions
+            )
         )
         return models.ModelList(map(models.build_request_summary, rows))
 

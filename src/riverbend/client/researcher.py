@@ -539,13 +539,18 @@ class ResearcherClient(RunReader):
             before, limit = page.last_id, limit - len(page.rows)
 
     async def list_runs(
-        self, *, request_id: str | None = None, before: str | None = None, limit: int = 1000
+        self,
+        *,
+        request_id: str | None = None,
+        before: str | None = None,
+        limit: int = 1000,
+        allow_omissions: bool = False,
     ) -> list[models.Run]:
-        """Return one's runs, newest first. before is the last id of the previous page."""
+        """Return one's runs, newest first. before and allow_omissions are as in list_requests."""
         check_count(limit, "limit", hub_calls.MAX_PAGE_SIZE)
         request_id = request_id and await self.resolve_id("request", request_id)
         before = before and await self.resolve_id("run", before)
-        rows = self._iterate_runs(request_id, before, limit)
+        rows = self._iterate_runs(request_id, before, limit, allow_omissions)
         return models.ModelList(
             [models.build_run(row.id, decode(row.run, RunDocument), row) async for row in rows]
         )

@@ -18,7 +18,7 @@ from riverbend.client.forecasts import get_utc_date
 from riverbend.system import errors
 from riverbend.system.caches import LruCache
 from riverbend.system.text import escape_for_terminal, format_count, quote_value
-from riverbend.views.formatting import Table, format_amount
+from riverbend.views.formatting import Table, describe_list_omissions, format_amount
 from riverbend.views.markup import MAX_ROW_COUNT, escape_value, render_blocks, render_table
 from riverbend.views.requests import list_declarations
 from riverbend.views.results import INTERVAL_NAME, INTERVAL_NOTE, describe_exclusion
@@ -157,9 +157,20 @@ class Page:
         number = min(self.get_number("page") or 1, page_count)
         return rows[(number - 1) * PAGE_SIZE : number * PAGE_SIZE], number, page_count
 
-    def render_template(self, template: str, *, status: int = 200, **values: Any) -> web.Response:
+    async def find_omission_notice(self) -> Notice | None:
+        """Return the warning that a list of requests or runs needs now, if any."""
+        names = await self.client.list_absent_hospitals()
+        return Notice("warning", describe_list_omissions(names)) if names else None
+
+    def render_template(
+        self, template: str, *, status: int = 200, notice: Notice | None = None, **values: Any
+    ) -> web.Response:
         """Return a page. Every value in it is escaped."""
-        notice = self.console.notices.pop(self.request.query.get("notice", ""), None)
+        notice = (
+            self.console.notices.pop(self.request.query.get("notice", ""), None)
+            if notice is None
+            else notice
+        )
         text = self.console.templates.get_template(f"{template}.html").render(
             {"page": self, "notice": notice, "status": status} | values
         )

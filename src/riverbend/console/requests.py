@@ -34,14 +34,19 @@ async def show_requests(request: web.Request) -> web.Response:
     state: Any = page.get_text("state")
     if state not in (None, *get_args(RequestState)):
         raise InvalidRequestError(f"unknown state {quote_value(state)}")
+    notice = await page.find_omission_notice()
     summaries = await page.client.list_requests(
         state=state,
+        allow_omissions=bool(notice),
         search=page.get_text("search"),
         before=page.get_text("before"),
         limit=PAGE_SIZE + 1,
     )
     return page.render_template(
-        "requests", summaries=summaries[:PAGE_SIZE], has_more=len(summaries) > PAGE_SIZE
+        "requests",
+        summaries=summaries[:PAGE_SIZE],
+        has_more=len(summaries) > PAGE_SIZE,
+        notice=notice,
     )
 
 

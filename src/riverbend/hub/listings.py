@@ -122,7 +122,7 @@ class Listings:
             # Her hospital has returned all that it has decided, and she must be able to revoke it.
             # Her inbox can lack only requests of an absent hospital, which wait for it anyway.
             holders = [caller.group]
-        self._check_list(holders)
+        self._check_list([] if call.allows_omissions else holders)
         before = self.find_request(caller, call.before) if call.before else 2**62
         rows = self._query_known_decisions(
             "SELECT id, title, author, requests.state, epsilon, max_runs, run_count, dataset_count,"

@@ -62,6 +62,7 @@ class RequestApi:
         register(hub_calls.GetRequestStatus, _USER_ROLES, self._get_request_status)
         register(hub_calls.GetRequestState, _USER_ROLES, self._get_request_state)
         register(hub_calls.ListRequests, _USER_ROLES, self._list_requests)
+        register(hub_calls.ListAbsentOwners, _USER_ROLES, self._list_absent_owners)
         register(hub_calls.ResolveId, _USER_ROLES, self._resolve_id)
         register(hub_calls.ListDatasets, _USER_ROLES, self._list_datasets)
         register(ListCatalogs, _USER_ROLES, self._list_catalogs)
@@ -166,6 +167,12 @@ class RequestApi:
         for request_id in list(self._state.votes.tentative_outcomes):
             await self._wait_until_certain(request_id)
         return self._listings.list_requests(caller, call)
+
+    async def _list_absent_owners(
+        self, caller: Identity, _call: hub_calls.ListAbsentOwners
+    ) -> list[str]:
+        await self._prepare_read(caller)
+        return self._state.generations.list_lost_members()
 
     async def _resolve_id(self, caller: Identity, call: hub_calls.ResolveId) -> str:
         await self._prepare_read(caller)

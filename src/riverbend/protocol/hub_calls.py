@@ -184,6 +184,12 @@ class ListRequests(Call[list[RequestRow]], frozen=True):
     search: Name | None = None
     # Only the requests that name all of these are listed.
     datasets: list[Name] | None = None
+    # As in ListRuns.
+    allows_omissions: bool = False
+
+
+class ListAbsentOwners(Call[list[Name]], frozen=True):
+    """List the members that have not synced since a known loss, and so may hold lost records."""
 
 
 class WithdrawRequest(Call[None], frozen=True):

@@ -53,6 +53,14 @@ def format_value(value: object) -> str:
     return str(value)
 
 
+def describe_list_omissions(absent_hospitals: Sequence[str]) -> str:
+    """Return the warning beside a list of requests or runs."""
+    return (
+        "The hub has lost part of its history. This list may be incomplete until these hospitals "
+        f"reconnect: {', '.join(absent_hospitals)}."
+    )
+
+
 def format_amount(amount: Decimal) -> str:
     """Return an amount of epsilon to four decimal places, or else to three significant digits."""
     return f"{round(amount, max(4, 2 - amount.adjusted())).normalize():,f}"
