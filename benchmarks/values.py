@@ -41,14 +41,18 @@ class _Task(msgspec.Struct, frozen=True):
 def measure_noise(
     release: ReleaseSpec, epsilon: int, partial: Sequence[int], exact_values: NDArray[np.int64]
 ) -> NDArray[np.float64]:
-    """Return the magnitude of each value's noise, in units of its Laplace scale."""
+    """Return the magnitude of each value's noise, in units of its expected magnitude."""
     scales = [scale for scales in compute_noise_scales(release, epsilon) for scale in scales]
     counts = [
         table.cell_count * component.bin_count
         for table in release.tables
         for component in table.components
     ]
-    return np.abs(np.array(partial, np.int64) - exact_values) / np.repeat(scales, counts)
+    units = [component.exact_unit for table in release.tables for component in table.components]
+    quotients, remainders = np.divmod(exact_values, divisors := np.repeat(units, counts))
+    magnitudes = np.abs(np.array(partial, np.int64) - quotients - remainders / divisors)
+    factor = math.sqrt(2 / math.pi) if release.is_gaussian else 1
+    return np.asarray(magnitudes / (factor * np.repeat(scales, counts)))
 
 
 def check_mean_noise(noise_sum: float, value_count: int) -> list[str]:

@@ -135,6 +135,22 @@ def test_refinement_pays_only_for_its_last_run_and_repeats_free(cluster, rika):
     assert remaining_rho - get_remaining_rho(cluster) == pytest.approx(float(epsilons[-1]) ** 2 / 2)
 
 
+def test_a_paced_limit_sets_the_best_margin_and_another_researcher_reuses_it(cluster, rika):
+    request_id = integrate_study(cluster, paced=True, shared=True, collaborators="all")
+    set_policy(cluster, cluster.datasets[1], paced_share="0.7")
+    try:
+        with pytest.raises(UnaffordableMarginError, match=r"paced limit.*hospital-02") as refusal:
+            rika.submit_run(request_id, EVERYONE, margin=150)
+        best = rika.execute_run(request_id, EVERYONE, margin=refusal.value.best_margin)
+        assert (best.state, get_margin(best)) == ("complete", refusal.value.best_margin)
+        with cluster.connect("researcher-0001") as colleague:
+            reused = colleague.execute_run(request_id, EVERYONE, relative_margin=0.3)
+        assert (reused.rows, set(reused.charges.values())) == (best.rows, {0})
+        assert reused.accuracy.is_met and reused.draws["hospital-01"][0].is_reused
+    finally:
+        set_policy(cluster, cluster.datasets[1], paced_share=0)
+
+
 def test_a_target_out_of_reach_returns_what_was_paid_for(cluster, rika):
     result = rika.execute_run(integrate_study(cluster), NOBODY, relative_margin=0.001)
     assert (result.accuracy.stop_reason, result.accuracy.run_ids) == (
@@ -178,7 +194,9 @@ def test_commands(cluster, cli):  # noqa: F811
     output = cli.read_json(*command, "--margin", "n=700")
     assert output["rows"][0]["n"] - output["intervals"][0]["n"][0] == 700
     assert "The best margin now is ±" in cli.read_error(3, *command, "--margin", 1)
-    assert "The relative margin was met" in cli.run(*command, "--relative-margin", "10%").stdout
+    assert (
+        "The relative noise margin was met" in cli.run(*command, "--relative-margin", "10%").stdout
+    )
     assert "only one of" in cli.read_error(3, *command, "--margin", 700, "--epsilon", 1)
 
 
@@ -200,4 +218,4 @@ def test_console(cluster):
         "The best margin now is ±112 for n" in refusal and "The best now is ±112 for n" in refusal
     )
     assert "1.24" in absolute
-    assert "The relative margin was met" in relative
+    assert "The relative noise margin was met" in relative

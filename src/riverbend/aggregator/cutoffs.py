@@ -136,12 +136,13 @@ def list_omission_notices(
     by_owner = dict(zip(omitted_counts, list_epsilons(epsilons, len(omitted_counts)), strict=True))
     scales = {item: compute_omission_scale(release, item) for item in set(by_owner.values())}
 
-    def compute_threshold(*names: str) -> float:
-        noise = TotalNoise.from_scales(release.is_gaussian, [scales[by_owner[n]] for n in names])
+    def compute_threshold(*items: int) -> float:
+        noise = TotalNoise.from_scales(release.is_gaussian, [scales[item] for item in items])
         return noise.compute_threshold(_FALSE_OMISSION_RATE)
 
-    owners = [owner for owner, count in counts.items() if count > compute_threshold(owner)]
-    if (total := sum(counts.values())) <= compute_threshold(*counts):
+    thresholds = {epsilon: compute_threshold(epsilon) for epsilon in scales}
+    owners = [owner for owner, count in counts.items() if count > thresholds[by_owner[owner]]]
+    if (total := sum(counts.values())) <= compute_threshold(*(by_owner[name] for name in counts)):
         if not owners:
             return []
         total = sum(counts[owner] for owner in owners)

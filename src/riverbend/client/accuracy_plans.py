@@ -235,7 +235,7 @@ class AccuracyReport(msgspec.Struct, frozen=True, kw_only=True):
             "interrupted": f" A refinement did not finish: {self.cause}",
         }[self.stop_reason]
         return (
-            f"The relative margin was {'met' if self.is_met else 'NOT met'} after "
+            f"The relative noise margin was {'met' if self.is_met else 'NOT met'} after "
             f"{format_count(len(self.run_ids), 'run')}. In groups with {COVERED_SHARE:.0%} of the "
             f"total, it is {margins}.{explanation}"
         )

@@ -53,7 +53,11 @@ class BoundProposal(msgspec.Struct, frozen=True, kw_only=True):
                 f"max_rows_per_patient = {self.clipped_max_rows} cut off as little, with "
                 f"{bound / self.max_row_norm:.1f} times less noise than that."
             )
-        return [*sentences, "Real patients, and other parameters, can need a higher bound."]
+        return [
+            *sentences,
+            "Real patients, and other parameters, can need a higher bound. A result that detects "
+            "any cut-off says that it is biased, and opens its intervals.",
+        ]
 
 
 def propose_bounds(

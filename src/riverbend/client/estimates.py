@@ -93,6 +93,8 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
                 notes.append(
                     f"{name} uses the zCDP accountant, so its budget is charged differently."
                 )
+            elif self.release.is_gaussian:
+                notes.append(f"{name} uses the basic accountant, which refuses Gaussian noise.")
         if self.fallback_reason:
             notes.append(f"Hospitals would use DuckDB, which is slower: {self.fallback_reason}")
         return [

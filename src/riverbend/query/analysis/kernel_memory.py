@@ -38,8 +38,8 @@ from riverbend.query.rewriting import list_expressions
 _VALUE_BYTES = {"boolean": 1, "date": 4}
 # The row indexes, offsets and permutations of a join, a group, a window or the bound.
 _OPERATOR_BYTES = 24
-# The sort keys and the row counts of L2 clipping.
-_CLIPPING_BYTES = 48
+# The group numbers and the row counts of L2 clipping.
+_CLIPPING_BYTES = 64
 _TEXT_OBJECT_BYTES = 80
 _CHARACTER_BYTES = 4
 # The flag of NULL and the truth values of a table's entry. Its value is also held as a code.

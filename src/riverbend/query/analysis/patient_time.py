@@ -68,8 +68,8 @@ _MIN_PADDING_RATIO, _RUN_OVERHEAD_SECONDS = 43, 2
 # All times are in nanoseconds. These are per row.
 _SIMPLE_TIME, _DOUBLE_TIME, _OPERATOR_TIME, _TEXT_TIME = 0.25, 4, 2, 1000
 _SLIDING_DISTINCT_TIME = 300
-# L2 clipping sorts each sample's rows, and adds each component again for each bit of the factors.
-_CLIPPED_SAMPLE_TIME, _CLIPPED_COMPONENT_TIME = 40, 15
+# L2 clipping groups each sample's rows, and adds each component again for each bit of the factors.
+_CLIPPED_SAMPLE_TIME, _CLIPPED_COMPONENT_TIME = 15, 10
 # Over this many rows, each aggregate after the two of a mean waits this long for main memory.
 _MIN_UNCACHED_AGGREGATE_ROWS, _UNCACHED_AGGREGATE_TIME = 2**20, 22
 _FUNCTION_TIMES = {
