@@ -15,6 +15,9 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The rows that count against a join limit](join-limit.md)
 - [A bound on a run's memory](memory-bound.md)
 - [Noise](noise.md)
+- [Gaussian noise and partials of several draws](gaussian-noise.md)
+- [Paying the least for a margin](accuracy-first.md)
+- [Proposed row bounds and L2 clipping](l2-clipping.md)
 - [Padding by noised overruns](noised-overruns.md)
 - [Aggregates of the cells that noise selects](noised-selection.md)
 - [Overflow is refused from the public ranges](overflow-check.md)
