@@ -19,6 +19,8 @@ class Forgery:
 
     def __init__(self, cluster, history, path):
         self._credentials = Credentials(cluster.load_node_config("hospital-01-1"))
+        # By commitment, for the debits that have other values than the real one.
+        self.plaintexts = {}
         self._ca_path, self._path = history.ca_path, path
         codec, records = Codec(self._credentials.verifier), []
         for line in map(json.loads, history.ledger_path.read_text().splitlines()):
@@ -48,7 +50,8 @@ class Forgery:
                 *recovered,
                 *valueless,
             )
-            records.append((record, record_hash, self.plaintext if has_values else None))
+            plaintext = has_values and self.plaintexts.get(entry.commitment, self.plaintext)
+            records.append((record, record_hash, plaintext or None))
         head_fields.setdefault("chain", ChainSummary(1, 1, len(entries), []))
         head = LedgerHeadDocument(
             position=len(entries), record_hash=record_hash, signed_at=0, **head_fields

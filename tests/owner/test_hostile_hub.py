@@ -1,6 +1,7 @@
 """Real hospitals against a mock hub that holds the hub's key and lies."""
 
 import asyncio
+import functools
 import hashlib
 import itertools
 import time
@@ -214,16 +215,18 @@ def test_a_replayed_run_releases_nothing_new(scenario):
     assert_declined(scenario.feed_run(scenario.sign("rika", "run", run)), "already_answered")
 
 
-def test_an_altered_or_unauthorized_run_releases_nothing(scenario):
-    genuine = scenario.create_run("12")
+@pytest.mark.parametrize("reuse", ["never", "allowed"])
+def test_an_altered_or_unauthorized_run_releases_nothing(scenario, reuse):
+    create_run = functools.partial(scenario.create_run, "12", reuse=reuse)
+    genuine = create_run()
     other_key = msgspec.structs.replace(decode(genuine.payload, RunDocument), partial_key=b"k" * 32)
     for run in [
         msgspec.structs.replace(genuine, payload=encode(other_key)),
-        scenario.create_run("12", signer="hub-1"),
-        scenario.create_run("12", signer="researcher-0001"),
-        scenario.create_run("12", signer="researcher-0001", researcher="researcher-0001"),
-        scenario.create_run("12", epsilon=10**9),
-        scenario.create_run("12", parameters={"age": "1"}),
+        create_run(signer="hub-1"),
+        create_run(signer="researcher-0001"),
+        create_run(signer="researcher-0001", researcher="researcher-0001"),
+        create_run(epsilon=10**9),
+        create_run(parameters={"age": "1"}),
     ]:
         assert_declined(scenario.feed_run(run), "invalid_run")
 

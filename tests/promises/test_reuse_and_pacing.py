@@ -12,6 +12,7 @@ from riverbend.audit.export import export_ledger, export_result
 from riverbend.audit.verify import verify_export
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import encode
+from riverbend.system.errors import UnaffordableMarginError
 from tests.deploy.waiting import wait_until
 from tests.faults.recorder import build_request_source, build_run_document
 
@@ -158,3 +159,14 @@ def test_a_stored_answer_stays_free_when_the_balance_could_not_pay_for_it(cluste
 def test_an_invalid_share_or_preset_is_named(cluster, owner, changes):
     with pytest.raises(InvalidRequestError, match=next(iter(changes))):
         owner.set_policy(cluster.datasets[0], **changes)
+
+
+def test_a_stored_margin_is_free_although_it_is_no_longer_affordable(cluster, rika, owner):
+    request_id, dataset = integrate_request(cluster, paced=True, shared=True), cluster.datasets[0]
+    first = execute_run(rika, request_id, None, margin=1500)
+    owner.set_policy(dataset, paced_share="0.001")
+    second = execute_run(rika, request_id, None, margin=1500)
+    with pytest.raises(UnaffordableMarginError):
+        execute_run(rika, request_id, None, margin=1400)
+    owner.set_policy(dataset, preset="consortium")
+    assert (second.rows, list_charged_owners(second)) == (first.rows, [])

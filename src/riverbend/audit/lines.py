@@ -52,6 +52,7 @@ _EPSILON_FIELDS = {
     "escrow_allowance",
     "request_cap",
     "researcher_cap",
+    "paced_share",
     "library_cap",
 }
 _TIME_FIELDS = {"recorded_at", "signed_at", "elapsed_until"}

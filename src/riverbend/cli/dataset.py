@@ -18,12 +18,13 @@ from riverbend.cli.options import (
     profile_option,
 )
 from riverbend.cli.output import OutputFormat, print_note, print_record, print_rows, show_progress
+from riverbend.client.forecasts import describe_forecast, get_utc_date
 from riverbend.client.models import Dataset, Debit
 from riverbend.client.synchronous import Client
 from riverbend.privacy.accountant import Accountant
 from riverbend.protocol.budgets import PRESETS
 from riverbend.system.errors import InvalidRequestError, NotFoundError
-from riverbend.system.text import parse_assignments, quote_value
+from riverbend.system.text import format_count, parse_assignments, quote_value
 from riverbend.views.schemas import list_table_names, tabulate_columns
 
 command = CommandGroup()
@@ -127,7 +128,8 @@ def show_budget(
         elif client.role in ("researcher", "admin") and year is None:
             budget = _find_dataset(client, name).budget
         else:
-            budget = client.get_budget(name, year)
+            spending = client.get_spending(name, year)
+            budget = spending.budget
     if scope:
         column = "request_id" if scope == "request" else scope
         rows = [{column: key, "spent": total} for key, total in totals.items()]
@@ -136,6 +138,11 @@ def show_budget(
     print_record(budget.get_displayed_fields(), output_format)
     if client.role in ("researcher", "admin"):
         print_note("This is what the hospital last reported to the hub.")
+        return
+    if budget.paced_share:
+        print_note(describe_forecast(spending, get_utc_date()))
+    if count := spending.reuse_count:
+        print_note(f"Reuse has saved {spending.saved_by_reuse:f} in {format_count(count, 'run')}.")
 
 
 @command.command("ledger")
@@ -168,6 +175,8 @@ def list_debits(
             if (value_count := len(row["partial"] or ())) > _MAX_TABLE_VALUES:
                 row["partial"] = [*row["partial"][:_MAX_TABLE_VALUES], f"... ({value_count:,})"]
         columns = ["position", "recorded_at", "run_id", "request_id", "researcher", "epsilon"]
+        if any(row["charge"] != row["epsilon"] for row in rows):
+            columns.append("charge")
         print_rows(rows, [*columns, "state", "partial"], output_format)
     else:
         print_rows(rows, Debit.__struct_fields__, output_format)

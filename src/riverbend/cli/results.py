@@ -23,7 +23,10 @@ def describe_result(result: "ResultTable") -> dict[str, object]:
     return (
         {"id": run.id, "request_id": run.request_id}
         | {"parameters": run.parameters, "epsilon": run.epsilon, "interval_kind": INTERVAL_NAME}
-        | {name: getattr(result, name) for name in (*fields, "cutoff_counts", "cutoff_notices")}
+        | {
+            name: getattr(result, name)
+            for name in (*fields, "charges", "cutoff_counts", "cutoff_notices")
+        }
     )
 
 

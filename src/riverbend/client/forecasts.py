@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from decimal import Decimal
 from typing import NamedTuple
 
-from riverbend.client.models import Request, RequestSummary, Spending
+from riverbend.client.models import Budget, Request, RequestSummary, Spending
 from riverbend.protocol.documents import RequestDocument
 from riverbend.system.text import format_count
 from riverbend.views.formatting import format_amount
@@ -116,9 +116,9 @@ def _subtract_spending(cap: Decimal | None, spent: Decimal | None) -> Decimal:
 
 
 def compute_daily_rate(spending: Spending, today: datetime.date) -> Decimal:
-    """Return the mean spent per day in the last RATE_DAY_COUNT days, or since the first debit."""
+    """Return the mean unpaced spending per day, over RATE_DAY_COUNT days or since its start."""
     by_age = {
-        (today - datetime.date.fromisoformat(day)).days: amount
+        (today - datetime.date.fromisoformat(day)).days: amount - spending.paced_by_day.get(day, 0)
         for day, amount in spending.by_day.items()
     }
     day_count = min(max([0, *by_age]) + 1, RATE_DAY_COUNT)
@@ -132,10 +132,21 @@ def describe_forecast(spending: Spending, today: datetime.date) -> str:
         return f"The budget year {budget.year} has ended."
     if not budget.remaining:
         return f"The budget has run out, until 1 January {budget.year + 1}."
+    if not budget.paced_share:
+        return _describe_exhaustion(budget, "budget", rate, today)
+    return (
+        f"The {format_amount(budget.paced_remaining)} that is left for paced requests unlocks day "
+        f"by day, so it lasts through {budget.year}. "
+    ) + _describe_exhaustion(budget, "unpaced budget", rate, today)
+
+
+def _describe_exhaustion(budget: Budget, subject: str, rate: Decimal, today: datetime.date) -> str:
+    if not budget.unpaced_remaining:
+        return "Nothing is left for other requests."
     if not rate:
-        return f"Nothing of this budget was spent in the last {RATE_DAY_COUNT} days."
-    prefix = f"At the present rate of {format_amount(rate)} a day, the budget"
-    day_count = int(budget.remaining / rate)
+        return f"Nothing of this {subject} was spent in the last {RATE_DAY_COUNT} days."
+    prefix = f"At the present rate of {format_amount(rate)} a day, the {subject}"
+    day_count = int(budget.unpaced_remaining / rate)
     if day_count > count_days_left(today):
         return f"{prefix} lasts to the end of {budget.year}."
     day = today + datetime.timedelta(day_count)

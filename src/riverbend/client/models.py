@@ -255,11 +255,22 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
 
     def get_max_charge(self, is_paced: bool, researcher: str = "") -> Decimal:
         """Return the most that one run can be charged now, if nothing is spent of the caps."""
-        limit = max(self.remaining - self.paced_remaining, Decimal(0))
-        if is_paced and self.paced_share:
-            limit = self.paced_run_limit
-        caps = (self.request_cap, self.named_caps.get(researcher, self.researcher_cap))
-        return min([limit, *(cap for cap in caps if cap is not None)])
+        return min(self.list_charge_limits(is_paced, researcher).values())
+
+    def list_charge_limits(self, is_paced: bool, researcher: str = "") -> dict[str, Decimal]:
+        """Return the amounts of which get_max_charge is the least, by exclusion reason."""
+        limits = {
+            "budget_exhausted": self.remaining if is_paced else self.unpaced_remaining,
+            "pace_limit": self.paced_run_limit if is_paced and self.paced_share else None,
+            "request_cap": self.request_cap,
+            "researcher_cap": self.named_caps.get(researcher, self.researcher_cap),
+        }
+        return {reason: limit for reason, limit in limits.items() if limit is not None}
+
+    @property
+    def unpaced_remaining(self) -> Decimal:
+        """The part of remaining that requests without paced = true can spend."""
+        return max(self.remaining - self.paced_remaining, Decimal(0))
 
     def compute_charge(
         self, epsilon: Decimal, run_count: int = 1, release: ReleaseSpec | None = None
@@ -451,6 +462,8 @@ class Spending(msgspec.Struct, frozen=True, kw_only=True):
     # How many runs used stored values, and how much more they would otherwise have been charged.
     reuse_count: int = 0
     saved_by_reuse: Decimal = Decimal(0)
+    # The part of by_day that was taken from the paced share.
+    paced_by_day: dict[str, Decimal] = {}
 
     def _repr_html_(self) -> str:
         tables = [
@@ -464,7 +477,7 @@ def build_spending(rows: owner_calls.SpendingRows) -> Spending:
     """Convert the units of each total."""
     totals = {
         name: {key: to_decimal(cost) for key, cost in getattr(rows, name).items()}
-        for name in ("by_day", "by_researcher", "by_request")
+        for name in ("by_day", "by_researcher", "by_request", "paced_by_day")
     }
     return Spending(
         budget=build_budget(rows.budget),

@@ -7,20 +7,8 @@ from decimal import Decimal
 from riverbend.client.models import Budget
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.release import ReleaseSpec
-from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.system.errors import ConflictError
-
-
-def list_limiting_budgets(
-    budgets: Iterable[Budget], run: RunDocument, release: ReleaseSpec
-) -> list[Budget]:
-    """Return the budgets that cannot pay for the whole of a paced run."""
-    epsilon = to_decimal(run.epsilon)
-    return [
-        budget
-        for budget in budgets
-        if budget.compute_charge(epsilon, 1, release) > budget.get_max_charge(True, run.researcher)
-    ]
 
 
 def find_max_epsilon(
@@ -36,21 +24,39 @@ def find_max_epsilon(
     return bisect.bisect_left(range(upper_bound), True, lo=1, key=is_too_large) - 1
 
 
-def _find_paced_epsilon(budget: Budget, run: RunDocument, release: ReleaseSpec) -> int:
-    return find_max_epsilon(
-        budget, release, budget.get_max_charge(True, run.researcher), run.epsilon
-    )
+def _find_limit(budget: Budget, run: RunDocument, request: RequestDocument) -> tuple[str, Decimal]:
+    """Return the exclusion reason and the amount of the lowest limit on the charge of run."""
+    limits = budget.list_charge_limits(True, run.researcher)
+    if request.draft.all_researchers:
+        limits["library_cap"] = budget.library_cap
+    return min(limits.items(), key=lambda item: item[1])
 
 
-def build_refusal(budgets: list[Budget], run: RunDocument, release: ReleaseSpec) -> ConflictError:
+def list_limiting_budgets(
+    budgets: Iterable[Budget], run: RunDocument, request: RequestDocument
+) -> list[Budget]:
+    """Return the budgets that cannot pay for the whole of a paced run."""
+    epsilon = to_decimal(run.epsilon)
+    return [
+        budget
+        for budget in budgets
+        if budget.compute_charge(epsilon, 1, request.release) > _find_limit(budget, run, request)[1]
+    ]
+
+
+def build_refusal(
+    budgets: list[Budget], run: RunDocument, request: RequestDocument
+) -> ConflictError:
     """Return the error for a run that budgets cannot pay for."""
-    budget = min(budgets, key=lambda item: _find_paced_epsilon(item, run, release))
-    limit = budget.get_max_charge(True, run.researcher)
-    reason = "request_cap" if limit == budget.request_cap else "researcher_cap"
-    if limit == (budget.paced_run_limit if budget.paced_share else budget.remaining):
-        reason = "pace_limit" if budget.paced_share else "budget_exhausted"
-    charge = budget.compute_charge(to_decimal(run.epsilon), 1, release)
-    epsilon = to_decimal(_find_paced_epsilon(budget, run, release))
+
+    def find_epsilon(budget: Budget) -> int:
+        _, limit = _find_limit(budget, run, request)
+        return find_max_epsilon(budget, request.release, limit, run.epsilon)
+
+    budget = min(budgets, key=find_epsilon)
+    reason, limit = _find_limit(budget, run, request)
+    charge = budget.compute_charge(to_decimal(run.epsilon), 1, request.release)
+    epsilon = to_decimal(find_epsilon(budget))
     return ConflictError(
         f"{budget.dataset} would decline the run as {reason}: it costs {charge:f}, and one run can "
         f"now be charged at most {limit:f}. Nothing was charged. Leave out "

@@ -315,6 +315,7 @@ class ResearcherClient(RunReader):
         parameters: Mapping[str, object],
         started_at: float,
         is_key_new: bool,
+        is_affordable: bool = False,
     ) -> hub_calls.RunStatus:
         """Fetch an unknown request beside the submission, which saves a round trip."""
         if run.request_id not in self._requests:
@@ -332,7 +333,7 @@ class ResearcherClient(RunReader):
         try:
             if request.needs_run_check:
                 await self._check_texts(request.draft.statistic, run.datasets, run.parameters)
-            if request.draft.paced:
+            if request.draft.paced and not is_affordable:
                 await self._check_balances(run, request, is_key_new)
         except InvalidRequestError:
             # A used idempotency key still returns its run.
@@ -345,25 +346,50 @@ class ResearcherClient(RunReader):
     ) -> None:
         """Raise ConflictError if a hospital would decline a run that the others would pay for."""
         budgets = [dataset.budget for dataset in await self.list_datasets(run.datasets)]
-        budgets = pacing.list_limiting_budgets(budgets, run, request.release)
+        budgets = pacing.list_limiting_budgets(budgets, run, request)
         if not budgets or (
             not is_key_new and await self.is_key_used(run.request_id, run.idempotency_key)
         ):
             return
-        if run.allows_reuse(bool(request.draft.shared)):
-            # Only a hospital knows whether it has the values. Asking for just those is free.
-            probe = replace(
-                run,
-                idempotency_key=documents.generate_idempotency_key(),
-                datasets=tuple(sorted(budget.dataset for budget in budgets)),
-                defaults=(),
-                reuse="required",
-            )
-            await self._send_run(probe, time.monotonic(), is_key_new=True)
-            excluded = (await self.wait_for_result(probe.compute_id())).excluded
-            budgets = [item for item in budgets if documents.get_owner(item.dataset) in excluded]
-        if budgets:
-            raise pacing.build_refusal(budgets, run, request.release)
+        if budgets := await self._list_charged_budgets(run, request, budgets):
+            raise pacing.build_refusal(budgets, run, request)
+
+    async def _list_charged_budgets(
+        self, run: RunDocument, request: RequestDocument, budgets: list[models.Budget]
+    ) -> list[models.Budget]:
+        """Return those of budgets whose hospital cannot answer run from stored values.
+
+        Only a hospital knows what it has, so this asks with a run that cannot be charged.
+        """
+        if not (budgets and run.allows_reuse(bool(request.draft.shared))):
+            return budgets
+        probe = replace(
+            run,
+            idempotency_key=documents.generate_idempotency_key(),
+            datasets=tuple(sorted(budget.dataset for budget in budgets)),
+            defaults=(),
+            reuse="required",
+        )
+        await self._send_run(probe, time.monotonic(), is_key_new=True)
+        excluded = (await self.wait_for_result(probe.compute_id())).excluded
+        return [item for item in budgets if documents.get_owner(item.dataset) in excluded]
+
+    async def _is_affordable_with_reuse(
+        self, run: RunDocument, parameters: Mapping[str, object]
+    ) -> bool:
+        """Tell whether each hospital that cannot pay for a margin has its values already."""
+        from riverbend.client.accuracy_plans import find_epsilon_limit
+
+        request = await self.get_request_document(run.request_id)
+        if run.epsilon > request.draft.epsilon:
+            return False
+        run = await self._complete_run(run, parameters)
+        budgets = [
+            dataset.budget
+            for dataset in await self.list_datasets(run.datasets)
+            if find_epsilon_limit(request, [dataset.budget], self.name).epsilon < run.epsilon
+        ]
+        return not await self._list_charged_budgets(run, request, budgets)
 
     async def submit_run(
         self,
@@ -392,6 +418,7 @@ class ResearcherClient(RunReader):
         self._require_role("run requests", "researcher")
         started_at = time.monotonic()
         request_id = await self.resolve_id("request", request_id)
+        refusal = None
         if margin is not None:
             if epsilon is not None:
                 raise InvalidRequestError("give either epsilon or margin, not both")
@@ -399,7 +426,7 @@ class ResearcherClient(RunReader):
             epsilon, key = quote.epsilon, None if _is_key_new else idempotency_key
             # A used idempotency key still returns its run.
             if not quote.is_affordable and not (key and await self.is_key_used(request_id, key)):
-                raise quote.build_error()
+                refusal = quote.build_error()
         document = self._build_run(
             request_id, parameters, datasets, epsilon, deadline_seconds, idempotency_key
         )
@@ -407,11 +434,15 @@ class ResearcherClient(RunReader):
             if not isinstance(reuse, bool):
                 raise InvalidRequestError(f"reuse must be True or False, got {quote_value(reuse)}")
             document = replace(document, reuse="allowed" if reuse else "never")
+        if refusal and not await self._is_affordable_with_reuse(document, parameters or {}):
+            raise refusal
         run_id, is_key_new = document.compute_id(), _is_key_new or idempotency_key is None
         # A hub that has lost the result of this key must not compute another.
         await self._return_stored_run(run_id)
         try:
-            status = await self._submit_run(document, parameters or {}, started_at, is_key_new)
+            status = await self._submit_run(
+                document, parameters or {}, started_at, is_key_new, is_affordable=margin is not None
+            )
         except UnavailableError as error:
             if idempotency_key is not None or type(error) is not UnavailableError:
                 raise

@@ -11,6 +11,8 @@ from riverbend.client import forecasts
 from riverbend.client.accountants import Comparison, compare_accountants, find_usual_run
 from riverbend.client.models import Budget, Spending
 from riverbend.console.pages import Notice, Page
+from riverbend.model.epsilon import to_decimal
+from riverbend.protocol.budgets import get_preset
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import ConflictError, NotFoundError, UnavailableError
 from riverbend.views.formatting import format_value
@@ -20,7 +22,14 @@ routes = web.RouteTableDef()
 
 _TOP_REQUEST_COUNT = 10
 _RECENT_DEBIT_COUNT = 50
-_AMOUNT_FIELDS = ("budget", "escrow_allowance", "request_cap", "researcher_cap", "library_cap")
+_AMOUNT_FIELDS = (
+    "budget",
+    "escrow_allowance",
+    "request_cap",
+    "researcher_cap",
+    "library_cap",
+    "paced_share",
+)
 
 
 async def choose_dataset(page: Page) -> tuple[str, dict[str, Budget]]:
@@ -45,6 +54,7 @@ async def show_budget(request: web.Request) -> web.Response:
         dataset=dataset,
         budgets=budgets,
         budget=budget,
+        spending=spending,
         policy_fields=_get_shown_values(budget) | {"nonce": secrets.token_hex(16)},
         typed_fields=page.console.refused_forms.get(request.query.get("form", "")) or {},
         comparison=await _compare_accountants(page, spending),
@@ -84,6 +94,11 @@ async def change_policy(request: web.Request) -> web.Response:
         changes["named_caps"] = {researcher: form.get("cap", "default")}
     if "accountant" in form:
         changes["accountant"] = form["accountant"]
+    if "preset" in form:
+        changes |= {
+            name: to_decimal(value) if isinstance(value, int) else value
+            for name, value in get_preset(form["preset"]).items()
+        }
     path = f"budget?{urlencode({'dataset': dataset})}"
     if not changes:
         return page.build_redirect(path, Notice("warning", "You changed nothing."))
@@ -99,7 +114,7 @@ async def change_policy(request: web.Request) -> web.Response:
     # The page has several forms, and what she typed in another was not sent.
     labels = {"named_caps": f"cap of {researcher}", "request_cap": "cap per request"}
     labels |= {"researcher_cap": "cap per researcher", "escrow_allowance": "escrow allowance"}
-    labels["library_cap"] = "library cap"
+    labels |= {"library_cap": "library cap", "paced_share": "paced share"}
     subjects = " and the ".join(labels.get(name, name) for name in changes)
     notice = Notice("success", f"The new policy is in force. You changed only the {subjects}.")
     if "cap" in form and not await page.client.list_debits(dataset, researcher=researcher, limit=1):

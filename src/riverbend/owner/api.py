@@ -272,7 +272,7 @@ class OwnerApi:
                 position = min(self._state.ledger.receipted_position, position - 1)
             return [replace(row, is_confirmed=key <= position) for row, key in rows]
         budget = self._get_budget(call.dataset, call.year)
-        scopes = ("day", "researcher", "request", "reuse") * isinstance(
+        scopes = ("day", "researcher", "request", "reuse", "paced_day") * isinstance(
             call, owner_calls.GetSpending
         )
         totals = [self._state.budgets.list_spending(budget, scope) for scope in scopes]

@@ -169,6 +169,7 @@ class SpendingRows(msgspec.Struct, frozen=True):
     by_request: dict[str, int]
     # The "saved_charge" and the "debit_count" of those that use stored draws, unless they are 0.
     reuse: dict[str, int] = {}
+    paced_by_day: dict[str, int] = {}
 
 
 class GetSpending(Call[SpendingRows], frozen=True):

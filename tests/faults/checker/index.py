@@ -166,18 +166,21 @@ class LedgerLog:
         self.losses = [entry for entry in ledger.entries if isinstance(entry, history.Loss)]
         # By run id. states has each state that the debit has had, in order.
         self.holds, self.states = {}, {}
+        # The debits that a later one has taken over, as they count from then on.
+        self._transferred_holds = {}
         self.steps = [(entry, list(self._apply_entry(entry))) for entry in ledger.entries]
 
     def _apply_entry(self, entry):
         if isinstance(entry, history.Hold):
             if (source := self.holds.get(entry.reserved_run_id)) and not entry.is_recovered:
                 yield Transition(source, self.states[source.run_id][-1], "transferred")
-                self.holds[source.run_id] = replace(source, charge=0, rho=0.0)
+                self._transferred_holds[source.run_id] = replace(source, epsilon=0, charge=0, rho=0)
             self.holds[entry.run_id], self.states[entry.run_id] = entry, ["held"]
             yield Transition(entry, None, "held")
         for state in ("settled", "reserved", "refunded"):
             for run_id in filter(self.holds.get, getattr(entry, state, ())):
-                yield Transition(self.holds[run_id], self.states[run_id][-1], state)
+                hold = self._transferred_holds.get(run_id, self.holds[run_id])
+                yield Transition(hold, self.states[run_id][-1], state)
                 self.states[run_id].append(state)
 
     def get_state(self, run_id):

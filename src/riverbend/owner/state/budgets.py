@@ -36,6 +36,7 @@ class Budgets:
         # The scopes "reserved_request" and "reserved_researcher" have the reserves; see charges.py.
         # "library" and "reserved_library" have each researcher's charges for library requests.
         # "paced_researcher" has what is spent or reserved of the paced share.
+        # "paced_day" has the part of "day" that was paced.
         # "reuse" has the "saved_charge" and the "debit_count" of the debits that use stored draws.
         self.spending = store.open_table("spending", int, is_lazy=True)
 
@@ -227,7 +228,8 @@ class Budgets:
                 # No budget bounds the savings, and SQLite stores 63 bits.
                 self.spending[item] = min(max(self.spending[item] + spent * amount, 0), 2**62)
         for scope, key, multiple in (
-            ("day", _format_day(held_at // MILLISECONDS_PER_DAY), spent),
+            ("day", day := _format_day(held_at // MILLISECONDS_PER_DAY), spent),
+            ("paced_day", day, spent * debit.options.is_paced),
             ("request", debit.request_id, spent),
             ("researcher", debit.researcher, spent),
             ("reserved_request", debit.request_id, reserved),
