@@ -9,6 +9,7 @@ from typing import Any, get_args
 import click
 
 from riverbend.cli.output import OutputFormat, print_note
+from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
 from riverbend.system.configuration import IdentityFiles
 from riverbend.system.errors import InvalidRequestError
@@ -61,6 +62,21 @@ parameters_option = click.option(
     multiple=True,
     metavar="NAME=VALUE",
     help="Repeatable. A list is separated by commas.",
+)
+datasets_option = click.option(
+    "--dataset",
+    "datasets",
+    multiple=True,
+    metavar="NAME",
+    help="Repeatable. Default: all of the request's.",
+)
+deadline_option = click.option(
+    "--deadline",
+    "deadline_seconds",
+    type=float,
+    default=DEFAULT_DEADLINE_SECONDS,
+    metavar="SECONDS",
+    help="A later hospital is excluded.",
 )
 mapping_option = click.option(
     "--mapping", "mapping_name", metavar="FILE", help="A file or a shipped mapping's name."

@@ -12,7 +12,10 @@ import msgspec
 from riverbend import connect
 from riverbend.aggregator.combiner import Combiner
 from riverbend.cli.command_group import CommandGroup
+from riverbend.cli.model import print_fit
 from riverbend.cli.options import (
+    datasets_option,
+    deadline_option,
     fetch_pages,
     format_option,
     get_limit,
@@ -28,14 +31,18 @@ from riverbend.cli.options import (
 )
 from riverbend.cli.output import (
     OutputFormat,
+    print_csv,
+    print_json,
     print_note,
     print_record,
     print_rows,
+    print_text,
     show_progress,
 )
 from riverbend.cli.results import print_result
 from riverbend.cli.sql_warnings import print_sql_warnings
-from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, has_unlisted_texts
+from riverbend.model.design import FIT_ID
+from riverbend.protocol.documents import has_unlisted_texts
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
 from riverbend.system.text import parse_assignments
@@ -64,13 +71,7 @@ _MAX_NAMED_OWNERS = 3
 @request_id_argument
 @profile_option
 @parameters_option
-@click.option(
-    "--dataset",
-    "datasets",
-    multiple=True,
-    metavar="NAME",
-    help="Repeatable. Default: all of the request's.",
-)
+@datasets_option
 @click.option("--epsilon", metavar="EPSILON", help="Default: the request's.")
 @click.option(
     "--margin",
@@ -83,14 +84,7 @@ _MAX_NAMED_OWNERS = 3
     metavar="SHARE",
     help="Probe, and refine until each number is within this share of itself, such as 0.1 or 10%.",
 )
-@click.option(
-    "--deadline",
-    "deadline_seconds",
-    type=float,
-    default=DEFAULT_DEADLINE_SECONDS,
-    metavar="SECONDS",
-    help="A later hospital is excluded.",
-)
+@deadline_option
 @click.option(
     "--idempotency-key", metavar="KEY", help="Repeating a command with the same key costs nothing."
 )
@@ -292,12 +286,33 @@ def show_run(run_id: str, profile: Path, output_format: OutputFormat) -> None:
     with _connect_for_result(profile) as client:
         with show_progress("Calling the hub"):
             run = client.get_run(run_id)
-        if run.state in FINAL_RUN_STATES:
+        if run.state in FINAL_RUN_STATES and FIT_ID in run.parameters:
+            print_fit(client.get_fit(run.id), output_format)
+        elif run.state in FINAL_RUN_STATES:
             print_result(wait_for_result(client, run.id), output_format)
         else:
             print_record(_describe_run(run), output_format)
             if run.state == "running" and (result := client.find_provisional_result(run.id)):
                 print_note(format_blocks(result.list_blocks()))
+
+
+@command.command("report")
+@run_id_argument
+@profile_option
+@click.option("--output", "path", type=Path, metavar="FILE", help="Write HTML, with a chart.")
+@format_option
+def report_run(run_id: str, profile: Path, path: Path | None, output_format: OutputFormat) -> None:
+    """Print a run's or a fit's figures, sources and methods paragraph. This spends nothing."""
+    with connect(profile) as client, show_progress("Calling the hub"):
+        report = client.build_report(run_id)
+    if path:
+        path.write_text(report.to_html(), encoding="utf-8")
+    elif output_format == "json":
+        print_json(report.to_dict())
+    elif output_format == "csv":
+        print_csv(report.hospitals, list(report.hospitals[0]))
+    else:
+        print_text(repr(report))
 
 
 @command.command("list")

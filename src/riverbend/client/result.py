@@ -1,13 +1,15 @@
 """A run's result: its verified partials, and their combination."""
 
+import datetime
 import functools
 from collections.abc import Sequence
 from decimal import Decimal
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
+from riverbend.aggregator.combine import CombinedTable
 from riverbend.aggregator.combiner import Combination, Combiner
 from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
 from riverbend.aggregator.cutoffs import (
@@ -45,6 +47,14 @@ class DrawCost(msgspec.Struct, frozen=True):
     epsilon: Decimal
     rho: float
     is_reused: bool
+
+
+class DataVersion(NamedTuple):
+    """The import that a hospital answered from, and the day through which it is complete."""
+
+    publication_id: str
+    # None unless its operator has stated one.
+    data_date: datetime.date | None = None
 
 
 class Result(ResultTable):
@@ -87,9 +97,6 @@ class Result(ResultTable):
         self.is_provisional = run.state not in FINAL_RUN_STATES
         self.generation = status.generation
         self.other_generations = status.other_generations
-        self.is_resumed = bool(
-            status.closure and decode_closure(status.closure, status.run).is_resumed
-        )
         self.request, self._release = request, request.release
         # For a catalog: whether the hub has confirmed that it has this run's key, or a later one.
         self.is_published = False
@@ -118,6 +125,12 @@ class Result(ResultTable):
             for owner, charge in zip(run.owners, status.charges, strict=False)
             if charge is not None and owner in self.partials
         }
+        closure = status.closure and decode_closure(status.closure, status.run)
+        publication_ids = zip(run.owners, (closure or status).publication_ids, strict=False)
+        self.data_versions = {
+            owner: DataVersion(text) for owner, text in publication_ids if owner in self.partials
+        }
+        self.is_resumed = bool(closure and closure.is_resumed)
         self.columns = [column.name for column in request.release.columns]
         self.rows: list[dict[str, Any]] = []
         self.noise_intervals: list[dict[str, Any]] = []
@@ -158,12 +171,21 @@ class Result(ResultTable):
         return {owner: list(map(describe_draw, draws)) for owner, draws in self._draws.items()}
 
     @functools.cached_property
-    def rows_by_owner(self) -> dict[str, list[dict[str, Any]]]:
-        """The rows that each contributor's partial gives alone."""
+    def _tables_by_owner(self) -> dict[str, CombinedTable]:
         return {
-            name: Combiner().combine_partials(self._build_combination(draw)).rows
+            name: Combiner().combine_partials(self._build_combination(draw))
             for name, draw in self._merged.items()
         }
+
+    @property
+    def rows_by_owner(self) -> dict[str, list[dict[str, Any]]]:
+        """The rows that each contributor's partial gives alone."""
+        return {name: table.rows for name, table in self._tables_by_owner.items()}
+
+    @property
+    def intervals_by_owner(self) -> dict[str, list[dict[str, Any]]]:
+        """The 95% noise intervals of rows_by_owner."""
+        return {name: table.intervals for name, table in self._tables_by_owner.items()}
 
     def list_remarks(self) -> list[Block]:
         """Return what was cut off, who contributed and who did not."""

@@ -29,6 +29,7 @@ class ResultTable(abc.ABC):
     request: RequestDocument
     run: Run
     state: str
+    is_provisional = False
     contributors: list[str]
     excluded: dict[str, str]
     columns: list[str]
@@ -45,6 +46,11 @@ class ResultTable(abc.ABC):
     @abc.abstractmethod
     def list_remarks(self) -> list[Block]:
         """Return what was cut off, who contributed and who did not."""
+
+    @property
+    def release(self) -> ReleaseSpec:
+        """The release whose output plan gave the rows."""
+        return self._release
 
     @property
     def caveats(self) -> Caveats:

@@ -165,11 +165,14 @@ def _review_encoded(encoded_statistic: bytes, encoded_schema: bytes) -> Review:
 
 def review_statistic(plan: Plan, schema: Schema, statistic: Statistic) -> Review:
     """Return the review of statistic, whose plan is given."""
+    from riverbend.query.optimizer.passes import prune_columns
+
     review = review_plan(plan, schema, statistic.parameters)
     if statistic.model:
         rows = replace(
             plan.aggregations[0], table=CellTable((), (), ()), contributions=(), samples=()
         )
+        rows = replace(rows, input=prune_columns(rows.input, set()))
         cohort, _ = describe_aggregation(rows, schema)
         return review._replace(summary=describe_model(statistic, plan.release, cohort))
     return review

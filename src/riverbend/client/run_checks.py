@@ -21,7 +21,7 @@ def check_run_texts(
     texts = {
         name: [value] if isinstance(value, str) else value
         for name, value in parameters.items()
-        if statistic.parameters[name].type == "text"
+        if name in statistic.own_parameters and statistic.parameters[name].type == "text"
     }
     plans = {}
     for schema, dataset in {schema: name for name, schema in schemas.items()}.items():

@@ -1,5 +1,6 @@
 """A researcher's runs and results, and the withdrawal of a request."""
 
+import asyncio
 import hashlib
 from collections.abc import Mapping
 from typing import Any
@@ -16,6 +17,7 @@ from riverbend.console.pages import (
     Page,
     get_download_headers,
 )
+from riverbend.model.design import FIT_ID
 from riverbend.model.scalars import parse_decimal
 from riverbend.protocol.documents import (
     DEFAULT_DEADLINE_SECONDS,
@@ -96,8 +98,9 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
     question = (request_id, parameters, None)
     # The form has a nonce, so sending the same form again returns the same run.
     key = hashlib.sha256(encode(form)).hexdigest()
+    statistic = (await page.client.get_request(request_id)).document.draft.statistic
     run = None
-    if "repeat" not in form and not is_relative:
+    if "repeat" not in form and not is_relative and not statistic.model:
         run = await page.client.find_earlier_run(*question, epsilon, margin=margin)
     if run and not await page.client.is_key_used(request_id, key):
         text = "You have asked this exact question before. This is that run, and nothing was spent."
@@ -105,13 +108,15 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
         return page.build_redirect(f"runs/{run.id}", Notice("warning", text, [remedy]))
     deadline = parse_decimal(form.get("deadline") or DEFAULT_DEADLINE_SECONDS, "the deadline")
     check_deadline(float(deadline), "the deadline in seconds")
-    statistic = (await page.client.get_request(request_id)).document.draft.statistic
     needs_check = "ignore_warnings" not in form and has_unlisted_texts(statistic)
     if needs_check and (warnings := await page.client.check_run(request_id, parameters)):
         form_id = page.console.refused_forms.add_value({**form, "has_warnings": "true"})
         remedy = "Correct the value, or tick “Run despite the warnings”."
         notice = Notice("warning", "No run was started.", [*warnings, remedy])
         return page.build_redirect(f"requests/{request_id}?form={form_id}", notice)
+    if statistic.model:
+        fit = await page.client.fit_model(*question, float(deadline), key[:16])
+        return page.build_redirect(f"runs/{fit.run_ids[-1]}")
     # Only this process accepts its forms, so a key that it has not sent can have no result.
     is_key_new = key not in page.console.sent_run_keys
     page.console.sent_run_keys.add(key)
@@ -158,6 +163,8 @@ async def show_run(request: web.Request) -> web.Response:
     """Show a run's progress, and then its result."""
     page = Page(request)
     run = await page.client.get_run(request.match_info["id"])
+    if run.state in FINAL_RUN_STATES and FIT_ID in run.parameters:
+        return page.render_template("fit", fit=await page.client.get_fit(run.id))
     view = None
     if run.state in FINAL_RUN_STATES:
         result = await page.client.wait_for_result(run.id)
@@ -178,17 +185,19 @@ async def resume_run(request: web.Request) -> web.Response:
     return page.build_redirect(f"runs/{run.id}")
 
 
-@routes.get("/runs/{id}/result.{extension:csv|jsonl}")
+@routes.get("/runs/{id}/result.{extension:csv|html|jsonl}")
 async def download_result(request: web.Request) -> web.Response:
-    """Send a result as CSV, or as an export with its signed partials."""
+    """Send a result as CSV, as a report, or as an export with its signed partials."""
     client, extension = Page(request).client, request.match_info["extension"]
     run = await client.get_run(request.match_info["id"])
     if run.state not in FINAL_RUN_STATES:
         raise ConflictError(f"the run is still {run.state}")
-    result = await client.wait_for_result(run.id)
-    is_csv = extension == "csv"
-    headers = get_download_headers(
-        f"run-{run.id[:SHORT_ID_LENGTH]}.{extension}", "text/csv" if is_csv else "application/jsonl"
-    )
-    text = result.to_csv() if is_csv else format_result(result)
+    report = await client.build_report(run.id)
+    if extension == "csv":
+        text, content_type = (report.fit or report.result).to_csv(), "text/csv"
+    elif extension == "html":
+        text, content_type = await asyncio.to_thread(report.to_html), "text/html"
+    else:
+        text, content_type = format_result(report.result), "application/jsonl"
+    headers = get_download_headers(f"run-{run.id[:SHORT_ID_LENGTH]}.{extension}", content_type)
     return web.Response(body=text.encode(), headers=headers)

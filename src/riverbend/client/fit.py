@@ -1,0 +1,134 @@
+"""A model's fit, computed from the results of its rounds."""
+
+from collections.abc import Sequence
+from decimal import Decimal
+from typing import TYPE_CHECKING
+
+from riverbend.client.result import Result
+from riverbend.inference.coefficients import exponentiate_coefficients, tabulate_coefficients
+from riverbend.inference.regression import ModelEstimate, estimate_model
+from riverbend.inference.rounds import Round, build_round, list_noise_variances
+from riverbend.model.design import FIT_ID, build_design
+from riverbend.model.epsilon import parse_epsilon, to_decimal
+from riverbend.views.blocks import Block, Fields
+from riverbend.views.markup import render_notebook
+from riverbend.views.results import Caveats
+
+if TYPE_CHECKING:
+    import pandas
+    from matplotlib.figure import Figure
+
+
+_OBJECT_NAMES = ("request", "table", "effects")
+
+
+def read_rounds(results: Sequence[Result]) -> list[Round]:
+    """Return the rounds, each summed over only the hospitals that contributed to all of them."""
+    owners = _list_common_contributors(results)
+    rounds: list[Round] = []
+    for result in results:
+        design, run = build_design(result.request.draft.statistic), result.run
+        totals = list(map(sum, zip(*(result.partials[name] for name in owners), strict=True)))
+        epsilon = parse_epsilon(run.epsilon)
+        variances = list_noise_variances(result.request.release, epsilon, len(owners))
+        versions = [result.data_versions.get(name) for name in owners]
+        rounds.append(build_round(design, run.parameters, totals, variances, rounds, versions))
+    return rounds
+
+
+def _list_common_contributors(results: Sequence[Result]) -> list[str]:
+    owners = results[-1].contributors if results else []
+    return [name for name in owners if all(name in result.partials for result in results)]
+
+
+class Fit:
+    """A regression over the hospitals that contributed to every one of its rounds.
+
+    Unless is_converged, failure says why, and coefficients, intervals and the tables are empty.
+    """
+
+    def __init__(self, results: Sequence[Result]) -> None:
+        last, draft = results[-1], results[-1].request.draft
+        design = build_design(draft.statistic)
+        self.id = str(last.run.parameters[FIT_ID])
+        self.request_id, self.request = last.run.request_id, last.request
+        self.run_ids = [result.run.id for result in results]
+        self.family, self.formula = design.model.family, design.model.formula
+        self.parameters = {
+            name: last.run.parameters[name] for name in draft.statistic.own_parameters
+        }
+        self.epsilon = to_decimal(draft.epsilon)
+        self.contributors = _list_common_contributors(results)
+        self.excluded = {name: text for item in results for name, text in item.excluded.items()}
+        self.data_versions = last.data_versions
+        # A hospital that a later round excluded has paid for the earlier ones.
+        self.charges = {
+            name: sum((result.charges.get(name, 0) for result in results), Decimal(0))
+            for name in results[0].charges
+        }
+        if not self.contributors:
+            estimate = ModelEstimate({}, f"no hospital contributed to round {len(results)}")
+        elif len(results) < design.model.round_count:
+            failure = (
+                f"the fit stopped after round {len(results)}; continue it with its id {self.id}"
+            )
+            estimate = ModelEstimate({}, failure)
+        else:
+            estimate = estimate_model(design, read_rounds(results))
+        self.failure, self.is_converged = estimate.failure, estimate.failure is None
+        count = estimate.counts.get("patients")
+        self.patient_count = max(round(count.value), 0) if count else None
+        self.dispersion = estimate.dispersion
+        self.covariance: list[list[float]] = estimate.covariance.tolist()
+        notices = Caveats(len(results[0].run.datasets), self.excluded).list_exclusions()
+        self.table = tabulate_coefficients(design.model, estimate, notices + last.cutoff_notices)
+        self.effects = exponentiate_coefficients(design.model, self.table)
+        rows = {row["term"]: row for row in self.table.rows}
+        self.coefficients = {term: row["estimate"] for term, row in rows.items()}
+        self.intervals = {term: (row["low"], row["high"]) for term, row in rows.items()}
+        self.standard_errors = {term: row["standard_error"] for term, row in rows.items()}
+        self.p_values = {term: row["p_value"] for term, row in rows.items()}
+
+    def to_dict(self) -> dict[str, object]:
+        """Return the attributes that are plain values, and the notices."""
+        fields = {name: value for name, value in vars(self).items() if name not in _OBJECT_NAMES}
+        return fields | {"notices": self.table.notices}
+
+    def to_csv(self) -> str:
+        """Return the coefficients as CSV."""
+        return self.table.to_csv()
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """Return the coefficients as a data frame. This needs the notebook extra."""
+        return self.table.to_pandas()
+
+    def plot(self) -> "Figure":
+        """Draw a forest plot of the effects. This needs the notebook extra."""
+        return self.effects.plot()
+
+    def list_blocks(self) -> list[Block]:
+        """Return the report that a terminal or a notebook shows."""
+        blocks = self.table.list_blocks()
+        if self.is_converged and self.family != "linear":
+            blocks[1:1] = [f"{self.effects.title}:", self.effects.list_blocks()[0]]
+        return [*blocks, *self.list_remarks()]
+
+    def list_remarks(self) -> list[str]:
+        """Return who contributed."""
+        patients = f" about {self.patient_count:,} patients" if self.is_converged else ""
+        return [
+            f"Fit {self.id}, whose last run is {self.run_ids[-1]}: {len(self.contributors)} of "
+            f"{len(self.contributors) + len(self.excluded)} hospitals contributed{patients}. "
+            f"A whole fit costs each epsilon {self.epsilon:f}.",
+            f"Contributors: {', '.join(self.contributors) or 'none'}",
+        ]
+
+    def _repr_html_(self) -> str:
+        parameters = Fields({"parameters": self.parameters})
+        return render_notebook(self.request.draft.title, [parameters, *self.list_blocks()])
+
+    def __repr__(self) -> str:
+        outcome = (
+            f"failure={self.failure!r}" if self.failure else f"coefficients={self.coefficients}"
+        )
+        return f"Fit(id={self.id!r}, {outcome}, excluded={self.excluded!r})"
