@@ -270,7 +270,7 @@ class ResearcherClient(RunReader):
         Like submit_run, raise InvalidRequestError if no text of a condition matches.
         """
         draft = (await self.get_request(request_id)).document.draft
-        encoded = encode_parameters(draft.statistic.parameters, parameters or {})
+        encoded = encode_parameters(draft.statistic.own_parameters, parameters or {})
         return await self._check_texts(draft.statistic, draft.datasets, encoded)
 
     async def _check_texts(

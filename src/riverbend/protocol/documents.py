@@ -64,7 +64,9 @@ class RequestDocument(Document, frozen=True, kw_only=True):
 
 def has_unlisted_texts(statistic: Statistic) -> bool:
     """Return whether a run can pass a text that the check of its request has not seen."""
-    return any(item.type == "text" and not item.values for item in statistic.parameters.values())
+    return any(
+        item.type == "text" and not item.values for item in statistic.own_parameters.values()
+    )
 
 
 def compute_request_id(payload: bytes) -> str:

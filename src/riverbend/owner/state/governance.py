@@ -12,6 +12,7 @@ from riverbend.protocol import ledger as entries
 from riverbend.protocol.budgets import Policy
 from riverbend.protocol.documents import DecisionDocument, RequestDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.fits import is_counted_run
 from riverbend.protocol.ledger import DataOwnerEntry, DecisionEntry, IntegrationEntry
 from riverbend.protocol.owner_calls import RecordedDecisions
 from riverbend.system.errors import ConflictError, NotFoundError, PermissionDeniedError
@@ -113,6 +114,8 @@ class Governance:
 
     def count_debit(self, debit: entries.DebitEntry) -> None:
         """Count a new debit toward its request's max_runs."""
+        if not is_counted_run(debit.parameters):
+            return
         key = (debit.request_id, debit.dataset)
         self._update_request(key, debit_count=self.requests[key].debit_count + 1)
         if self.requests[key].is_library:
