@@ -129,8 +129,18 @@ class ReportStream:
 
     def _has_capacity(self) -> bool:
         window_size = self._link.window_size + self._extra_window_size
+        if self._estimator.report_seconds > _OVERLOAD_SECONDS and self._is_window_bound():
+            # The receipts of the next envelopes must not wait for the verdicts on these.
+            window_size = max(window_size, 2)
         # The hub would refuse a new report that overtakes a repeated one.
         return len(self._has_failed) < window_size and not any(self._has_failed.values())
+
+    def _is_window_bound(self) -> bool:
+        """Tell whether the outstanding envelopes fill over half of a dataset's escrow window."""
+        return any(
+            2 * charge > compute_window(self._state.budgets.get_budget(dataset))
+            for dataset, charge in self._sent_charges.items()
+        )
 
     def _start_report(self) -> bool:
         """Start delivering the next report, unless it would be empty."""
