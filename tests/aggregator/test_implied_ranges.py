@@ -205,3 +205,20 @@ def test_a_rate_is_clamped_before_it_becomes_text(totals, expected):
     sql = "SELECT round(100 * count_if(age > 9) / count(*), 1) || '%' AS x FROM visits"
     table = combine_partials(compile_sql(sql, 1).release, [[*totals, 0]], EPSILON, {})
     assert table.rows == [{"x": expected}]
+
+
+@pytest.mark.parametrize(
+    ("days", "has_negative_keys"),
+    [
+        ("max(admit_date) - min(admit_date)", False),
+        ("date_diff('day', min(admit_date), max(admit_date))", False),
+        ("max(admit_date) - min(admit_date) FILTER (age > 50)", False),
+        ("max(admit_date) FILTER (age < 50) - min(admit_date) FILTER (age > 50)", True),
+        ("min(admit_date) - max(admit_date)", True),
+    ],
+)
+def test_a_follow_up_time_has_no_negative_bins(days, has_negative_keys):
+    sql = f"""SELECT k, count(*) FROM (SELECT ({days}) // 30 AS k FROM visits GROUP BY patient_id)
+        GROUP BY k"""
+    (key,) = compile_sql(sql, 1).release.tables[0].keys
+    assert (-1 in key.values) == has_negative_keys

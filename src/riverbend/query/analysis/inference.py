@@ -79,6 +79,8 @@ class DomainInference:
         # Domains that need no inference, since the binder built the expression to have them.
         self.known_domains: dict[Expression, Domain] = {}
         self._parameter_domains = parameter_domains
+        # A group's MAX and MIN of one argument, whose difference is never negative.
+        self._ordered_pairs: set[tuple[Expression, ...]] = set()
         self._facts: dict[int, tuple[Relation, _RowFacts]] = {}
         self._list_nodes = functools.cache(lambda root: dict.fromkeys(list_distinct_nodes(root)))
         self._step_count = 0
@@ -140,6 +142,7 @@ class DomainInference:
                 rows = self._get_facts(relation.input)
                 for key in relation.keys:
                     added[key.output.name] = defer(self._infer, key.expression, rows)
+                self._ordered_pairs.update(_list_ordered_pairs(relation))
                 may_be_empty = not relation.keys
                 for item in relation.aggregates:
                     added[item.output.name] = defer(self._infer_aggregate, item, rows, may_be_empty)
@@ -214,6 +217,9 @@ class DomainInference:
             domain = domain or self._infer_structure(expression, facts, is_narrowed)
             if expression in self.known_ranges:
                 domain = domain.restrict_range(*self.known_ranges[expression]())
+            match expression:
+                case Operation("subtract", operands) if operands in self._ordered_pairs:
+                    domain = domain.restrict_range(0, math.inf)
             if is_narrowed and not isinstance(expression, Constant | Parameter):
                 for condition in facts.conditions:
                     domain = self._narrow(expression, domain, condition, facts)
@@ -405,3 +411,15 @@ def _is_propagating_null(expression: Expression, target: Expression) -> bool:
             visited_ids.add(id(node))
             stack += node.arguments
     return False
+
+
+def _list_ordered_pairs(group: Group) -> list[tuple[Column, Column]]:
+    """Return each MAX and MIN of one argument, of which one reads all the rows of the other."""
+    maximums = [item for item in group.aggregates if item.function == "max"]
+    minimums = [item for item in group.aggregates if item.function == "min"]
+    return [
+        (high.output, low.output)
+        for high in maximums
+        for low in minimums
+        if high.argument == low.argument and len({high.condition, low.condition} - {None}) <= 1
+    ]
