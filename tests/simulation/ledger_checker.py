@@ -333,7 +333,8 @@ class LedgerChecker:
             self._senders[owner].get(run_id) == node.debit_queue.sender.id
             and not self._checker.envelopes.has_left(model.debits[run_id].entry.commitment)
             for owner, model in self.models.items()
-            for run_id in model.list_run_ids("reserved")
+            # A takeover can precede the sender's answer, and leaves nothing to refund.
+            for run_id in set(model.list_run_ids("reserved")) - model.transferred_ids
             for node in self._deployment.list_nodes(owner)
         )
 

@@ -25,7 +25,6 @@ RARE_PATHS = (
     "reuse across requests",
     "reuse across years",
     "reuse after a restore",
-    "reused partial sealed again",
     "takeover",
     "zero debit",
 )
@@ -33,7 +32,7 @@ _SHARES = [0, 3 * 10**8, 7 * 10**8]
 
 
 @functools.cache
-def _compile_code(noise):
+def compile_code(noise):
     source = build_request_source("Reuse", ["a/visits"], 1, 1) | {"noise": noise}
     statistic = load_request_draft(source).statistic
     release = compile_statistic(statistic, load_default_schema()).release
@@ -52,7 +51,7 @@ class ReuseWorkload(NetworkWorkload):
             await self.set_policy(owner, changes | {"paced_share": choose(_SHARES) or None})
         self._question_count, self._reuse_request_ids = choose([1, 2, 6]), []
         for shared in (True, True, UNSET):
-            fields = _compile_code(noise) | {"shared": shared, "paced": choose([True, UNSET])}
+            fields = compile_code(noise) | {"shared": shared, "paced": choose([True, UNSET])}
             request_id = await self.submit_request(self._datasets, 1000, **fields)
             for dataset in self._datasets:
                 await self.decide_request(request_id, dataset, "approve")

@@ -199,6 +199,7 @@ class Result(ResultTable):
             f"{len(run.datasets)} hospitals contributed, each at epsilon {epsilon}.",
             f"Contributors: {', '.join(self.contributors) or 'none'}",
             *self.caveats.list_exclusions(),
+            *self.list_reuse_notices(),
             *self.list_resumption_notices(),
             *([self.accuracy.describe_outcome()] if self.accuracy else ()),
             *self.list_catalog_notices(),
@@ -211,6 +212,17 @@ class Result(ResultTable):
         if self.is_published:
             return ["The catalog is published: every researcher can query its latest result."]
         return ["The hub did not confirm the catalog's publication. Read this result again."]
+
+    def list_reuse_notices(self) -> list[str]:
+        """Return what a reader must know of a result that shares its noise with earlier ones."""
+        count = sum(any(draw.id != self.run.id for draw in draws) for draws in self.draws.values())
+        free_count = list(self.charges.values()).count(Decimal(0))
+        notice = (
+            f"{count} of {len(self.contributors)} hospitals reused values of earlier runs, "
+            f"{free_count} of them at no charge. Those results have the same noise, so averaging "
+            "them gains nothing."
+        )
+        return [notice] if count else []
 
     def list_resumption_notices(self) -> list[str]:
         """Return what a reader must know of a run that the hub has opened more than once."""

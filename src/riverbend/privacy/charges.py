@@ -100,6 +100,8 @@ def add_charge(
 def add_reserve(budget: BudgetStatus) -> BudgetStatus:
     """Return budget as if each envelope that may have left had been released."""
     loss = budget.privacy_loss
+    if not (budget.reserved or loss.voided_epsilon or loss.voided_rho):
+        return budget
     loss = PrivacyLoss(loss.epsilon + loss.voided_epsilon, loss.rho + loss.voided_rho)
     return replace(budget, spent=budget.spent + budget.reserved, reserved=0, privacy_loss=loss)
 

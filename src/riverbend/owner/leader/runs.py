@@ -191,8 +191,15 @@ class RunServer:
     async def _debit_planned_run(self, offer: _Offer) -> str:
         if offer.run.reuse == "required" and offer.terms.get_new_epsilon():
             return "not_stored"
-        obstacle = self._state.release.find_obstacle(offer.terms)
-        return obstacle or await self._submit_command(offer, await self._prepare_hold(offer))
+        if obstacle := self._state.release.find_obstacle(offer.terms):
+            return obstacle
+        hold = await self._prepare_hold(offer)
+        if offer.terms.get_new_epsilon():
+            # An equal run that did not wait may have been settled during the scan.
+            terms = self._reuser.plan_run(offer.terms, offer.run)
+            if not terms.get_new_epsilon():
+                return await self._debit_planned_run(offer._replace(terms=terms))
+        return await self._submit_command(offer, hold)
 
     async def _prepare_hold(self, offer: _Offer) -> Hold | str:
         """Return the command for a run that the release rule allows, or another obstacle."""

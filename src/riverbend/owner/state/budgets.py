@@ -218,6 +218,9 @@ class Budgets:
         budget = self.get_budget(debit.dataset, debit.year)
         charge = charges.Charge(debit.charge, debit.rho)
         budget = charges.add_charge(budget, charge, spent=spent, held=held, reserved=reserved)
+        if not (spent or reserved):
+            self.store_budget(budget)
+            return
         if debit.options.is_paced and (amount := (spent + reserved) * debit.charge):
             budget = pacing.add_paced_charge(budget, amount)
             self.spending[debit.dataset, debit.year, "paced_researcher", debit.researcher] += amount
