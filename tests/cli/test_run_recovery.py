@@ -7,6 +7,7 @@ import pytest
 import riverbend
 from tests.console.studies import (
     approve_study,
+    fetch_pages,
     interrupt_run,
     reboot_hub,
     run_study,
@@ -121,6 +122,24 @@ def test_author_sends_an_undecided_request_again_to_an_erased_hub(cluster):
         cluster.wait_until_ready()
         assert rika.get_request(request.id).state == "pending"
         assert data_owner.get_request(request.id).state == "pending"
+
+
+def test_lists_name_a_hospital_that_is_absent_since_a_loss(cli, cluster, study):
+    run, profile = run_study(cluster, study).run, cluster.get_profile_path("rika")
+    warning = "may be incomplete until these hospitals reconnect: hospital-03"
+    with stop_groups(cluster, "hospital-03"):
+        reboot_hub(cluster, is_erased=True)
+        for subject, expected_id in (("request", study.id), ("run", run.id)):
+            outcome = cli.run(subject, "list", "--profile", profile, "--format", "csv")
+            assert expected_id in outcome.stdout and warning in outcome.stderr
+            [page] = fetch_pages(cluster, "rika", [f"{subject}s"])
+            assert expected_id in page and warning in page
+        with (
+            riverbend.connect(profile, timeout_seconds=1) as rika,
+            pytest.raises(riverbend.UnavailableError),
+        ):
+            rika.list_runs()
+    assert warning not in cli.run("run", "list", "--profile", profile).stderr
 
 
 def test_no_run_from_before_an_import_is_reused(cli, cluster, study):

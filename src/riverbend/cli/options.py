@@ -4,7 +4,7 @@ import functools
 import sys
 from collections.abc import Callable, Sized
 from pathlib import Path
-from typing import Any, get_args
+from typing import TYPE_CHECKING, Any, get_args
 
 import click
 
@@ -14,6 +14,10 @@ from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
 from riverbend.system.configuration import IdentityFiles
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import escape_for_terminal
+from riverbend.views.formatting import describe_list_omissions
+
+if TYPE_CHECKING:
+    from riverbend.client.synchronous import Client
 
 _DEFAULT_TABLE_LIMIT = 50
 _DEFAULT_EXPORT_LIMIT = 1000
@@ -129,6 +133,13 @@ def fetch_pages(list_page: Callable[..., list[Any]], item_count: int, **filters:
         if len(page) < page_size:
             break
     return items
+
+
+def note_omissions(client: "Client") -> bool:
+    """Say whose records a list may lack. Return whether there are any."""
+    if names := client.list_absent_hospitals():
+        print_note(describe_list_omissions(names))
+    return bool(names)
 
 
 def note_truncation(items: Sized, limit: int) -> None:

@@ -16,6 +16,7 @@ from riverbend.cli.options import (
     get_limit,
     is_interactive,
     limit_option,
+    note_omissions,
     note_truncation,
     parameters_option,
     profile_option,
@@ -162,7 +163,9 @@ def list_requests(
             summaries = [item for item in summaries if state in (None, item.state)]
         else:
             filters = {"state": state, "author": author, "search": search}
-            summaries = fetch_pages(client.list_requests, limit + 1, **filters)
+            summaries = fetch_pages(
+                client.list_requests, limit + 1, **filters, allow_omissions=note_omissions(client)
+            )
     _print_summaries(summaries[:limit], output_format)
     note_truncation(summaries, limit)
 

@@ -21,6 +21,7 @@ from riverbend.cli.options import (
     get_limit,
     is_interactive,
     limit_option,
+    note_omissions,
     note_truncation,
     parameters_option,
     profile_option,
@@ -328,7 +329,12 @@ def list_runs(
 
     limit = get_limit(limit, output_format)
     with connect(profile) as client, show_progress("Calling the hub"):
-        runs = fetch_pages(client.list_runs, limit + 1, request_id=request_id)
+        runs = fetch_pages(
+            client.list_runs,
+            limit + 1,
+            request_id=request_id,
+            allow_omissions=note_omissions(client),
+        )
     columns = ["id", "state", "submitted_at", "request_id", "epsilon", "title", "parameters"]
     if output_format == "csv":
         columns = [name for name in Run.__struct_fields__ if name != "owners"]

@@ -90,6 +90,7 @@ class Client:
     list_datasets = _wrap_method(AsyncClient.list_datasets)
     get_request = _wrap_method(AsyncClient.get_request)
     wait_for_request = _wrap_method(AsyncClient.wait_for_request)
+    list_absent_hospitals = _wrap_method(AsyncClient.list_absent_hospitals)
     list_requests = _wrap_method(AsyncClient.list_requests)
     check_request = _wrap_method(AsyncClient.check_request)
     dry_run = _wrap_method(AsyncClient.dry_run)

@@ -142,9 +142,13 @@ async def show_runs(request: web.Request) -> web.Response:
     search, before = (page.get_text("search") or "").casefold(), page.get_text("before")
     limit = _SEARCH_PAGE_SIZE if search else PAGE_SIZE + 1
     runs: list[Run] = []
+    notice = await page.find_omission_notice()
     while len(runs) <= PAGE_SIZE:
         listed = await page.client.list_runs(
-            request_id=page.get_text("request"), before=before, limit=limit
+            request_id=page.get_text("request"),
+            before=before,
+            limit=limit,
+            allow_omissions=bool(notice),
         )
         runs += (
             run
@@ -155,7 +159,9 @@ async def show_runs(request: web.Request) -> web.Response:
         if len(listed) < limit:
             break
         before = listed[-1].id
-    return page.render_template("runs", runs=runs[:PAGE_SIZE], has_more=len(runs) > PAGE_SIZE)
+    return page.render_template(
+        "runs", runs=runs[:PAGE_SIZE], has_more=len(runs) > PAGE_SIZE, notice=notice
+    )
 
 
 @routes.get("/runs/{id}")
