@@ -16,7 +16,7 @@ from riverbend.node.memory import release_memory_when_idle
 from riverbend.node.service import Service
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol import calls
-from riverbend.protocol.encoding import encode
+from riverbend.protocol.encoding import encode, prepare_decoders
 from riverbend.protocol.version import SOFTWARE_VERSION
 from riverbend.system.configuration import HUB_GROUP, NodeConfig, get_node_role
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
@@ -222,6 +222,7 @@ class Node(abc.ABC):
         )
         self.start_task(self._wait_until_caught_up())
         self.start_task(release_memory_when_idle())
+        prepare_decoders()
         gc.freeze()
         gc.enable()
         gc.set_threshold(*GC_THRESHOLDS)

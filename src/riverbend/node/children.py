@@ -19,6 +19,7 @@ from typing import NoReturn
 import uvloop
 
 from riverbend.node.memory import release_memory_when_idle
+from riverbend.protocol.encoding import prepare_decoders
 from riverbend.system.configuration import NodeConfig, load_config
 from riverbend.system.core_dumps import disable_core_dumps
 from riverbend.system.monitoring import configure_logging
@@ -105,6 +106,7 @@ def run_template(set_up_child: ChildSetup) -> NoReturn:
     configure_logging(config.name)
     # This loads the libraries that the children then share.
     Credentials(config)
+    prepare_decoders()
     streams = serve_forks()
     try:
         uvloop.run(serve())

@@ -1,5 +1,6 @@
 """The canonical MessagePack encoding, and the bounded field types that documents share."""
 
+import contextlib
 import functools
 from typing import Annotated, Any, TypeVar
 
@@ -21,6 +22,15 @@ encode = msgspec.msgpack.Encoder(order="deterministic").encode
 @functools.cache
 def _get_decoder(value_type: Any) -> "msgspec.msgpack.Decoder[Any]":
     return msgspec.msgpack.Decoder(value_type)
+
+
+def prepare_decoders(base: type[msgspec.Struct] = msgspec.Struct) -> None:
+    """Resolve the field types of every imported Struct now, instead of during the first runs."""
+    for struct_type in base.__subclasses__():
+        # Some are never decoded, and have field types that a decoder refuses.
+        with contextlib.suppress(TypeError, NameError):
+            msgspec.msgpack.Decoder(struct_type)
+        prepare_decoders(struct_type)
 
 
 def decode(data: bytes, value_type: type[T]) -> T:
