@@ -13,7 +13,6 @@ from riverbend.hub.state.recovery.generations import Generations
 from riverbend.hub.state.recovery.results import ResultRecovery
 from riverbend.hub.state.run import Phase
 from riverbend.owner.api import OwnerApi
-from riverbend.owner.leader.record_fetcher import RecordFetcher
 from riverbend.owner.leader.runs import RunServer
 from riverbend.owner.state import recovery
 from riverbend.owner.state.budgets import Budgets
@@ -128,7 +127,7 @@ RULE_BUGS = {
         ),
         "keeping no partial that a restored hospital fetches": (
             _LOST_RESULT,
-            replace_result(RecordFetcher, "_lacks_partial", False),
+            replace_result(RunRecords, "lacks_any_partial", False),
         ),
     },
     "resumption": {

@@ -12,7 +12,6 @@ from riverbend.node.base import commit_command, get_unix_milliseconds
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.state.commands import FinishFetch, KeepRequest, Settle
-from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import RunRecord
@@ -109,24 +108,21 @@ class RecordFetcher:
                 first_times[run_id] = first_time
             for run_id in first_times.keys() - await self._fetch_runs(list(first_times)):
                 age_seconds = self._link.get_time() - first_times[run_id]
-                delay_seconds = compute_retry_seconds(
-                    age_seconds, self._get_deadline_seconds(run_id)
-                )
+                delay_seconds = compute_retry_seconds(age_seconds, 0)
+                if delay_seconds > _MAX_OPEN_RETRY_SECONDS:
+                    deadline_seconds = self._get_deadline_seconds(run_id)
+                    delay_seconds = compute_retry_seconds(age_seconds, deadline_seconds)
                 heapq.heappush(schedule, (now + delay_seconds, first_times[run_id], run_id))
 
     async def _fetch_runs(self, run_ids: list[str], is_awaited: bool = False) -> set[str]:
         """Store the hub's records of the runs, and return those that have a closure."""
-        debits, closed_ids = (
-            list(filter(None, map(self._state.debits.find_debit, run_ids))),
-            set[str](),
-        )
-        while debits:
-            with_partials = any(map(self._lacks_partial, debits))
-            run_ids = [debit.entry.run_id for debit in debits]
-            reply = await self._download_records(run_ids[:_MAX_CLOSURE_COUNT], with_partials)
+        closed_ids = set[str]()
+        while page_ids := run_ids[:_MAX_CLOSURE_COUNT]:
+            with_partials = self._state.debits.run_records.lacks_any_partial(page_ids)
+            reply = await self._download_records(page_ids, with_partials)
             records = {
-                debit.entry.run_id: self._drop_false_partials(debit, record)
-                for debit, record in zip(debits, reply, strict=False)
+                run_id: self._drop_false_partials(run_id, record) if record.partials else record
+                for run_id, record in zip(page_ids, reply, strict=False)
                 if record and (record.closure or record.partials)
             }
             if records and (is_awaited or with_partials or not self.has_caught_up):
@@ -135,7 +131,7 @@ class RecordFetcher:
             elif records:
                 self._queue.add_run_records(records)
             closed_ids.update(run_id for run_id, record in records.items() if record.closure)
-            del debits[: max(len(reply), 1)]
+            run_ids = run_ids[max(len(reply), 1) :]
         return closed_ids
 
     async def _download_records(
@@ -175,19 +171,16 @@ class RecordFetcher:
                 return decode(record.run.payload, RunDocument).deadline_milliseconds / 1000
         return 0
 
-    def _lacks_partial(self, debit: Debit) -> bool:
-        stored = self._state.debits.run_records
-        return debit.state != "refunded" and not stored.find_partial(debit.entry)
-
-    def _drop_false_partials(self, debit: Debit, record: RunRecord) -> RunRecord:
-        """Keep only a partial that this hospital signed, with the commitment of debit."""
+    def _drop_false_partials(self, run_id: str, record: RunRecord) -> RunRecord:
+        """Keep only a partial that this hospital signed, with the commitment of its debit."""
+        debit = self._state.debits.find_debit(run_id)
         for encoded in record.partials:
             with contextlib.suppress(RiverbendError):
                 signed = decode(encoded, Signed)
                 signer = self._credentials.verifier.verify("partial", signed)
                 is_own = signer.group == self._credentials.identity.group
                 commitment = decode(signed.payload, PartialDocument).commitment
-                if is_own and commitment == debit.entry.commitment:
+                if is_own and debit and commitment == debit.entry.commitment:
                     return replace(record, partials=[encoded])
         return replace(record, partials=[])
 

@@ -264,7 +264,7 @@ class ReleaseRule:
 
     def needs_recomputation(self, debit: Debit) -> bool:
         """Without a run_digest, only the commitment shows that the run is the debited one."""
-        return not (debit.entry.run_digest and self._debits.run_records.find_partial(debit.entry))
+        return not (debit.entry.run_digest and self._debits.run_records.has_partial(debit.entry))
 
     def resume_debit(self, resume: Resume, revocations: RevocationList) -> str:
         """Put the debit of a run in the outbox again. It costs nothing, since it has one value."""
@@ -349,7 +349,7 @@ class ReleaseRule:
             # The closure of another question says nothing about the debited one.
             if entry.run_digest and not is_debited_run(entry, record.run):
                 continue
-            if not (stored.find_partial(entry) and stored.has_run(entry)):
+            if not (stored.has_partial(entry) and stored.has_run(entry)):
                 partials = record.partials if debit.state != "refunded" else []
                 partial = stored.find_partial(entry) or next(iter(partials), b"")
                 stored.store_partial(entry, record.run, partial, stored.find_plaintext(entry))

@@ -3,6 +3,7 @@
 A partial counts only for a debit with its commitment, since an adopted ledger may have another.
 """
 
+import json
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -98,7 +99,21 @@ class RunRecords:
 
     def has_run(self, debit: DebitEntry) -> bool:
         """Tell whether the signed run of debit is stored."""
-        return bool(self._find_column(debit, "run"))
+        return bool(self._find_column(debit, "length(run)"))
+
+    def has_partial(self, debit: DebitEntry) -> bool:
+        """Tell whether the partial of debit is stored, without reading it."""
+        return bool(self._find_column(debit, "length(partial)"))
+
+    def lacks_any_partial(self, run_ids: list[str]) -> bool:
+        """Tell whether one of the runs has an unrefunded debit whose partial is not stored."""
+        query = (
+            "SELECT 1 FROM json_each(?) CROSS JOIN debits ON run_id = value"
+            " CROSS JOIN ledger USING (position) WHERE state != 'refunded' AND NOT EXISTS ("
+            "SELECT 1 FROM partials WHERE run_id = debits.run_id AND length(partial)"
+            " AND instr(record, commitment))"
+        )
+        return bool(self._store.fetch_value(query, json.dumps(run_ids)))
 
     def find_plaintext(self, debit: DebitEntry) -> bytes:
         """Return the salt and values of debit, or no bytes."""
