@@ -19,6 +19,7 @@ from riverbend.client.bound_proposals import BoundProposal, propose_bounds
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.client.models import Dataset
 from riverbend.client.reviews import add_other_warnings, review_statistic
+from riverbend.model.catalog_columns import map_catalog_columns
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.request_file import RequestDraft
@@ -165,6 +166,8 @@ def check_draft(
 
     draft = model_checks.complete_draft(draft, schema)
     plan = compile_statistic(draft.statistic, schema)
+    if draft.catalog:
+        map_catalog_columns(plan.release)
     release, review = plan.release, review_statistic(plan, schema, draft.statistic)
     review = add_other_warnings(review, draft.statistic, schema, schemas_by_dataset or {})
     return RequestCheck(
