@@ -6,6 +6,7 @@ See journal/implied-ranges.md.
 from dataclasses import replace
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from riverbend.aggregator.bounds import Bounds, compute_intervals
 from riverbend.aggregator.ranges import REDUCTIONS, Floats, Indexes, count_ranges
@@ -29,6 +30,17 @@ def estimate_variances(terms: Bounds) -> Floats:
     return np.where(terms.is_null, 0, np.fmin((highs - lows) ** 2, _VARIANCE_LIMITS[1]))
 
 
+def fit_monotonic(values: ArrayLike, variances: ArrayLike, *, is_increasing: bool) -> Floats:
+    """Return the isotonic regression of values, with the weights 1 / variances."""
+    steps = np.diff(values)
+    if not (steps < 0 if is_increasing else steps > 0).any():
+        return np.asarray(values, float)
+    from scipy.optimize import isotonic_regression
+
+    weights = 1 / np.nan_to_num(variances).clip(*_VARIANCE_LIMITS)
+    return np.asarray(isotonic_regression(values, weights=weights, increasing=is_increasing).x)
+
+
 def restrict_running_values(
     item: WindowFunction,
     values: Floats,
@@ -44,18 +56,14 @@ def restrict_running_values(
     identity, frame = REDUCTIONS[item.function][1], item.frame
     if limits[0] < identity < limits[1] or None not in (frame.start, frame.end):
         return values
-    from scipy.optimize import isotonic_regression
-
     is_falling = limits[1] <= identity
     is_increasing = is_falling != (frame.start is None)
-    weights, results = 1 / np.nan_to_num(variances).clip(*_VARIANCE_LIMITS), values.copy()
+    results = values.copy()
     indexes = np.flatnonzero(~np.isnan(values))
     for rows in np.split(indexes, np.flatnonzero(np.diff(partition_starts[indexes])) + 1):
-        steps = np.diff(values[rows, 0])
-        if (steps < 0 if is_increasing else steps > 0).any():
-            results[rows, 0] = isotonic_regression(
-                values[rows, 0], weights=weights[rows, 0], increasing=is_increasing
-            ).x
+        results[rows, 0] = fit_monotonic(
+            values[rows, 0], variances[rows, 0], is_increasing=is_increasing
+        )
     return np.asarray((np.minimum if is_falling else np.maximum)(results, identity))
 
 

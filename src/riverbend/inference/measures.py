@@ -1,0 +1,272 @@
+"""Proportions, rates and means, and their comparisons between groups.
+
+An argument such as `events` or `total` is the name of a column of the result. There is a row for
+each value of the keys in `by` and, with by_hospital, for each hospital and for all together.
+"""
+
+import functools
+import math
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+from riverbend.inference import intervals
+from riverbend.inference.cells import (
+    Cell,
+    Columns,
+    NoisedTable,
+    check_columns,
+    list_notices,
+    read_groups,
+    split_cells,
+    sum_column,
+)
+from riverbend.inference.estimates import INTERVAL_NOTE, Z_95, Estimates
+from riverbend.inference.intervals import Interval
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import quote_value
+from riverbend.views.formatting import format_value
+
+
+class Quantity(NamedTuple):
+    """What is estimated in each group. `bind` gives a group's interval as a function of z."""
+
+    name: str
+    method: str
+    counts: Sequence[str]
+    bind: Callable[[list[Cell]], Callable[[float], Interval]]
+    inner_keys: Sequence[str] = ()
+
+
+def _bind_totals(
+    function: Callable[..., Interval], *columns: str
+) -> Callable[[list[Cell]], Callable[[float], Interval]]:
+    return lambda cells: functools.partial(function, *(sum_column(cells, c) for c in columns))
+
+
+def _define_proportion(events: str, total: str, is_odds: bool = False) -> Quantity:
+    function = intervals.bound_odds if is_odds else intervals.bound_proportion
+    name = f"{'odds' if is_odds else 'proportion'} of {events}"
+    return Quantity(name, "Wilson score", (events, total), _bind_totals(function, events, total))
+
+
+def _define_rate(result: NoisedTable, events: str, person_time: str) -> Quantity:
+    check_columns(result, "total", person_time)
+    bind = _bind_totals(intervals.bound_rate, events, person_time)
+    return Quantity(f"rate of {events}", "Poisson score", [events], bind)
+
+
+def _define_mean(result: NoisedTable, mean: str, deviation: str, total: str) -> Quantity:
+    def bind(cells: list[Cell]) -> Callable[[float], Interval]:
+        if len(cells) > 1:
+            raise InvalidRequestError("means cannot be added up; name all other keys in `by`")
+        return _bind_totals(intervals.bound_mean, mean, deviation, total)(cells)
+
+    check_columns(result, "mean", mean)
+    check_columns(result, "any", deviation)
+    return Quantity(f"mean {mean}", "normal", [total], bind)
+
+
+def _estimate_quantity(
+    result: NoisedTable, quantity: Quantity, by: Columns, by_hospital: bool, per: float = 1
+) -> Estimates:
+    if not 0 < per < math.inf:
+        raise InvalidRequestError(f"per must be greater than 0, got {per}")
+    keys, groups = read_groups(result, by, by_hospital, quantity.counts, quantity.inner_keys)
+    rows = [values | quantity.bind(cells)(Z_95).to_row(per) for values, cells in groups]
+    name = quantity.name + f" per {per:,g}" * (per != 1)
+    method = f"The {name} has a {quantity.method} interval. {INTERVAL_NOTE}"
+    return Estimates(name[0].upper() + name[1:], method, keys, rows, list_notices(result))
+
+
+def _compare_groups(
+    result: NoisedTable,
+    quantity: Quantity,
+    group: str,
+    reference: object,
+    by: Columns,
+    by_hospital: bool,
+    *,
+    is_ratio: bool,
+) -> Estimates:
+    keys, groups = read_groups(result, by, by_hospital, quantity.counts, [group])
+    combine = intervals.divide_intervals if is_ratio else intervals.subtract_intervals
+    reference, rows = result.rows[0][group] if reference is None else reference, []
+
+    def compare_levels(*functions: Callable[[float], Interval]) -> dict[str, float | None]:
+        def compute_interval(z: float) -> Interval:
+            return combine(*(function(z) for function in functions))
+
+        p_value = intervals.invert_interval(compute_interval, float(is_ratio))
+        return compute_interval(Z_95).to_row() | {"p_value": p_value}
+
+    for values, cells in groups:
+        levels = {key: quantity.bind(part) for (key,), part in split_cells(cells, [group]).items()}
+        if reference not in levels or len(levels) < 2:
+            raise InvalidRequestError(
+                f"{group} must have the reference {quote_value(reference)} and another value; "
+                f"it has {quote_value(list(levels))}"
+            )
+        baseline = levels.pop(reference)
+        rows += [values | {group: key} | compare_levels(f, baseline) for key, f in levels.items()]
+    title = f"{'Ratio' if is_ratio else 'Difference'} of the {quantity.name}"
+    method = (
+        f"The {quantity.name} was compared with that for {group} = {format_value(reference)}, by "
+        f"recovering variance estimates from {quantity.method} intervals. {INTERVAL_NOTE}"
+    )
+    arguments = title, method, [*keys, group], rows, list_notices(result)
+    return Estimates(*arguments, style="ratio" if is_ratio else "linear")
+
+
+def estimate_proportion(
+    result: NoisedTable, events: str, total: str, *, by: Columns = None, by_hospital: bool = False
+) -> Estimates:
+    """Return the share of `total` patients that `events` counts."""
+    return _estimate_quantity(result, _define_proportion(events, total), by, by_hospital)
+
+
+def estimate_rate(
+    result: NoisedTable,
+    events: str,
+    person_time: str,
+    *,
+    per: float = 1,
+    by: Columns = None,
+    by_hospital: bool = False,
+) -> Estimates:
+    """Return the patients with an event for `per` units of person_time."""
+    return _estimate_quantity(
+        result, _define_rate(result, events, person_time), by, by_hospital, per
+    )
+
+
+def estimate_standardized_rate(
+    result: NoisedTable,
+    events: str,
+    person_time: str,
+    stratum: str,
+    weights: Mapping[Any, float],
+    *,
+    per: float = 1,
+    by: Columns = None,
+    by_hospital: bool = False,
+) -> Estimates:
+    """Return the rate in a standard population, whose size for each value of stratum is `weights`.
+
+    A key of weights may also be the value's text, as the names of an R vector are.
+    """
+    sizes = {format_value(key): float(size) for key, size in weights.items()}
+    if not all(0 <= size < math.inf for size in sizes.values()) or not any(sizes.values()):
+        raise InvalidRequestError("weights must be finite and at least 0, and not all 0")
+
+    def bind(cells: list[Cell]) -> Callable[[float], Interval]:
+        parts = {format_value(key): part for (key,), part in split_cells(cells, [stratum]).items()}
+        if differences := parts.keys() ^ sizes.keys():
+            raise InvalidRequestError(
+                f"weights must list exactly the values of {stratum}, but only one of them has "
+                f"{quote_value(min(differences))}; a weight of 0 leaves a stratum out"
+            )
+        strata = [
+            (
+                size / sum(sizes.values()),
+                sum_column(parts[key], events),
+                sum_column(parts[key], person_time),
+            )
+            for key, size in sizes.items()
+            if size
+        ]
+        return functools.partial(intervals.bound_weighted_rate, strata)
+
+    rate = _define_rate(result, events, person_time)
+    quantity = rate._replace(
+        name=f"{stratum}-standardized {rate.name}", bind=bind, inner_keys=[stratum]
+    )
+    return _estimate_quantity(result, quantity, by, by_hospital, per)
+
+
+def estimate_mean(
+    result: NoisedTable,
+    mean: str,
+    deviation: str,
+    total: str,
+    *,
+    by: Columns = None,
+    by_hospital: bool = False,
+) -> Estimates:
+    """Return a mean of `total` patients. `deviation` is the STDDEV of the same values."""
+    return _estimate_quantity(result, _define_mean(result, mean, deviation, total), by, by_hospital)
+
+
+def estimate_risk_difference(
+    result: NoisedTable,
+    events: str,
+    total: str,
+    group: str,
+    *,
+    reference: object = None,
+    by: Columns = None,
+    by_hospital: bool = False,
+) -> Estimates:
+    """Return each group's proportion less that of `reference`, by default the first."""
+    quantity = _define_proportion(events, total)
+    return _compare_groups(result, quantity, group, reference, by, by_hospital, is_ratio=False)
+
+
+def estimate_risk_ratio(
+    result: NoisedTable,
+    events: str,
+    total: str,
+    group: str,
+    *,
+    reference: object = None,
+    by: Columns = None,
+    by_hospital: bool = False,
+) -> Estimates:
+    """Return each group's proportion over that of `reference`, by default the first."""
+    quantity = _define_proportion(events, total)
+    return _compare_groups(result, quantity, group, reference, by, by_hospital, is_ratio=True)
+
+
+def estimate_odds_ratio(
+    result: NoisedTable,
+    events: str,
+    total: str,
+    group: str,
+    *,
+    reference: object = None,
+    by: Columns = None,
+    by_hospital: bool = False,
+) -> Estimates:
+    """Return each group's odds over those of `reference`, by default the first."""
+    quantity = _define_proportion(events, total, is_odds=True)
+    return _compare_groups(result, quantity, group, reference, by, by_hospital, is_ratio=True)
+
+
+def estimate_rate_ratio(
+    result: NoisedTable,
+    events: str,
+    person_time: str,
+    group: str,
+    *,
+    reference: object = None,
+    by: Columns = None,
+    by_hospital: bool = False,
+) -> Estimates:
+    """Return each group's rate over that of `reference`, by default the first."""
+    quantity = _define_rate(result, events, person_time)
+    return _compare_groups(result, quantity, group, reference, by, by_hospital, is_ratio=True)
+
+
+def estimate_mean_difference(
+    result: NoisedTable,
+    mean: str,
+    deviation: str,
+    total: str,
+    group: str,
+    *,
+    reference: object = None,
+    by: Columns = None,
+    by_hospital: bool = False,
+) -> Estimates:
+    """Return each group's mean less that of `reference`, by default the first."""
+    quantity = _define_mean(result, mean, deviation, total)
+    return _compare_groups(result, quantity, group, reference, by, by_hospital, is_ratio=False)
