@@ -48,6 +48,7 @@ RESPONSES = {
     "poisson": "emergencies ~ offset(log(observed_days)) +",
     "cox": "Surv(days, readmitted) ~",
 }
+WEIBULL_FORMULA = "Surv(days, readmitted) ~ age + diabetes + female"
 # 1% of the zCDP budget of epsilon 10 is rho = 0.0109.
 COSTS = {"gaussian": round(math.sqrt(2 * 0.0109), 4), "laplace": 1}
 
@@ -113,7 +114,10 @@ class ReferenceSums:
         if design.model.family == "linear":
             self._outcomes = np.interp(self._outcomes, design.get_range(formula.outcome), (-1, 1))
         name = formula.time or formula.exposure
-        self._durations = frame[name].to_numpy(float) / design.get_range(name)[1] if name else 1
+        low, high = design.get_range(name or formula.outcome)
+        self._durations = (
+            np.interp(frame[name], (low * bool(formula.time), high), (0, 1)) if name else 1
+        )
 
     def __call__(self, parameters):
         design, features, outcomes = self._design, self._features, self._outcomes
@@ -163,8 +167,29 @@ def generate_population(row_count, seed):
     return database.execute(f"{COHORT_SQL} ORDER BY patient_id").df()
 
 
+def generate_weibull_patients(size, shape, scale, random):
+    """Return patients for WEIBULL_FORMULA. Diabetes triples the hazard and shortens follow-up."""
+    import pandas
+
+    frame = pandas.DataFrame({"age": random.integers(20, 100, size)})
+    frame["diabetes"] = random.random(size) < 0.1 + frame.age / 600
+    frame["female"] = random.random(size) < 0.5
+    risks = scale * np.exp(0.04 * (frame.age - 60) + 0.3 * frame.female) * 3**frame.diabetes
+    times = 1000 * (random.exponential(size=size) / risks) ** (1 / shape)
+    limits = np.minimum(random.exponential(np.where(frame.diabetes, 400, 1500)), 1094)
+    return frame.assign(days=1 + np.minimum(times, limits).round(2), readmitted=times <= limits)
+
+
 def measure_accuracy(
-    population, family, noise, size, fit_count, compared_count, seed, epsilon=None
+    population,
+    family,
+    noise,
+    size,
+    fit_count,
+    compared_count,
+    seed,
+    epsilon=None,
+    hospital_count=12,
 ):
     """Return the share that converged, their median error, and their intervals' coverage.
 
@@ -181,7 +206,7 @@ def measure_accuracy(
         arguments = (
             ReferenceSums(design, cohort),
             parse_epsilon(epsilon or COSTS[noise]),
-            12,
+            hospital_count,
             random,
         )
         estimate = simulate_fit(statistic, plan.release, *arguments)

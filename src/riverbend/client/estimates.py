@@ -6,7 +6,7 @@ import tempfile
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -19,6 +19,8 @@ from riverbend.client.bound_proposals import BoundProposal, propose_bounds
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.client.models import Dataset
 from riverbend.client.reviews import add_other_warnings, review_statistic
+from riverbend.inference.estimates import Estimates
+from riverbend.inference.regression import CohortSize
 from riverbend.model.catalog_columns import map_catalog_columns
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.release import ReleaseSpec
@@ -37,10 +39,6 @@ from riverbend.views.formatting import format_value
 from riverbend.views.markup import render_notebook
 from riverbend.views.requests import build_noise_section, describe_cost
 from riverbend.views.results import Caveats, tabulate_estimates
-
-if TYPE_CHECKING:
-    from riverbend.inference.estimates import Estimates
-    from riverbend.inference.regression import CohortSize
 
 DEFAULT_DRY_RUN_ROWS = 200_000
 MAX_DRY_RUN_ROWS = 20_000_000
@@ -62,7 +60,7 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
     # For a run at the request's epsilon to which every dataset contributes.
     errors: list[ErrorEstimate]
     # For a model, in place of errors.
-    cohort_size: "CohortSize | None"
+    cohort_size: CohortSize | None
     summary: list[str]
     # Probable mistakes in the SQL.
     warnings: list[str]
@@ -126,7 +124,7 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
     cutoff_counts: list[CutoffCount]
     cutoff_notices: list[str]
     # The fit of a model, whose rows and notices are also those above.
-    coefficients: "Estimates | None" = None
+    coefficients: Estimates | None = None
     proposal: BoundProposal | None = None
 
     @property

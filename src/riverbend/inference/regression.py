@@ -17,8 +17,13 @@ INTERCEPT = "intercept"
 _MAX_INFORMATION_ERROR = 0.35
 # and if the curvature that its last step met moved each by at most this many standard errors.
 _MAX_STEP_ERROR = 0.5
-# The variance of a feature for which a cohort is sized: that of a binary term that 10% have.
-_ASSUMED_VARIANCE = 0.36
+# The same limit on the linear predictor, since a perfect predictor has a huge standard error.
+_MAX_CORRECTION = 0.1
+# The total information must exceed this many deviations of its noise, whose tails can be heavy.
+_MIN_TOTAL_DEVIATIONS = 8
+# The variance of a feature for which a cohort is sized: that of a level that 5% have, or of values
+# that deviate by about a fifth of their bounds.
+_ASSUMED_VARIANCE = 0.19
 
 
 class NoisedCount(NamedTuple):
@@ -55,6 +60,8 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
         if item.kind in get_args(CountKind)
     }
     information = pooled.estimate_information(1)
+    if information[0, 0] < _MIN_TOTAL_DEVIATIONS * pooled.get_deviation(Sum("information")):
+        return ModelEstimate(counts, "noise hides the cohort: it has too few patients or events")
     inverse = np.linalg.inv(information)
     step = inverse @ pooled.score
     terms, transform, offsets = _build_unit_transform(design)
@@ -82,6 +89,7 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
         curvature = shrunk @ information @ shrunk / math.sqrt(information[0, 0]) / 4
         errors = np.maximum(errors, curvature * np.sqrt(np.diag(transform @ inverse @ transform.T)))
         is_moving = ~(errors <= _MAX_STEP_ERROR * np.sqrt(np.diag(covariance)))
+        is_moving |= np.abs(correction[-len(terms) :]) > _MAX_CORRECTION
         if moving_terms := [term for term, flag in zip(terms, is_moving, strict=True) if flag]:
             return ModelEstimate(
                 counts,
@@ -137,7 +145,7 @@ class CohortSize:
         return (
             f"A fit needs about {self.minimum:,} {self.unit} in all to give an estimate, and "
             f"{self.recommended:,} for noise no larger than its sampling error. It needs more if "
-            "fewer than 10% of them have a level, or if bounds are much wider than the values."
+            "fewer than 5% of them have a level, or if bounds are much wider than the values."
         )
 
 
@@ -148,11 +156,17 @@ def estimate_cohort_size(design: Design, noise_variances: Sequence[Sequence[floa
     variances = 1 / precisions.sum(0) / TERM_UNITS**2
     family = design.model.family
     scale = design.get_range(design.formula.outcome)[1] if family == "poisson" else 1
-    information_noise = math.sqrt(variances[design.sums.index(Sum("information", 0, 1))])
+    indexes = [index for index, item in enumerate(design.sums) if item.kind == "information"]
+    information_noise = math.sqrt(variances[indexes].max())
     information_noise *= 0.25 if family == "logistic" else scale
-    minimum = 4 * information_noise / _MAX_INFORMATION_ERROR / _ASSUMED_VARIANCE
-    # A linear model's residuals are assumed to deviate by a fifth of the outcome's bounds.
-    recommended = variances[0] * scale**2 / _ASSUMED_VARIANCE / (0.16 if family == "linear" else 1)
+    minimum = 3 * information_noise / _MAX_INFORMATION_ERROR / _ASSUMED_VARIANCE
+    # A linear model's residuals are assumed to have that variance too.
+    recommended = (
+        variances[1]
+        * scale**2
+        / _ASSUMED_VARIANCE
+        / (_ASSUMED_VARIANCE if family == "linear" else 1)
+    )
     sizes = np.maximum.accumulate([10 * len(design.covariates), minimum, recommended])[1:]
     unit = "patients" if family == "linear" else "events"
     return CohortSize(unit, *(int(float(f"{size:.2g}")) for size in sizes))
