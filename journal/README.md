@@ -8,6 +8,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [One bound on timing evidence for each dataset](timing-evidence.md)
 - [What one patient's time includes](patient-time.md)
 - [Catalogs and the library](catalog.md)
+- [Reuse, refinement and takeover](reuse.md)
+- [Pacing, and the committed day](pacing.md)
 - [Composition](composition.md)
 - [Bias that a result did not show](cut-off-counts.md)
 - [No fact about the dataset in one patient's evaluation](engine-neighbours.md)

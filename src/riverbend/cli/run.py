@@ -92,8 +92,13 @@ _MAX_NAMED_OWNERS = 3
 @click.option(
     "--reuse/--no-reuse",
     default=None,
-    help="Take the free result of an identical run since the last import. Default: ask on a "
-    "terminal, and otherwise run again.",
+    help="Take the free result of an identical run since the last import, or else the values that "
+    "hospitals have released. Default: ask on a terminal, and reuse values of a shared request.",
+)
+@click.option(
+    "--retry-excluded",
+    is_flag=True,
+    help="As --reuse, but repeat an incomplete run. Only its excluded hospitals are charged.",
 )
 @wait_option
 @yes_option
@@ -109,6 +114,7 @@ def submit_run(
     deadline_seconds: float,
     idempotency_key: str | None,
     reuse: bool | None,
+    retry_excluded: bool,
     wait: bool,
     is_confirmed: bool,
     output_format: OutputFormat,
@@ -117,6 +123,9 @@ def submit_run(
     parameters, names = parse_assignments(assignments, "--param"), datasets or None
     if [epsilon, margin, relative_margin].count(None) < 2:
         raise InvalidRequestError("give only one of --epsilon, --margin and --relative-margin")
+    if retry_excluded and reuse is False:
+        raise InvalidRequestError("--retry-excluded reuses values, so it excludes --no-reuse")
+    reuse = retry_excluded or reuse
     if relative_margin is not None and not wait:
         raise InvalidRequestError("--relative-margin reads each result, so it excludes --no-wait")
     with (
@@ -128,12 +137,17 @@ def submit_run(
             request_id = client.resolve_id("request", request_id)
             if reuse is not False and relative_margin is None:
                 run = client.find_earlier_run(request_id, parameters, names, epsilon, margin=margin)
+            if retry_excluded and run and run.state == "incomplete":
+                run = None
             if run and idempotency_key and client.is_key_used(request_id, idempotency_key):
                 run = None
         is_keyed = reuse is None and idempotency_key is not None
         if run is None or is_keyed or not _offer_earlier_run(run, reuse):
             if run and is_keyed:
                 _note_earlier_run(run)
+            elif run and is_interactive():
+                # She has just declined the stored values.
+                reuse = False
             _confirm_warnings(client, request_id, parameters, is_confirmed)
             key = stack.enter_context(_advise_repetition(idempotency_key))
             arguments = (request_id, parameters, names, epsilon, deadline_seconds, key)
@@ -150,7 +164,7 @@ def submit_run(
                 return
             with show_progress("Submitting the run"):
                 run = client.submit_run(
-                    *arguments, margin=margin, _is_key_new=idempotency_key is None
+                    *arguments, margin=margin, reuse=reuse, _is_key_new=idempotency_key is None
                 )
         elif run.state == "interrupted":
             with show_progress("Resuming the run"):
@@ -219,7 +233,7 @@ def _note_earlier_run(run: "Run") -> None:
     if exclusions := run.get_exclusions():
         print_note(
             f"It excluded {format_exclusions(exclusions)}. A new run charges the other hospitals "
-            "again, unless --dataset leaves them out."
+            "again, unless --dataset leaves them out or you pass --retry-excluded."
         )
 
 

@@ -102,6 +102,8 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
     run = None
     if "repeat" not in form and not is_relative and not statistic.model:
         run = await page.client.find_earlier_run(*question, epsilon, margin=margin)
+    if "reuse" in form and run and run.state == "incomplete":
+        run = None
     if run and not await page.client.is_key_used(request_id, key):
         text = "You have asked this exact question before. This is that run, and nothing was spent."
         remedy = "To ask again, tick “Run again”. That charges each contributing hospital again."
@@ -131,7 +133,10 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
             return page.build_redirect(path)
         notice = Notice("success" if report.is_met else "warning", report.describe_outcome())
         return page.build_redirect(path, notice)
-    run = await page.client.submit_run(*arguments, margin=margin, _is_key_new=is_key_new)
+    reuse = True if "reuse" in form else False if "repeat" in form else None
+    run = await page.client.submit_run(
+        *arguments, margin=margin, reuse=reuse, _is_key_new=is_key_new
+    )
     return page.build_redirect(f"runs/{run.id}")
 
 

@@ -143,9 +143,10 @@ class Budgets:
 
     def get_budget(self, dataset: str, year: int | None = None) -> BudgetStatus:
         """Return a dataset's budget in year, by default the open one."""
-        budget = self.find_budget(dataset, year or self.year)
+        year = year or self.year
+        budget = self.statuses.get((dataset, year)) or self.find_budget(dataset, year)
         if budget is None:
-            raise NotFoundError(f"dataset {dataset!r} has no budget in {year or self.year}")
+            raise NotFoundError(f"dataset {dataset!r} has no budget in {year}")
         return budget
 
     def build_policy_entry(
@@ -216,11 +217,11 @@ class Budgets:
     ) -> None:
         """Add multiples of a debit's charge to its budget, day, request and researcher."""
         budget = self.get_budget(debit.dataset, debit.year)
+        if not (spent or reserved):
+            self.store_budget(replace(budget, held=budget.held + held * debit.charge))
+            return
         charge = charges.Charge(debit.charge, debit.rho)
         budget = charges.add_charge(budget, charge, spent=spent, held=held, reserved=reserved)
-        if not (spent or reserved):
-            self.store_budget(budget)
-            return
         if debit.options.is_paced and (amount := (spent + reserved) * debit.charge):
             budget = pacing.add_paced_charge(budget, amount)
             self.spending[debit.dataset, debit.year, "paced_researcher", debit.researcher] += amount

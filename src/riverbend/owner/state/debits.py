@@ -158,6 +158,9 @@ class Debits:
 
     def find_debit(self, run_id: str) -> Debit | None:
         """Return the debit of a run, if it has one."""
+        # Verdicts mostly come in the order of the outbox, so this saves them a query.
+        if (oldest := next(iter(self.outbox.values()), None)) and oldest.entry.run_id == run_id:
+            return oldest
         position = self._store.fetch_value("SELECT position FROM debits WHERE run_id = ?", run_id)
         return self.read_debit(position) if position else None
 

@@ -16,7 +16,15 @@ from riverbend.owner.state.release import ReleaseRule
 from riverbend.owner.state.slots import Slots
 from riverbend.protocol.encoding import decode, decode_union, encode
 from riverbend.protocol.hub_calls import ReturnedRequest
-from riverbend.protocol.ledger import ClockEntry, DayEntry, LeaderEntry, LedgerRecord, YearEntry
+from riverbend.protocol.ledger import (
+    ClockEntry,
+    DayEntry,
+    DebitEntry,
+    LeaderEntry,
+    LedgerRecord,
+    VerdictEntry,
+    YearEntry,
+)
 from riverbend.protocol.network_records import NetworkRecords
 from riverbend.system.errors import (
     ConflictError,
@@ -90,12 +98,14 @@ class OwnerState:
 
     def apply_record(self, record: LedgerRecord) -> None:
         """Update the tables for the next record, whether it is new or the hub's."""
+        if isinstance(record.entry, (DebitEntry, VerdictEntry)):
+            self.debits.apply_record(record)
+            return
         entry = record.get_content()
         if isinstance(entry, LeaderEntry):
             self.ledger.values["leader_position"] = record.position
         self.budgets.apply_record(record, entry)
         self.governance.apply_record(record, entry)
-        self.debits.apply_record(record)
         self.changes.apply_record(record)
 
     def apply(self, index: int, command: bytes) -> object:
