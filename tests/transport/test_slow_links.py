@@ -16,15 +16,16 @@ DOCUMENT = Signed(bytes(100_000), b"", b"")
 HEDGE_SECONDS, TIMEOUT_SECONDS = 2, 3
 
 
-def throttle_input(connection):
-    """Deliver 20 KB/s to connection, so that DOCUMENT takes longer than TIMEOUT_SECONDS."""
-    buffer, deliver = bytearray(), connection.data_received
-    connection.data_received = buffer.extend
+def throttle_input(connection, protocol=None, chunk_bytes=200):
+    """Deliver chunk_bytes per 10 ms, so that DOCUMENT takes longer than TIMEOUT_SECONDS."""
+    protocol = protocol or connection
+    buffer, deliver = bytearray(), protocol.data_received
+    protocol.data_received = buffer.extend
 
     async def deliver_chunks():
         while not connection.is_closed:
-            if chunk := bytes(buffer[:200]):
-                del buffer[:200]
+            if chunk := bytes(buffer[:chunk_bytes]):
+                del buffer[:chunk_bytes]
                 deliver(chunk)
             await asyncio.sleep(0.01)
 
@@ -78,6 +79,29 @@ def test_a_slow_call_is_sent_once(start_group, monkeypatch):  # noqa: F811
             throttle_input((await wait_for_call(current))[0])
             await client.call(PublishRevocations(DOCUMENT.payload), TIMEOUT_SECONDS, HEDGE_SECONDS)
             assert (len(current.calls), other.calls) == (1, [])
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize("is_upload", [False, True])
+def test_a_slow_tls_record_is_not_taken_for_silence(start_group, monkeypatch, is_upload):  # noqa: F811
+    monkeypatch.setattr(endpoint, "_TRANSFER_TIMEOUT_SECONDS", 10)
+    payload = bytes(15_000)
+
+    async def check():
+        async with start_group() as (client, current, other):
+            await client.call(PublishRevocations(b""), 30, 30)
+            connection, _ = await wait_for_call(current)
+            connection.limit_buffers()
+            current.is_answering = other.is_answering = False
+            receiver = connection if is_upload else client._current._connection
+            throttle_input(receiver, receiver._transport, chunk_bytes=40)
+            call = PublishRevocations(payload) if is_upload else GetRequestDocument("id")
+            reply = asyncio.create_task(client.call(call, TIMEOUT_SECONDS, HEDGE_SECONDS))
+            _, call_id = await wait_for_call(current)
+            expected = None if is_upload else Signed(payload, b"", b"")
+            connection.reply(call_id, encode(expected))
+            assert (await reply, other.calls) == (expected, [])
 
     asyncio.run(check())
 

@@ -402,6 +402,8 @@ class PullWork(Call[Work], frozen=True):
     is_pipelined: bool = False
     # The reply ends with the run that reaches this size.
     max_byte_count: Annotated[int, msgspec.Meta(ge=1, le=2**31)] = 2**31
+    # If more runs wait than fit in the reply, those with less time than this are skipped.
+    min_remaining_seconds: float = 0.0
 
 
 class Integration(msgspec.Struct, frozen=True):

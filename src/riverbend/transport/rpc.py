@@ -329,21 +329,25 @@ class Connection(asyncio.Protocol):
             del buffer[:offset]
         elif offset < size:
             self._input += data[offset:]
-        self._track_transfer()
+        self._track_transfer(is_record_incomplete=not data)
         if self._limits and self._input:
             self._limits.enforce_limits(self)
 
-    def _track_transfer(self) -> None:
+    def _track_transfer(self, is_record_incomplete: bool) -> None:
         """A repetition of a call whose message is still arriving would compete for its link."""
         now = self._last_progress_time
-        if not self._input:
+        if not (self._input or is_record_incomplete):
             self._partial_frame_time = math.inf
         elif now - self._partial_frame_time < _TRANSFER_INTERVAL_SECONDS:
             self._partial_frame_time = min(self._partial_frame_time, now)
-        elif len(self._input) >= _HEADER.size:
+        else:
             self._partial_frame_time = self.transfer_time = self.progress_notice_time = now
-            _, call_id, kind = _HEADER.unpack_from(self._input)
-            if kind == FrameKind.MESSAGE and call_id:
+            # Without its header, a frame may be a call wherever calls are served.
+            may_be_call = self._limits is not None
+            if len(self._input) >= _HEADER.size:
+                _, call_id, kind = _HEADER.unpack_from(self._input)
+                may_be_call = kind == FrameKind.MESSAGE and call_id > 0
+            if may_be_call:
                 self._queue_frame(0, FrameKind.RECEIVING, b"")
 
     def _refuse_oversized_frame(self, call_id: int, kind: int, length: int) -> None:

@@ -136,12 +136,14 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
 
     def data_received(self, data: bytes) -> None:
         chunks: list[bytes] = []
+        was_established = self._is_established
         try:
             for offset in range(0, len(data) or 1, _SLICE_BYTES):
                 self._decrypt_slice(data[offset : offset + _SLICE_BYTES], chunks)
         except SSL.Error as error:
             self._error = _describe_error(error)
-        if chunks:
+        # A record can take seconds on a narrow link. Empty data tells inner that one is arriving.
+        if chunks or (was_established and not self._error):
             self._inner.data_received(b"".join(chunks))
         if self._error:
             # The alert tells the peer why.

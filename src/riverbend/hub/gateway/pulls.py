@@ -155,8 +155,7 @@ class PullStreams:
         self, stream: _Stream, call: hub_calls.PullWork, started_at: float
     ) -> hub_calls.Work:
         now, previous_sequence = self._loop.time(), stream.sent_sequence
-        unsent_runs = (run for run in stream.runs.values() if run.sequence > previous_sequence)
-        page, _ = messages.take_page(unsent_runs if stream.is_synced else (), call.max_byte_count)
+        page = _select_runs(stream, call, now) if stream.is_synced else []
         runs = [
             hub_calls.OpenRun(
                 run.sequence,
@@ -181,6 +180,17 @@ class PullStreams:
             preferred_address=self._preferred_address,
             previous_sequence=previous_sequence,
         )
+
+
+def _select_runs(stream: _Stream, call: hub_calls.PullWork, now: float) -> list[messages.OpenedRun]:
+    """Under overload the oldest runs are all late, and would take the whole of a narrow link."""
+    runs = [run for run in stream.runs.values() if run.sequence > stream.sent_sequence]
+    page, has_more_runs = messages.take_page(runs, call.max_byte_count)
+    if has_more_runs:
+        timely_runs = (run for run in runs if run.expiry_time - now > call.min_remaining_seconds)
+        # Only a run moves the owner's cursor.
+        page = messages.take_page(timely_runs, call.max_byte_count)[0] or runs[-1:]
+    return page
 
 
 def _has_work(stream: _Stream) -> bool:

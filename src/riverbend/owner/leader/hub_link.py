@@ -23,6 +23,8 @@ _REPORTS_PER_RUN = 3
 # A link that alone takes this share of the default deadline causes a warning.
 _WARNING_DEADLINE_SHARE = 0.2
 _PURGE_INTERVAL_SECONDS = 10.0
+# For this long after a message has arrived slowly, a download's minimum size is this share.
+_NARROW_LINK_SECONDS, _NARROW_LINK_SHARE = 10.0, 0.25
 _BATCH_BYTES = 2**18
 _Item = TypeVar("_Item")
 
@@ -73,6 +75,16 @@ class HubLink:
         """Call the hub. timeout_seconds and hedge_seconds grow with expected_seconds."""
         timeout_seconds = min(timeout_seconds + 2 * expected_seconds, max_timeout_seconds)
         return await self.client.call(call, timeout_seconds, hedge_seconds + expected_seconds)
+
+    def is_narrow(self) -> bool:
+        """A process that waits for a core measures a low rate too, but gets each reply at once."""
+        transfer_time = max(item.get_transfer_expiry_time() for item in self.client.endpoints)
+        return self.get_time() < transfer_time + _NARROW_LINK_SECONDS
+
+    def compute_download_bytes(self, seconds: float, min_byte_count: int) -> float:
+        """Return how many bytes to ask for, so that they arrive in about seconds."""
+        share = _NARROW_LINK_SHARE if self.is_narrow() else 1
+        return max(self.estimator.estimate_download_bytes(seconds), share * min_byte_count)
 
     def record_answer(self, answered_at: float) -> None:
         """Note a reply that the hub wrote no earlier than answered_at."""

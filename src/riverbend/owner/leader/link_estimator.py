@@ -17,7 +17,10 @@ _MIN_MEASURED_BYTES = 2**15
 # Padding takes at most one part in this many of the link's time.
 _PADDING_INTERVAL_FACTOR = 10
 # Queues and scheduling only ever add delay, so the best sample of these periods is the estimate.
-_ROUND_TRIP_PERIOD_SECONDS, _RATE_PERIOD_SECONDS = 10.0, 2.0
+_ROUND_TRIP_PERIOD_SECONDS, _RATE_PERIOD_SECONDS = 4.0, 2.0
+# A smaller rise of the round trip may be a lack of CPU time, which more calls would worsen.
+_MIN_ROUND_TRIP_RISE_SECONDS = 0.15
+_MAX_REPORT_AGE_SECONDS = 10.0
 _MAX_OVERLAPPING_REPLY_COUNT = 16
 
 
@@ -61,16 +64,14 @@ class LinkEstimator:
         self.outstanding_byte_count = 0
         # The (arrival time, byte count) of the latest replies with runs or records.
         self._downloads = collections.deque[tuple[float, int]](maxlen=_MAX_OVERLAPPING_REPLY_COUNT)
+        # That of the idle link.
+        self.round_trip_seconds = 0.0
+        self._min_round_trip_seconds = math.inf
         self._round_trip = _WindowedMinimum(_ROUND_TRIP_PERIOD_SECONDS)
         self._download_seconds_per_byte = _WindowedMinimum(_RATE_PERIOD_SECONDS)
         self._pulls, self._reports = _SustainedDuration(), _SustainedDuration()
         self._commit_seconds = self._upload_seconds_per_byte = 0.0
         self._padding_time = -math.inf
-
-    @property
-    def round_trip_seconds(self) -> float:
-        """The round trip of the idle link."""
-        return self._round_trip.value
 
     @property
     def transit_seconds(self) -> float:
@@ -80,26 +81,30 @@ class LinkEstimator:
     @property
     def report_seconds(self) -> float:
         """The duration of recent reports. An idle hospital forgets it, since it sends none."""
-        is_recent = self._pulls.sample_time < self._reports.sample_time + _ROUND_TRIP_PERIOD_SECONDS
+        is_recent = self._pulls.sample_time < self._reports.sample_time + _MAX_REPORT_AGE_SECONDS
         return max(self._reports.seconds * is_recent, self.transit_seconds)
 
-    def record_pull(self, sent_at: float, answered_at: float, now: float) -> None:
+    def record_pull(self, sent_at: float, answered_at: float, now: float, is_narrow: bool) -> None:
         """Note a reply that the hub wrote no earlier than answered_at, after its download."""
         self._pulls.add_sample(sent_at, now, now - answered_at)
         # The session's own queues must not count as distance, since that would enlarge them.
         is_idle = not (self.outstanding_byte_count or self._count_downloaded_bytes(answered_at))
-        if is_idle or now - answered_at < self.round_trip_seconds:
-            self._round_trip.add_sample(now, now - answered_at)
+        seconds = now - answered_at
+        if is_idle or not is_narrow or seconds < self.round_trip_seconds:
+            self._round_trip.add_sample(now, seconds)
+            min_seconds = self._min_round_trip_seconds = min(self._min_round_trip_seconds, seconds)
+            has_risen = self._round_trip.value > min_seconds + _MIN_ROUND_TRIP_RISE_SECONDS
+            self.round_trip_seconds = self._round_trip.value if has_risen else min_seconds
 
     def record_download(self, byte_count: int, started_at: float, now: float) -> None:
         """Note a reply of byte_count bytes, which shared the link with those since started_at."""
-        self._downloads.append((now, byte_count))
         seconds = max(now - started_at, TIMER_RESOLUTION_SECONDS)
-        seconds_per_byte = seconds / self._count_downloaded_bytes(started_at)
+        seconds_per_byte = seconds / (byte_count + self._count_downloaded_bytes(started_at))
+        self._downloads.append((now, byte_count))
         self._download_seconds_per_byte.add_sample(now, seconds_per_byte)
 
     def _count_downloaded_bytes(self, start_time: float) -> int:
-        return sum(byte_count for time, byte_count in self._downloads if time >= start_time)
+        return sum(byte_count for time, byte_count in self._downloads if time > start_time)
 
     def estimate_download_bytes(self, seconds: float) -> float:
         """Return how many bytes the link is known to download in seconds, or 0 before any has."""

@@ -68,7 +68,7 @@ class PullStream:
         """Return a reply, and the earliest time at which the hub can have written it."""
         link, estimator = self._link, self._link.estimator
         window_seconds = 2 * estimator.round_trip_seconds + _QUEUE_SECONDS
-        window_bytes = max(estimator.estimate_download_bytes(window_seconds), _MIN_WINDOW_BYTES)
+        window_bytes = link.compute_download_bytes(window_seconds, _MIN_WINDOW_BYTES)
         pull = PullWork(
             run_sequence=self._run_sequence,
             integration_sequence=self._integration_sequence,
@@ -77,6 +77,8 @@ class PullStream:
             session=self._session,
             is_pipelined=self._pull_count > 1 and not self._needs_rewind,
             max_byte_count=int(min(window_bytes, _MAX_WINDOW_BYTES) / link.window_size),
+            # A receipt and then an envelope must follow.
+            min_remaining_seconds=2 * estimator.report_seconds,
         )
         self._needs_rewind, sent_at = False, link.get_time()
         work = await link.call_once(
@@ -86,7 +88,7 @@ class PullStream:
         answered_at = min(sent_at + work.waited_seconds, now)
         if work.runs:
             estimator.record_download(len(encode(work.runs)), answered_at, now)
-        estimator.record_pull(sent_at, answered_at, now)
+        estimator.record_pull(sent_at, answered_at, now, link.is_narrow())
         return work, answered_at
 
     def _advance_cursors(self, work: Work) -> Work:

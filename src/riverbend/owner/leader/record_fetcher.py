@@ -158,9 +158,8 @@ class RecordFetcher:
         return reply
 
     def _compute_window_bytes(self) -> int:
-        estimator = self._link.estimator
-        seconds = estimator.round_trip_seconds + _MAX_DELAY_SECONDS
-        byte_count = max(estimator.estimate_download_bytes(seconds), _MIN_WINDOW_BYTES)
+        seconds = self._link.estimator.round_trip_seconds + _MAX_DELAY_SECONDS
+        byte_count = self._link.compute_download_bytes(seconds, _MIN_WINDOW_BYTES)
         return int(min(byte_count, _MAX_WINDOW_BYTES))
 
     def _get_deadline_seconds(self, run_id: str) -> float:

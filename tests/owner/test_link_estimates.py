@@ -1,0 +1,87 @@
+"""What a session concludes from the durations of its calls."""
+
+import asyncio
+import math
+from types import SimpleNamespace
+
+import pytest
+
+from riverbend.hub.gateway.pulls import _select_runs, _Stream
+from riverbend.hub.messages import OpenedRun
+from riverbend.owner.leader.hub_link import HubLink
+from riverbend.protocol.hub_calls import PullWork
+
+
+class ScriptedLink(HubLink):
+    def __init__(self):
+        self.now, self.transfer_time = 0.0, -math.inf
+        endpoint = SimpleNamespace(get_transfer_expiry_time=lambda: self.transfer_time)
+        super().__init__(
+            SimpleNamespace(endpoints=[endpoint], has_responsive_endpoint=lambda: True)
+        )
+        self.get_time = lambda: self.now
+
+    def complete_calls(self, seconds, concurrent_count=1, has_report=False):
+        sent_at = self.now
+        self.now += seconds
+        for _ in range(concurrent_count):
+            self.estimator.record_pull(sent_at, sent_at, self.now, self.is_narrow())
+            self.record_answer(sent_at)
+        if has_report:
+            self.estimator.record_report(sent_at, self.now, 0)
+
+
+@pytest.fixture
+def link():
+    async def create_link():
+        return ScriptedLink()
+
+    link = asyncio.run(create_link())
+    link.complete_calls(0.002, has_report=True)
+    return link
+
+
+def test_the_replies_that_one_pause_has_delayed_are_not_fresh(link):
+    link.complete_calls(20, concurrent_count=8, has_report=True)
+    assert not link.is_hub_fresh()
+    assert link.list_problems(silence_seconds=0) == link.list_warnings() == []
+
+
+@pytest.mark.parametrize(("seconds", "expected"), [(0.05, 0.002), (1.1, 1.1)])
+def test_only_a_large_and_lasting_rise_counts_as_distance(link, seconds, expected):
+    for _ in range(200):
+        link.complete_calls(seconds)
+    assert link.is_hub_fresh()
+    assert link.estimator.round_trip_seconds == pytest.approx(expected)
+
+
+def test_the_queue_of_a_narrow_link_does_not_enlarge_its_downloads(link):
+    for _ in range(20):
+        link.transfer_time = link.now
+        link.estimator.record_download(32_000, link.now, link.now + 1)
+        link.complete_calls(1)
+    assert link.estimator.round_trip_seconds == 0.002
+    assert link.compute_download_bytes(0.5, 2**15) == pytest.approx(16_000)
+
+
+@pytest.mark.parametrize(("seconds", "expected_counts"), [(1.1, (0, 0)), (3, (1, 0)), (8, (1, 1))])
+def test_a_link_that_is_too_slow_for_runs_is_named(link, seconds, expected_counts):
+    for _ in range(2):
+        link.complete_calls(seconds, has_report=True)
+    warnings, problems = link.list_warnings(), link.list_problems(silence_seconds=2 * seconds)
+    assert (len(warnings), len(problems)) == expected_counts
+    assert all(f"deadline of over {4 * seconds} s" in text for text in warnings + problems)
+
+
+@pytest.mark.parametrize(
+    ("max_byte_count", "min_remaining_seconds", "expected"),
+    [(1000, 9, [1, 2, 3, 4, 5]), (200, 0, [1, 2]), (200, 2.5, [3, 4]), (200, 9, [5])],
+)
+def test_only_a_backlog_makes_a_pull_skip_late_runs(
+    max_byte_count, min_remaining_seconds, expected
+):
+    stream = _Stream(runs={number: OpenedRun(number, number, bytes(100)) for number in range(1, 6)})
+    call = PullWork(
+        0, 0, 0, max_byte_count=max_byte_count, min_remaining_seconds=min_remaining_seconds
+    )
+    assert [run.sequence for run in _select_runs(stream, call, now=0)] == expected
