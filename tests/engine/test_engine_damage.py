@@ -22,7 +22,7 @@ def test_damage_to_any_array(cases, tmp_path):
     (segment,) = original.segments
     content, source, outcomes = segment.path.read_bytes(), random.Random(0), collections.Counter()
     for name, array in [("", None), *segment.description.arrays.items()]:
-        if "patients#" in name and source.random() < 0.9:
+        if (array and not array.length) or ("patients#" in name and source.random() < 0.9):
             continue
         damaged = bytearray(content)
         for _ in range(source.choice([1, 200]) if array else 0):

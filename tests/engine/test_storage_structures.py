@@ -1,6 +1,7 @@
 """Wavelet trees and packed arrays give what the plain array of codes gives."""
 
 import contextlib
+from decimal import Decimal
 
 import numpy as np
 import pytest
@@ -13,6 +14,9 @@ from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.trees import build_tree
 from riverbend.storage.validation import validate_arrays
 from tests.engine.cases import write_synthetic_rows
+from tests.engine.test_engine_differential import assert_same_values
+from tests.privacy.test_large_patients import compile_plan
+from tests.privacy.test_stored_row_limits import write_patients
 
 pytestmark = pytest.mark.usefixtures("instruction_set")
 
@@ -68,7 +72,26 @@ def test_damaged_tree_gives_a_result_or_an_error():
 
 @pytest.mark.parametrize("name", ["length_of_stay", "hba1c", "diagnosis_code/hba1c", "systolic_bp"])
 def test_packed_array_is_read_like_a_plain_one(name, tmp_path):
-    snapshot, generator = write_synthetic_rows(tmp_path, 6000, 10**6), np.random.default_rng(0)
+    assert_is_read_like_plain_array(write_synthetic_rows(tmp_path, 6000, 10**6), name)
+
+
+@pytest.mark.parametrize("usual_cost", [0, 4_000_000, 9_999_900])
+def test_narrow_array_with_outliers_is_read_like_a_plain_one(usual_cost, tmp_path):
+    costs = usual_cost + np.arange(6000) % 100
+    costs[::150] = np.linspace(0, 10_000_000, 40)
+    snapshot = write_patients(tmp_path, [3] * 2000, total_cost=list(map(Decimal, costs.tolist())))
+    assert snapshot.manifest.segments[0].arrays["total_cost#outlier_codes"].length >= 39
+    assert sorted(snapshot.segments[0].read_array("total_cost")) == sorted(costs * 100)
+    snapshot.verify()
+    assert_is_read_like_plain_array(snapshot, "total_cost")
+    for clause in ("", f"WHERE total_cost > {usual_cost + 50}", "WHERE visit_type = 'emergency'"):
+        assert_same_values(
+            compile_plan(f"SELECT sum(total_cost) FROM visits {clause}"), snapshot, {}
+        )
+
+
+def assert_is_read_like_plain_array(snapshot, name):
+    generator = np.random.default_rng(0)
     (segment,), codes = get_storage(snapshot).segments, snapshot.segments[0].read_array(name)
     assert name not in segment.vectors
     ends = np.sort([0, 0, *generator.integers(0, 6000, 96), 6000, 6000]).astype(np.uint32)

@@ -133,17 +133,14 @@ def test_padding_covers_a_small_patient_who_changes_the_method_of_her_block(tmp_
     assert_is_covered(plan, *(write_patients(tmp_path, [1] * 200_000 + [n]) for n in (1, 60)))
 
 
-NARROW_FORM = pytest.param("total_cost", marks=mark_uncovered("its width follows its range"))
-
-
-@pytest.mark.parametrize("column_name", ["visit_id", NARROW_FORM])
+@pytest.mark.parametrize("column_name", ["visit_id", "total_cost"])
 def test_one_patient_does_not_change_how_a_segment_stores_a_column(tmp_path, column_name):
     array_names = []
     for own_values in ([], [70_000, 70_000]):
         values = list(
-            map(int if column_name == "visit_id" else Decimal, [*range(100), *own_values])
+            map(int if column_name == "visit_id" else Decimal, [*range(500), *own_values])
         )
-        snapshot = write_patients(tmp_path, [1] * 100 + [len(own_values)], **{column_name: values})
+        snapshot = write_patients(tmp_path, [1] * 500 + [len(own_values)], **{column_name: values})
         arrays = snapshot.manifest.segments[0].arrays
         array_names.append({name for name in arrays if name.startswith(column_name)})
     assert array_names[0] == array_names[1]

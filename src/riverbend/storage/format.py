@@ -27,10 +27,12 @@ An array NAME of codes in which one default code is frequent can be stored spars
     NAME#ranks    32 bits, per 64 rows: the number of bits that are set before those rows
     NAME#values   8 to 64 bits: the codes of the rows in NAME#present, and then the default
 
-Or, if the range of its codes fits half of its width:
+Or, if the range of nearly all its codes fits half of its width:
 
-    NAME#base         16 to 64 bits, once: the least code
-    NAME#differences  8 to 32 bits, per row: the code less NAME#base
+    NAME#base             16 to 64 bits, once: the start of that range
+    NAME#differences      8 to 32 bits, per row: the code less NAME#base, or all ones for an outlier
+    NAME#outlier_indexes  32 bits, ascending: the rows whose code is outside that range
+    NAME#outlier_codes    16 to 64 bits: their codes. Before version 4, there are no outliers.
 
 A column can also have a wavelet tree, whose arrays storage/trees.py lists.
 
@@ -58,9 +60,9 @@ import msgspec
 
 from riverbend.model.schema import Schema
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 # Each version only adds to the previous one.
-_READABLE_VERSIONS = (1, 2, 3)
+_READABLE_VERSIONS = (1, 2, 3, 4)
 # Increment this with each correction after which an accepted file gives other stored values.
 IMPORTER_VERSION = 4
 MANIFEST_NAME = "manifest.json"
@@ -74,6 +76,7 @@ PATIENT_NUMBERS_NAME = "#patient_numbers"
 VALIDITY_SUFFIX = "#valid"
 SPARSE_SUFFIXES = ("#present", "#ranks", "#values")
 NARROW_SUFFIXES = ("#base", "#differences")
+OUTLIER_SUFFIXES = ("#outlier_indexes", "#outlier_codes")
 LEAVES_SUFFIX = "#leaves"
 # In the order of the arguments of the kernel match_tree.
 TREE_SUFFIXES = ("#tree", "#tree_ranks", "#nodes", LEAVES_SUFFIX)

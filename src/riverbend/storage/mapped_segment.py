@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from riverbend.storage.format import (
     FILE_PADDING,
     NARROW_SUFFIXES,
+    OUTLIER_SUFFIXES,
     SPARSE_SUFFIXES,
     Segment,
     SnapshotError,
@@ -64,11 +65,7 @@ class MappedSegment:
             codes[indexes] = values[:-1]
             return codes
         if array is None and name + NARROW_SUFFIXES[0] in self.description.arrays:
-            base, differences = (self.read_array(name + suffix) for suffix in NARROW_SUFFIXES)
-            # The kernels may add the base in wider lanes, where the sum would not wrap.
-            if int(base[0]) + int(differences.max(initial=0)) > np.iinfo(base.dtype).max:
-                raise SnapshotError(f"{name} in {self.path} has a code that overflows its width")
-            return np.asarray(base + differences)
+            return self._read_narrow_array(name)
         if array is None:
             return compute_ordinals(self.read_array("offsets"))
         if array.bit_width == 1:
@@ -76,6 +73,20 @@ class MappedSegment:
             return np.unpackbits(packed, count=array.length, bitorder="little")
         dtype = f"<u{array.bit_width // 8}"
         return np.frombuffer(self.mapping, dtype, array.length, array.byte_offset)
+
+    def _read_narrow_array(self, name: str) -> NDArray[Any]:
+        base, differences = (self.read_array(name + suffix) for suffix in NARROW_SUFFIXES)
+        # The kernels may add the base in wider lanes, where the sum would not wrap.
+        if int(base[0]) + int(differences.max(initial=0)) > np.iinfo(base.dtype).max:
+            raise SnapshotError(f"{name} in {self.path} has a code that overflows its width")
+        codes = np.asarray(base + differences)
+        if name + OUTLIER_SUFFIXES[0] in self.description.arrays:
+            indexes, outliers = (self.read_array(name + suffix) for suffix in OUTLIER_SUFFIXES)
+            marked_indexes = np.flatnonzero(differences == np.iinfo(differences.dtype).max)
+            if not np.array_equal(marked_indexes, indexes):
+                raise SnapshotError(f"{name} in {self.path} marks other outliers than it lists")
+            codes[indexes] = outliers
+        return codes
 
     def read_codes(self, column: StoredColumn) -> NDArray[np.int64]:
         """Return the code of column for each row."""

@@ -14,6 +14,7 @@ from riverbend.storage.format import (
     LEAVES_SUFFIX,
     MONTH_SUFFIX,
     NARROW_SUFFIXES,
+    OUTLIER_SUFFIXES,
     PATIENT_NUMBERS_NAME,
     PATIENTS_NAME,
     SPARSE_SUFFIXES,
@@ -365,5 +366,9 @@ def _list_array_shapes(
             elif bit_width > 8 and base in segment.arrays:
                 yield base, (1, bit_width)
                 yield differences, (length, bit_width // 2)
+                indexes, codes = (prefix + name + suffix for suffix in OUTLIER_SUFFIXES)
+                if indexes in segment.arrays:
+                    yield indexes, (_get_length(segment, indexes), 32)
+                    yield codes, (_get_length(segment, indexes), bit_width)
             else:
                 yield prefix + name, (length, bit_width)

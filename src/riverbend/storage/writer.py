@@ -6,6 +6,7 @@ import errno
 import fcntl
 import hashlib
 import itertools
+import math
 import os
 import shutil
 import tempfile
@@ -20,6 +21,7 @@ import pyarrow as pa
 
 from riverbend.model.schema import Schema
 from riverbend.storage.arrow_columns import Array
+from riverbend.storage.column_arrays import draw_threshold_factor
 from riverbend.storage.format import FORMAT_VERSION, IMPORTER_VERSION, MANIFEST_NAME, Manifest
 from riverbend.storage.layout import Layout, list_ranked_identifiers, plan_layout
 from riverbend.storage.own_texts import check_own_texts
@@ -221,7 +223,9 @@ def _divide_buckets(row_counts: Array, segment_row_count: int) -> list[range]:
     Only their number follows from the rows. If their ends did, one large patient would move others
     between segments, and so between the parts of a scan, by more time than padding hides.
     """
-    count = min(max(-(-int(row_counts.sum()) // segment_row_count), 1), BUCKET_COUNT)
+    row_count = int(row_counts.sum())
+    count = math.ceil(row_count * draw_threshold_factor(row_count) / segment_row_count)
+    count = min(max(count, 1), BUCKET_COUNT)
     ends = itertools.pairwise(BUCKET_COUNT * index // count for index in range(count + 1))
     return [range(start, end) for start, end in ends if row_counts[start:end].any()]
 

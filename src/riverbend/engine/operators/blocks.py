@@ -121,7 +121,7 @@ class Block(Rows):
     def read_narrow_range(self, name: str, first: int, length: int) -> tuple[Vector, int] | None:
         """Return read_range(...) as differences from a base, if the array is stored that way."""
         array = self.segment.packed_arrays.get(name)
-        if not isinstance(array, NarrowArray):
+        if not isinstance(array, NarrowArray) or array.has_outliers(first, length):
             return None
         self.stored_byte_count += length * array.differences.bit_width >> 3
         return kernels.slice_vector(array.differences, first, length, 0), array.base

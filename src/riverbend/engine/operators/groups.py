@@ -261,8 +261,8 @@ class CodeGroupRows(UnsortedGroupRows):
         tests: Sequence[Predicate],
         reductions: dict[Operand, Reduction],
     ) -> None:
-        masks = [mask for mask in map(source.get_vector, tests) if kernels.count_bits(mask)]
-        masks = masks or [source.get_vector(tests[0])]
+        # A code without rows is grouped too, or one patient would add its passes over her block.
+        masks = list(map(source.get_vector, tests))
         self._code_rows = [kernels.scan_bits(mask, spans.starts, True) for mask in masks]
         self._reducers = [Reducer(Regrouped(Subset(spans, mask))) for mask in masks]
         first_rows = reduce(partial(kernels.combine_bits, OR), self._code_rows)

@@ -1,16 +1,23 @@
 """Reads the arrays that a segment stores sparsely, at half their width or not at all."""
 
+import bisect
+from collections.abc import Callable
+
+import numpy as np
+
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
+from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.vectors import (
     AND,
     add_vectors,
     create_indexes,
     find_bits,
+    from_numpy,
     match_equal,
     to_numpy,
 )
-from riverbend.storage.format import NARROW_SUFFIXES, SPARSE_SUFFIXES
+from riverbend.storage.format import NARROW_SUFFIXES, OUTLIER_SUFFIXES, SPARSE_SUFFIXES
 
 _OR_NOT = 0b1011
 
@@ -73,14 +80,25 @@ class SparseArray:
 
 
 class NarrowArray:
-    """An array that is stored as differences from its least element, with SparseArray's methods."""
+    """An array of differences from a base and a few outliers, with SparseArray's methods."""
 
     def __init__(self, vectors: dict[str, Vector], name: str) -> None:
         base, self.differences = (vectors[name + suffix] for suffix in NARROW_SUFFIXES)
         self.base, self._bit_width = kernels.sum_values(base), base.bit_width
+        self._outlier_indexes, self._outlier_codes = (
+            to_numpy(vectors.get(name + suffix, create_indexes([]))) for suffix in OUTLIER_SUFFIXES
+        )
+
+    def has_outliers(self, first: int, length: int) -> bool:
+        """Tell whether any of `length` elements from index `first` on is not base + difference."""
+        indexes = self._outlier_indexes.data
+        return bisect.bisect_left(indexes, first) < bisect.bisect_left(indexes, first + length)
 
     def read_range(self, first: int, length: int, mask: Vector | None) -> Vector:
         differences = kernels.slice_vector(self.differences, first, length, 0)
+        if self.has_outliers(first, length):
+            codes = self._decode_differences(differences, lambda positions: positions + first)
+            return codes if mask is None else kernels.compress_vector(codes, mask)
         if mask is not None:
             differences = kernels.compress_vector(differences, mask)
         return self._add_base(differences)
@@ -88,6 +106,9 @@ class NarrowArray:
     def match_range(
         self, first: int, length: int, low: int, high: int, mask: Vector | int
     ) -> Vector:
+        if self.has_outliers(first, length):
+            codes = self.read_range(first, length, None)
+            return kernels.match_range(self._bit_width, codes, 0, low, high, mask)
         differences = kernels.slice_vector(self.differences, first, length, 0)
         low, high = ((code - self.base) % 2**self._bit_width for code in (low, high))
         maximum = 2**differences.bit_width - 1
@@ -98,10 +119,32 @@ class NarrowArray:
         return kernels.match_range(differences.bit_width, differences, 0, low, high, mask)
 
     def gather_values(self, indexes: Vector) -> Vector:
-        return self._add_base(kernels.gather_values(self.differences, indexes))
+        differences = kernels.gather_values(self.differences, indexes)
+        return self._decode_differences(differences, lambda positions: to_numpy(indexes)[positions])
 
     def copy_ranges(self, lows: Vector, highs: Vector) -> Vector:
-        return self._add_base(kernels.copy_ranges(self.differences, lows, highs))
+        def find_indexes(positions: Values) -> Values:
+            ends = np.cumsum(to_numpy(highs) - to_numpy(lows), dtype=np.int64)
+            shifts = (to_numpy(highs) - ends)[ends.searchsorted(positions, "right")]
+            return np.asarray(positions + shifts)
+
+        differences = kernels.copy_ranges(self.differences, lows, highs)
+        return self._decode_differences(differences, find_indexes)
+
+    def _decode_differences(
+        self, differences: Vector, find_indexes: Callable[[Values], Values]
+    ) -> Vector:
+        """Return the codes. find_indexes maps positions in differences to indexes in the array."""
+        codes, marker = self._add_base(differences), 2**differences.bit_width - 1
+        # This test also runs without outliers, or one patient would add it to every block.
+        is_marked = match_equal(differences, marker)
+        if not kernels.count_bits(is_marked) or not len(self._outlier_indexes):
+            return codes
+        positions, values = to_numpy(find_bits(is_marked)), to_numpy(codes).copy()
+        indexes = find_indexes(positions).astype(np.uint32)
+        ranks = self._outlier_indexes.searchsorted(indexes)
+        values[positions] = self._outlier_codes.take(ranks, mode="clip")
+        return from_numpy(values)
 
     def _add_base(self, differences: Vector) -> Vector:
         return kernels.combine_values(self._bit_width, differences, 1, 0, 0, self.base, 0)
