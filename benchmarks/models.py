@@ -207,7 +207,7 @@ def measure_accuracy(
             ReferenceSums(design, cohort),
             parse_epsilon(epsilon or COSTS[noise]),
             hospital_count,
-            random,
+            random.bytes,
         )
         estimate = simulate_fit(statistic, plan.release, *arguments)
         if estimate.failure:

@@ -15,13 +15,15 @@ Array = NDArray[np.floating[Any]]
 # Prior deviations of the baseline's relative error, and of a drift in deviations of its covariate.
 # The first round has the wide ones. A later round adds a narrow one to the previous posterior. The
 # marginal likelihood selects among them. A prior that is too narrow biases the estimate.
-_ERROR_DEVIATIONS, _DRIFT_DEVIATIONS = (0.15, 0.4, 1, 3, 10), (0.1, 0.25, 0.5, 1)
+_ERROR_DEVIATIONS, _DRIFT_DEVIATIONS = (0.2, 0.5, 1, 3, 10), (0.1, 0.25, 0.5, 1)
 _NARROW_PRIOR_COUNT = 2
 # The share of a prior's variance that neighboring periods do not have in common.
 _INDEPENDENT_ERROR, _INDEPENDENT_DRIFT = 0.1, 0.002
 # Events at time 0 have no relation to the later hazard.
 _START_ERROR = 10
 _MIN_HAZARD_FACTOR = 0.05
+# A posterior ignores that its prior was selected, and that the expected events have noise too.
+_VARIANCE_FACTOR = 1.5
 
 
 class Profile(NamedTuple):
@@ -81,6 +83,12 @@ def profile_baseline(
     at_risk = np.clip(shares @ earlier_means, 0, 2 * weights)
     kernel = _build_kernel((weights.cumsum() - weights / 2) / total, _INDEPENDENT_DRIFT)
     drifts, covariances, score_variances = [], [], []
+    # If the hazard and a drift both change within a period, a constant hazard biases the score by
+    # about the product of those changes over 8. The interval allows for that.
+    rates = (
+        np.diff(hazards) * np.maximum(1 + errors[1:], _MIN_HAZARD_FACTOR) / np.arange(0.5, size - 1)
+    )
+    hazard_changes = level * weights[1:] * np.gradient(np.log(rates)).clip(-1, 1)
     for index, covariate_sum in enumerate(covariate_sums, 1):
         mean = np.clip(moments[0, index] / total, -1, 1)
         spread = np.clip(moments[index, index] / total - mean**2, 0.01, 1)
@@ -101,11 +109,16 @@ def profile_baseline(
         covariances.append(covariance)
         score_variances.append(
             excess @ covariance @ excess
+            + (hazard_changes @ np.gradient(drift[1:]) / 8) ** 2
             + np.sum((covariance + np.outer(drift, drift)) * excess_covariance)
         )
     matrix, factors = np.transpose(drifts), np.maximum(1 + errors, _MIN_HAZARD_FACTOR)
     factors *= total / (factors @ weights)
-    offsets = excess @ matrix, np.array(score_variances), matrix.T * weights @ matrix
+    offsets = (
+        excess @ matrix,
+        _VARIANCE_FACTOR * np.array(score_variances),
+        matrix.T * weights @ matrix,
+    )
     divisors = np.maximum(factors, np.sqrt(np.abs(np.diag(error_covariance))))
     return Profile(
         factors, matrix, error_covariance / np.outer(divisors, divisors), covariances, *offsets

@@ -137,7 +137,13 @@ class PooledRounds:
         information = self._build_matrix(self.sums)
         for item, step, distance in zip(rounds, steps, distances, strict=True):
             variances = item.variances[:size] + (total * distance / 2) ** 2
-            weight = np.linalg.inv(np.diag(variances) + self.compute_step_covariance(step))
+            covariance: Array = np.diag(variances) + self.compute_step_covariance(step)
+            if item.profile and item is not self.last:
+                # Another baseline implies another intercept. A profile's error also recurs in the
+                # later rounds, which start from its posterior.
+                covariance += np.outer(information[0], information[0])
+                covariance[1:, 1:] += np.diag(item.profile.score_variances) * len(rounds)
+            weight = np.linalg.inv(covariance)
             precision += weight
             weighted_score += weight @ (item.sums[:size] - information @ step)
         covariance = np.linalg.inv(precision)
