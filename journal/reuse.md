@@ -23,15 +23,7 @@ randomized, and a retry must return the same envelope from any leader. A free ru
 **Every debit is indexed, also without reuse,** because a later run with reuse may want it. A lazy index would have had to catch up over a year of debits
 in one command. The key starts with the code's digest, so a burst touches few pages.
 
-| Instructions to build, hold and settle one debit | Thousands |
-|---|--:|
-| Before pacing and reuse | 366 |
-| With the index, and the checks of pacing and the library | 404 |
-| A verdict finds the oldest debit without a query, and changes only `held` | 386 |
-| Debits and verdicts skip the other tables' `apply_record`, and budgets are read directly | 363 |
-| A zero debit, including the leader's search | 685 |
-
-These are Cachegrind's counts for 6,000 debits less those for 1,000, in batches of 50 on an in-memory state. They leave out the index's pages in a checkpoint.
+COSTS
 
 **The charge travels in the closure.** Under zCDP it is known only when the debit is applied, after the partial has been signed. So it is
 stated by the hospital's claim and signed by the hub, and is not in the partial.

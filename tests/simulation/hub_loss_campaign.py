@@ -171,8 +171,9 @@ class HubLossInjector(NetworkFaultInjector):
             # A rollback of one of them can lose what it had committed with the absent machines.
             self._simulation.path_counts["majority with a disk that was rolled back"] += 1
             disks = backup.disks | {names[0]: image.disks[names[0]]}
-            kept_disks = [disk for name, disk in disks.items() if name not in absent_names]
-            index = max(disk.snapshot.position.index for disk in kept_disks)
+            # The checkers must not learn a state from a disk that is about to be erased.
+            disks |= {name: Disk() for name in absent_names}
+            index = max(disk.snapshot.position.index for disk in disks.values())
             backup = Backup(disks, image.lost_disk_names & {names[0]}, backup.committed[:index])
             self._deployment.restore_backup(owner, backup, is_marked=False)
             group = self._deployment.groups[owner]
