@@ -71,6 +71,9 @@ def generate_command(rng, state):
     request_id = rng.choice([REQUEST_IDS[0], *REQUEST_IDS])
     run = corpus.build_run(request_id, (DATASET,), str(rng.randrange(8)))
     terms = commands.RunTerms(run.compute_id(), request_id, DATASET, "rika", 10**8)
+    if state.budgets.find_budget(DATASET, state.budgets.year) and rng.randrange(2):
+        question = state.release.reuse.compute_question(terms, {"a": "1"}, "publication", b"")
+        terms = state.release.plan_reuse(terms, question, 8)
     candidate = commands.Candidate("1", b"plaintext", b"commitment", b"partial")
     signed_run, sender = Unsigned("run", run), rng.choice(SENDERS)
     hold = commands.Hold(NOW, terms, signed_run, {"a": "1"}, "publication", candidate, sender)
@@ -103,6 +106,7 @@ def generate_command(rng, state):
         (commands.ConfirmBudget(NOW, caller, nonce, DATASET, rng.choice(AMOUNTS)), 2),
         (commands.OpenYear(NOW, year), 1),
         (commands.OpenYearManually(get_year_start(year), caller, nonce, year), 1),
+        (commands.SetDay(NOW, state.budgets.day, state.budgets.day + 1), 1),
         (commands.AdvanceClock(NOW, get_year_start(year)), 1),
         (build_approval(request, rng.choice(["approve"] * 6 + ["reject", "revoke"])), 2),
         (commands.Veto(NOW, [ledger.VetoEntry(request_id, DATASET, "withdrawn")]), 1),

@@ -1,11 +1,14 @@
 """Scripted faults around a run that reuses or refines stored values."""
 
 import asyncio
+import datetime
 
 import pytest
 from msgspec.structs import replace
 
 from riverbend.owner.leader.runs import RunServer
+from riverbend.privacy.pacing import compute_balance
+from riverbend.protocol.hub_calls import ListDatasets
 from tests.simulation.injection import Injection, inject_bug
 from tests.simulation.network_campaign import wait_until
 from tests.simulation.network_scenario import DATASET, OWNER, has_envelope, open_scenario
@@ -86,3 +89,21 @@ def test_a_run_pays_rather_than_wait_for_an_equal_run_that_is_stalled(scenario):
         assert scenario.wait_for_answer(run_id) == "delivered"
         assert scenario.wait_for_answer(stalled_id) == "delivered"
     assert [get_entry(scenario, key).epsilon for key in (run_id, stalled_id)] == [EPSILON, 0]
+
+
+def test_a_new_day_reaches_the_hubs_balance_and_expires_a_request():
+    with open_scenario(0, seconds_to_new_year=100 * 86_400 - 3600) as scenario:
+        deployment, workload = scenario.deployment, scenario.workload
+        scenario.set_policy(accountant="zcdp", paced_share=10**9)
+        today = datetime.datetime.fromtimestamp(deployment.get_true_time(), datetime.UTC).date()
+        fields = compile_code("laplace") | {"paced": True, "expires_on": today}
+        request_id = scenario.run_task(workload.submit_request((DATASET,), 100, **fields))
+        scenario.run_task(workload.decide_request(request_id, DATASET, "approve"))
+        # Neither group's clocks suffice alone.
+        for group, day_count, answer in ((OWNER, 7, "delivered"), ("hub", 9, "expired")):
+            for replica in scenario.list_replicas(group):
+                deployment.clock_offsets[replica.name] = 2 * 86_400
+            scenario.simulation.run_for(10)
+            [status] = scenario.run_task(workload.researchers[0].call_hub(ListDatasets([DATASET])))
+            assert compute_balance(status.budget) == day_count * 10**8 - status.budget.spent
+            assert scenario.wait_for_answer(submit_run(scenario)) == answer

@@ -128,7 +128,7 @@ def show_budget(
         elif client.role in ("researcher", "admin") and year is None:
             budget = _find_dataset(client, name).budget
         else:
-            spending = client.get_spending(name, year)
+            spending = client.get_spending(name, year, omits_requests=True)
             budget = spending.budget
     if scope:
         column = "request_id" if scope == "request" else scope

@@ -237,10 +237,12 @@ class DataOwnerClient(BaseClient):
         _check_year(year)
         return models.build_budget(await self.call_hospital(owner_calls.GetBudget(dataset, year)))
 
-    async def get_spending(self, dataset: str, year: int | None = None) -> models.Spending:
+    async def get_spending(
+        self, dataset: str, year: int | None = None, *, omits_requests: bool = False
+    ) -> models.Spending:
         """Return a dataset's spending by day, researcher and request."""
         _check_year(year)
-        rows = await self.call_hospital(owner_calls.GetSpending(dataset, year))
+        rows = await self.call_hospital(owner_calls.GetSpending(dataset, year, omits_requests))
         return models.build_spending(rows)
 
     async def set_policy(

@@ -275,7 +275,12 @@ class OwnerApi:
         scopes = ("day", "researcher", "request", "reuse", "paced_day") * isinstance(
             call, owner_calls.GetSpending
         )
-        totals = [self._state.budgets.list_spending(budget, scope) for scope in scopes]
+        omits_requests = isinstance(call, owner_calls.GetSpending) and call.omits_requests
+        list_spending = self._state.budgets.list_spending
+        totals = [
+            {} if omits_requests and scope == "request" else list_spending(budget, scope)
+            for scope in scopes
+        ]
         (budget,) = await self._confirm_budgets([budget])
         return owner_calls.SpendingRows(budget, *totals) if totals else budget
 

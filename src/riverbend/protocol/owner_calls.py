@@ -177,6 +177,8 @@ class GetSpending(Call[SpendingRows], frozen=True):
 
     dataset: Name
     year: Count | None = None
+    # A year can have 100,000 requests.
+    omits_requests: bool = False
 
 
 class ChainSummary(msgspec.Struct, frozen=True):
