@@ -72,10 +72,11 @@ def start_run(snapshot_id, snapshot_ids, replies, slots=None):
         has_snapshot=snapshot_ids.__contains__, list_snapshot_ids=lambda: frozenset(snapshot_ids)
     )
     workers.is_ready.return_value = True
+    workers.arrays.get_capacity = tasks.ArrayCapacity
     futures = [asyncio.create_task(asyncio.sleep(0, encode(reply))) for reply in replies]
     workers.call_worker.side_effect = [*futures, asyncio.Future()]
     code = mock.Mock(get_request=lambda *_: SimpleNamespace(code_digest=CODE_DIGEST))
-    peers = mock.Mock(list_peers=list)
+    peers = mock.Mock(list_peers=list, list_replicas=list)
     driver = ComputeDriver(state, commands.append, code, workers, peers, snapshots)
     run = SimpleNamespace(request_id="request", researcher="rika", parameters={})
     task = tasks.ComputePartials(DATASET, snapshot_id, ["run"], b"")

@@ -3,14 +3,13 @@
 import mmap
 import os
 import shutil
-import signal
 
 import pytest
 
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.snapshot import open_snapshot
 from tests.deploy.waiting import wait_until
-from tests.owner.test_padded_runs import DATASET, HOSPITAL, list_worker_pids
+from tests.owner.test_padded_runs import DATASET, HOSPITAL
 
 REQUEST = {
     "title": "Test",
@@ -23,20 +22,6 @@ REQUEST = {
     "max_runs": 10_000,
     "max_rows_per_patient": 1,
 }
-# A dirty page then stands for faulty memory: it changes under a worker, and no file time does.
-NO_FLUSH_PATCH = """
-import sys
-from pathlib import Path
-
-if "riverbend.owner.compute.worker" in sys.orig_argv:
-    from riverbend.owner.compute.scan_verifier import ScanVerifier
-
-    def flush_unless_skipped(self, flush_files=ScanVerifier._flush_files):
-        if not Path(__file__).with_name("skip-flush").exists():
-            flush_files(self)
-
-    ScanVerifier._flush_files = flush_unless_skipped
-"""
 
 
 def get_segment_path(cluster, node_name):
@@ -45,24 +30,8 @@ def get_segment_path(cluster, node_name):
 
 
 @pytest.fixture(scope="module")
-def patch_directory(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("patch")
-    (directory / "sitecustomize.py").write_text(NO_FLUSH_PATCH)
-    return directory
-
-
-@pytest.fixture
-def skip_flush(patch_directory):
-    (patch_directory / "skip-flush").touch()
-    yield
-    (patch_directory / "skip-flush").unlink()
-
-
-@pytest.fixture(scope="module")
-def cluster(create_module_cluster, patch_directory):
-    with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setenv("PYTHONPATH", str(patch_directory), prepend=os.pathsep)
-        cluster = create_module_cluster(hospital_count=1, row_counts=[20_000], budget=10**9)
+def cluster(create_module_cluster):
+    cluster = create_module_cluster(hospital_count=1, row_counts=[20_000], budget=10**9)
     for name in cluster.get_node_names(HOSPITAL):
         # The replicas of a local cluster share their files through hard links.
         path = get_segment_path(cluster, name)
@@ -85,7 +54,6 @@ def execute_runs(cluster):
 
 def wait_until_repaired(cluster, node_name, directory, execute_runs, expected):
     def is_repaired():
-        # A replica may detect damage only in a scan, and the others can take all of one burst.
         assert execute_runs() == expected
         try:
             open_snapshot(directory).verify()
@@ -96,8 +64,8 @@ def wait_until_repaired(cluster, node_name, directory, execute_runs, expected):
     wait_until(is_repaired)
 
 
-@pytest.mark.usefixtures("skip_flush")
-def test_damage_that_leaves_size_and_times_unchanged_is_repaired(cluster, execute_runs):
+@pytest.mark.parametrize("is_loaded", [True, False])
+def test_damage_that_leaves_size_and_times_unchanged_is_repaired(cluster, execute_runs, is_loaded):
     leader = cluster.find_leader(HOSPITAL).name
     path = get_segment_path(cluster, leader)
     arrays = open_snapshot(path.parent).segments[0].description.arrays
@@ -110,8 +78,12 @@ def test_damage_that_leaves_size_and_times_unchanged_is_repaired(cluster, execut
         expected = execute_runs()
         change_time = b"%d" % path.stat().st_ctime_ns
         wait_until(lambda: record_path.exists() and change_time in record_path.read_bytes())
+        if not is_loaded:
+            cluster.stop(leader, force=True)
         for offset in offsets:
             mapping[offset : offset + 4096] = bytes(4096)
+    if not is_loaded:
+        cluster.start(leader)
     assert execute_runs() == expected and {state for state, _ in expected} == {"complete"}
     wait_until_repaired(cluster, leader, path.parent, execute_runs, expected)
 
@@ -131,8 +103,8 @@ def test_other_replicas_answer_while_one_repairs_its_snapshot(cluster, execute_r
         with path.open("r+b") as file:
             file.write(bytes(path.stat().st_size))
     if damage in ("deleted", "checksums"):
-        for pid in list_worker_pids(cluster, leader):
-            os.kill(pid, signal.SIGKILL)
+        cluster.stop(leader, force=True)
+        cluster.start(leader)
     assert execute_runs() == expected and {state for state, _ in expected} == {"complete"}
     if damage == "checksums":
         wait_until(lambda: execute_runs() and any(path.read_bytes()))

@@ -16,6 +16,8 @@ from riverbend.model.request_file import load_request_draft
 from riverbend.node.children import ChildTemplate
 from riverbend.owner.compute import supervisor, tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
+from riverbend.owner.compute.arrays.cache import ArrayCache
+from riverbend.owner.compute.plan_cache import select_plan_groups
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.protocol.documents import RequestDocument, RunDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, decode, encode
@@ -46,7 +48,8 @@ class Study:
         cluster.load_data()
         self.config_path = str(cluster.get_config_path(NODE))
         [snapshot_path] = cluster.load_node_config(NODE).snapshot_directory.iterdir()
-        asyncio.run(SnapshotStore(cluster.load_node_config(NODE)).verify_installed_snapshots())
+        self._store = SnapshotStore(cluster.load_node_config(NODE))
+        asyncio.run(self._store.verify_installed_snapshots())
         self._cluster, self._snapshot_id = cluster, snapshot_path.name
         self._requests = {}
         self.code = ApprovedCode(lambda request_id, _: self._requests[request_id])
@@ -74,8 +77,15 @@ class Study:
         )
         rika = Credentials(load_config(self._cluster.get_profile_path("rika"), Profile))
         runs = [rika.sign("run", encode(run))]
+        groups = tuple(select_plan_groups(plan, self._cluster.settings.schema))
         return tasks.ComputePartials(
-            DATASET, self._snapshot_id, runs, bytes(32), max_cpu_seconds=60, timeout_seconds=60
+            DATASET,
+            self._snapshot_id,
+            runs,
+            bytes(32),
+            max_cpu_seconds=60,
+            timeout_seconds=60,
+            array_groups=groups,
         )
 
     async def run_task(self, workers, task, worker_index=0):
@@ -97,10 +107,11 @@ class Study:
     @contextlib.asynccontextmanager
     async def run_workers(self, worker_count):
         template = ChildTemplate(ForkServer("riverbend.owner.compute.worker", self.config_path))
-        workers = supervisor.WorkerSupervisor(template, self.code, worker_count)
+        arrays = ArrayCache(self._cluster.load_node_config(NODE), self._store)
+        workers = supervisor.WorkerSupervisor(template, self.code, arrays, worker_count)
         loops = [asyncio.create_task(workers.supervise_worker(n)) for n in range(worker_count)]
         try:
-            await wait_until(lambda: len(workers._connections) == worker_count)
+            await wait_until(lambda: len(workers._processes) == worker_count)
             yield workers
         finally:
             for loop in loops:
@@ -212,7 +223,7 @@ def test_a_worker_that_is_starting_ends_with_its_supervisor(study):
             os.kill(template_pid, signal.SIGCONT)
             # The template forks in order, so the cancelled worker exists before this one does.
             loop = asyncio.create_task(workers.supervise_worker(2))
-            await wait_until(lambda: len(workers._connections) == 3)
+            await wait_until(lambda: len(workers._processes) == 3)
             loop.cancel()
 
     # run_workers waits for every process to exit.

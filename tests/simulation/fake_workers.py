@@ -41,6 +41,10 @@ class FakeWorker:
         self._is_stuck = False
         self._replies = []
 
+    @property
+    def is_closed(self):
+        return self._closed.is_set()
+
     async def wait_until_closed(self):
         await self._closed.wait()
 
@@ -137,7 +141,7 @@ class FakeWorkerTemplate:
     def __init__(self, fork_server):
         pass
 
-    async def start_child(self):
+    async def start_receiving_child(self):
         return FakeWorker()
 
     def get_process_id(self, worker):

@@ -148,9 +148,6 @@ class FakeSnapshotStore:
     def get_manifest(self, snapshot_id):
         return SimpleNamespace(schema=SCHEMA)
 
-    def suspect_snapshot(self, snapshot_id):
-        pass
-
     async def install_snapshot(self, snapshot_id):
         return True
 

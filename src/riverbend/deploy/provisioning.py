@@ -23,9 +23,16 @@ from riverbend.model.schema import Schema
 from riverbend.model.statistic import check_count
 from riverbend.protocol.budgets import get_preset
 from riverbend.protocol.schema import load_default_schema
+from riverbend.storage.array_groups import (
+    count_nominal_bytes,
+    list_array_groups,
+    list_part_segments,
+)
+from riverbend.storage.format import SEGMENT_ROW_COUNT
 from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig, get_node_role
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import InvalidRequestError
+from riverbend.system.memory_limits import read_memory_bytes
 
 MAX_HOSPITAL_COUNT = 1_000
 MAX_RESEARCHER_COUNT = 100_000
@@ -41,6 +48,10 @@ _MIN_ROWS_PER_WORKER = 2_000_000
 _MAX_GATEWAY_COUNT = 2
 _CORES_PER_GATEWAY = 6
 _HOSPITALS_PER_GATEWAY = 6
+# The nodes' arrays may take this share of the memory that their processes leave.
+_DATA_MEMORY_SHARE, _NODE_BYTES = 2 / 3, 200 << 20
+# The real size of a full segment, as a share of its nominal size.
+_REAL_SIZE_SHARE = 0.6
 
 ConfigEditor = Callable[[NodeConfig], NodeConfig]
 
@@ -151,6 +162,7 @@ def provision_network(
     node_groups = settings.get_node_groups()
     # Nodes on other machines derive their worker count from their own CPU count.
     worker_counts = {} if members else plan_worker_counts(settings, row_counts, count_cores())
+    data_bytes = {} if members else plan_data_memory(settings, row_counts, read_memory_bytes())
     if members is None:
         addresses = iter(choose_addresses(2 * len(node_groups)))
         members = {name: Member(name, next(addresses), next(addresses)) for name in node_groups}
@@ -175,6 +187,7 @@ def provision_network(
             witness_directory=choose_witness_directory(name),
             hub_addresses=[] if group == HUB_GROUP else hub_addresses,
             worker_count=worker_counts.get(group, 0),
+            data_memory_bytes=data_bytes.get(group, 0),
             # It gives up the bound on answer times under load, and data_files may be real.
             shares_cores=group in worker_counts and not settings.data_files,
             **get_relative_paths(files, node_directory),
@@ -205,6 +218,37 @@ def plan_worker_counts(
         share = round(workers_per_row * row_count / settings.replica_count)
         worker_counts[hospital] = max(1, min(share, math.ceil(row_count / _MIN_ROWS_PER_WORKER)))
     return worker_counts
+
+
+def plan_data_memory(
+    settings: ClusterSettings, row_counts: list[int], memory_bytes: int
+) -> dict[str, int]:
+    """Return data_memory_bytes for the nodes of each hospital, when all share memory_bytes.
+
+    Every node gets its preferred segments. With the rest, the nodes of the smallest hospitals get
+    all segments, which spares them a job on each replica. Any remainder is for later imports.
+    """
+    replica_count, sizes = settings.replica_count, {}
+    segment_bytes = count_nominal_bytes(list_array_groups(settings.schema))
+    spare_bytes = memory_bytes - _NODE_BYTES * len(settings.get_node_groups())
+    spare_bytes = int(max(spare_bytes * _DATA_MEMORY_SHARE, memory_bytes / 8))
+    # From here on, the unit is a full segment on each replica of one hospital.
+    capacity = spare_bytes / (_REAL_SIZE_SHARE * segment_bytes * replica_count)
+    for row_count, name in sorted(zip(row_counts, settings.get_hospital_names(), strict=True)):
+        count = max(math.ceil(row_count / SEGMENT_ROW_COUNT), 1)
+        parts = (list_part_segments(count, index, replica_count) for index in range(replica_count))
+        preferred_count = count if count < replica_count else max(map(len, parts))
+        sizes[name] = preferred_count, count, row_count / SEGMENT_ROW_COUNT / count
+    counts = {name: preferred_count for name, (preferred_count, _, _) in sizes.items()}
+    used = sum(count * fill_ratio for count, _, fill_ratio in sizes.values())
+    for name, (preferred_count, count, fill_ratio) in sizes.items():
+        if used + (added := (count - preferred_count) * fill_ratio) <= capacity:
+            counts[name], used = count, used + added
+    scale, remainder = capacity / max(used, capacity), max(capacity - used, 0) / len(sizes)
+    return {
+        name: math.ceil((count * scale + remainder) * segment_bytes)
+        for name, count in counts.items()
+    }
 
 
 def _list_users(settings: ClusterSettings) -> list[tuple[str, str, str]]:

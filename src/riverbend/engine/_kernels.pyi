@@ -34,9 +34,6 @@ def get_call_count() -> int:
 def get_l2_cache_bytes() -> int:
     """Return the size of one core's level 2 cache, or 0 if it is unknown."""
 
-def touch_pages(buffer: memoryview, /) -> int:
-    """Read a byte of each page of buffer, and return the number of page faults that this took."""
-
 def map_vector(buffer: memoryview, byte_offset: int, length: int, bit_width: int, /) -> Vector:
     """Return a view of buffer, which must extend 512 bytes past the elements and never change."""
 

@@ -86,8 +86,21 @@ class PreparedStatistic:
         return [values[runs.index(parameters)] for parameters in batch]
 
     def find_patients(self, part_index: int, part_count: int) -> range:
-        """Return the indexes of the patients of one part."""
-        return find_part_patients(self.plan, self.snapshot, part_index, part_count)
+        """Return the indexes of one part's patients, who are in its list_part_segments."""
+        ends = part_index, part_index + 1
+        return range(*(self._find_first_patient(index, part_count) for index in ends))
+
+    def _find_first_patient(self, part_index: int, part_count: int) -> int:
+        # Segments count as equal, so that no patient decides which of them a part reads.
+        segments = self._storage.segments
+        index, remainder = divmod(part_index * len(segments), part_count)
+        patient = sum(segment.patient_count for segment in segments[:index])
+        if not remainder:
+            return patient
+        if self.plan.duckdb_reason:
+            return patient + segments[index].patient_count * remainder // part_count
+        max_weight = _find_max_weight(self.plan)
+        return patient + segments[index].find_boundary(remainder, part_count, max_weight)
 
     def clear_tables(self) -> None:
         """Discard the kept lookup tables, which an exception may have left incomplete."""
@@ -99,6 +112,8 @@ class PreparedStatistic:
         """Return the exact components of each of batch, over the patients with those indexes."""
         values: list[list[NDArray[np.int64]]] = [[] for _ in batch]
         cutoff_counts: list[list[int]] = [[] for _ in batch]
+        for table in self._storage.tables or [self._storage]:
+            table.selected_partitions = set()
         ranges = self._storage.split_patients(patients.start, patients.stop)
         max_row_count = max(int(self.plan.max_block_row_count * self.memory_share), 1)
         for index in range(len(self.plan.aggregations)):
@@ -163,19 +178,10 @@ class PreparedStatistic:
         ][::-1]
 
 
-def find_max_weight(plan: Plan) -> int | None:
+def _find_max_weight(plan: Plan) -> int | None:
     """Return the most rows that one patient counts for in a part, if plan has a row limit."""
     counts = (max(item.max_unchecked_rows, 1) for item in plan.aggregations if item.row_limits)
     return min(counts, default=None)
-
-
-def find_part_patients(plan: Plan, snapshot: Snapshot, part_index: int, part_count: int) -> range:
-    """Return the indexes of the patients of one part."""
-    ends = (part_index, part_index + 1)
-    if plan.duckdb_reason or part_count == 1:
-        return range(*(snapshot.patient_count * index // part_count for index in ends))
-    storage, max_weight = get_storage(snapshot), find_max_weight(plan)
-    return range(*(storage.find_boundary(index, part_count, max_weight) for index in ends))
 
 
 def _list_distinct_runs(batch: Sequence[Parameters]) -> list[Parameters]:

@@ -16,9 +16,9 @@ import numpy as np
 import pyarrow as pa
 
 from riverbend.model.schema import Schema
+from riverbend.storage.format import SEGMENT_ROW_COUNT
 from riverbend.storage.segment import WrittenSegment
 from riverbend.storage.writer import (
-    SEGMENT_ROW_COUNT,
     count_concurrent_segments,
     create_staging_directory,
     get_segment_path,

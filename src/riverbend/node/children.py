@@ -23,7 +23,7 @@ from riverbend.protocol.encoding import prepare_decoders
 from riverbend.system.configuration import NodeConfig, load_config
 from riverbend.system.core_dumps import disable_core_dumps
 from riverbend.system.monitoring import configure_logging
-from riverbend.system.processes import ForkServer, serve_forks
+from riverbend.system.processes import ForkServer, send_descriptors, serve_forks
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import attach_socket
@@ -40,6 +40,7 @@ class ChildTemplate:
     def __init__(self, server: ForkServer) -> None:
         self._server = server
         self._process_ids = weakref.WeakKeyDictionary[Connection, int]()
+        self._channels: dict[Connection, socket.socket] = {}
 
     async def start_child(
         self,
@@ -54,6 +55,21 @@ class ChildTemplate:
 
         process_id, stream = await self._server.fork_child(shared_sockets)
         return await attach_socket(stream, set_up)
+
+    async def start_receiving_child(self) -> Connection:
+        """Fork a child whose one shared socket receives what send_descriptors sends."""
+        for closed in [item for item in self._channels if item.is_closed]:
+            self._channels.pop(closed).close()
+        channel, child_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with channel, child_end:
+            channel.setblocking(False)
+            connection = await self.start_child([child_end])
+            self._channels[connection] = channel.dup()
+        return connection
+
+    def send_descriptors(self, connection: Connection, descriptors: Sequence[int]) -> None:
+        """Queue descriptors for a child of start_receiving_child, or raise OSError."""
+        send_descriptors(self._channels[connection], descriptors)
 
     def get_process_id(self, connection: Connection) -> int:
         """Return the process id of the child at connection."""
@@ -78,6 +94,8 @@ class ChildTemplate:
         """End the children and the template process."""
         for connection in self._process_ids:
             connection.close()
+        for channel in self._channels.values():
+            channel.close()
         self._server.stop()
 
     def _send_signal(self, connection: Connection, signal_number: int) -> None:

@@ -51,6 +51,7 @@ class DatasetApi:
         register(owner_calls.InstallSnapshot, ["operator"], self._install_snapshot)
         register(owner_calls.PublishDataset, ["operator"], self._publish_dataset)
         register(tasks.RunTask, ["owner"], self._run_task)
+        register(tasks.SelectArrays, ["owner"], self._select_arrays)
         register(tasks.GetPeerStatus, ["owner"], self._get_peer_status)
         register(tasks.ReadSnapshotChunk, ["owner"], self._read_chunk)
 
@@ -185,6 +186,9 @@ class DatasetApi:
             reply = self._workers.call_worker(call.worker_index, task)
         return msgspec.Raw(await reply)
 
+    async def _select_arrays(self, _caller: Identity, call: tasks.SelectArrays) -> bool:
+        return self._workers.arrays.select_arrays(call, self._workers.worker_count)
+
     async def _get_peer_status(
         self, _caller: Identity, _call: tasks.GetPeerStatus
     ) -> tasks.PeerStatus:
@@ -195,6 +199,7 @@ class DatasetApi:
             self._snapshots.list_snapshot_ids(),
             time.time(),
             self._workers.memory_shares,
+            self._workers.arrays.get_capacity(),
         )
 
     async def _read_chunk(self, _caller: Identity, call: tasks.ReadSnapshotChunk) -> bytes:

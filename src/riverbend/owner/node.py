@@ -16,6 +16,7 @@ from riverbend.node.service import limit_connection
 from riverbend.owner.api import OwnerApi
 from riverbend.owner.budget_monitoring import build_budget_metrics, list_escrow_warnings
 from riverbend.owner.compute.approved_code import ApprovedCode
+from riverbend.owner.compute.arrays.cache import ArrayCache
 from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.compute.memory_shares import choose_worker_count
 from riverbend.owner.compute.supervisor import WorkerSupervisor
@@ -53,7 +54,7 @@ _SESSION_RETRY_SECONDS, _SNAPSHOT_RETRY_SECONDS = 0.2, 0.5
 _PEER_STATUS_AGE_SECONDS = 5.0
 # A leader that is stopped waits this long for its long jobs, and then this long for their holds.
 _DRAIN_TIMEOUT_SECONDS, _DRAIN_COMMIT_SECONDS = 60.0, 1.0
-# How often a replica looks for damage that no scan has reported.
+# How often a replica looks for damage that no load has reported.
 _SNAPSHOT_RECHECK_SECONDS = 2.0
 
 
@@ -68,7 +69,9 @@ class OwnerNode(Node):
         self.peers = Peers(config, self.credentials, self.replica)
         code = ApprovedCode(lambda *key: self.state.governance.read_integrated_request(*key))
         default_count = choose_worker_count(read_memory_bytes(), count_cores())
-        self.workers = WorkerSupervisor(self._template, code, config.worker_count or default_count)
+        self._arrays = ArrayCache(config, self.snapshots)
+        worker_count = config.worker_count or default_count
+        self.workers = WorkerSupervisor(self._template, code, self._arrays, worker_count)
         witness = Witness(Path(config.witness_directory), f"{config.group}:sent", config.name)
         self.debit_queue = DebitQueue(self.state, self.replica, Sender(witness))
         defer_command = self.debit_queue.defer_command
@@ -104,8 +107,8 @@ class OwnerNode(Node):
         self.replica.on_role_change = self._handle_role_change
         self.replica.on_restored = self.handle_applied
         self.workers.on_change = self.peers.on_status = self.compute.update_workers
-        self.workers.on_damage = self._repair_snapshot
-        self.workers.on_crash = self.snapshots.suspect_snapshot
+        self._arrays.on_damage = self._repair_snapshot
+        self.snapshots.on_removal = self._arrays.discard_snapshot
 
     async def run_until_stopped(self) -> int:
         """Also verify the snapshots, while the replica verifies and replays its own files."""
@@ -120,6 +123,7 @@ class OwnerNode(Node):
         for index in range(self.workers.worker_count):
             self.start_task(self.workers.supervise_worker(index))
         self.start_task(self._maintain_snapshots())
+        self.start_task(self._arrays.rehash_chunks())
         self.start_task(self._snapshot_api.delete_replaced_snapshots(self.compute.update_workers))
         self.start_task(self.debit_queue.commit_batches())
         self.start_task(self.hub.maintain_connections())

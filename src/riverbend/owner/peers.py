@@ -66,6 +66,11 @@ class Peers:
             self._peers[address] = Peer(self.create_endpoint(address))
         return list(self._peers.values())
 
+    def list_replicas(self) -> list[str]:
+        """Return each member's address, or "" for this replica, in the order of their names."""
+        members = sorted(self._replica.members, key=lambda member: member.name)
+        return ["" if item.name == self._config.name else item.address for item in members]
+
     def create_endpoint(self, address: str) -> Endpoint:
         """Return an endpoint for a node of this hospital, which need not be a member."""
         return Endpoint(address, self._credentials, self._config.group, self._config.peer_proxy)

@@ -1,8 +1,8 @@
 """A replica's snapshot files: verification, upload, fetching from peers and removal.
 
 A snapshot is used only after every file has been checked against the manifest, since both its last
-change and the machine's boot. That also gives the checksums with which workers verify each scan. So
-a damaged disk costs a download and never a wrong answer.
+change and the machine's boot. That also gives the checksums with which each load is verified. So a
+damaged disk costs a download and never a wrong answer.
 """
 
 import asyncio
@@ -12,14 +12,15 @@ import logging
 import os
 import shutil
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 
 from riverbend.owner.compute import tasks
 from riverbend.protocol.owner_calls import SNAPSHOT_CHUNK_BYTES, FileName, WriteSnapshotChunk
-from riverbend.storage.checksums import get_checksum_path, verify_segment_hashes
+from riverbend.storage.array_groups import ArrayGroup, locate_group
+from riverbend.storage.checksums import get_checksum_path, read_checksums, verify_segment_hashes
 from riverbend.storage.format import (
     MANIFEST_NAME,
     Manifest,
@@ -27,6 +28,7 @@ from riverbend.storage.format import (
     list_file_versions,
     parse_manifest,
 )
+from riverbend.storage.sealed_chunks import SealedChunk
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
 from riverbend.system.files import read_boot_id, replace_file, sync_path
@@ -36,6 +38,8 @@ _logger = logging.getLogger(__name__)
 _CHUNK_TIMEOUT_SECONDS = 30.0
 _STAGING_PREFIX = "staging-"
 _SNAPSHOT_ID_PATTERN = "[0-9a-f]" * 64
+# Each recheck reads this much of a snapshot, for damage that changes no file time.
+_RECHECK_BYTES = 4 << 20
 
 
 def _parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
@@ -70,12 +74,16 @@ class SnapshotStore:
     """File operations run in threads, so they never delay consensus."""
 
     def __init__(self, config: NodeConfig) -> None:
+        # Gets the id of a snapshot that has been deleted.
+        self.on_removal: Callable[[str], None] = lambda _: None
         self._directory = config.snapshot_directory
         self._directory.mkdir(exist_ok=True)
         self._verification_directory = config.verification_directory
         self._manifests: dict[str, Manifest] = {}
         # The snapshots that have to be hashed again, whatever their files' times.
         self._suspected_ids: set[str] = set()
+        # By snapshot id: the segment index and offset of each block that is still to be rechecked.
+        self._unchecked_blocks: dict[str, Iterator[tuple[int, int]]] = {}
         self._installation_lock = asyncio.Lock()
         for path in self._directory.glob(f"{_STAGING_PREFIX}*"):
             shutil.rmtree(path, ignore_errors=True)
@@ -103,6 +111,19 @@ class SnapshotStore:
             raise NotFoundError(f"this replica has no snapshot {snapshot_id}")
         return self._manifests[snapshot_id]
 
+    def load_chunks(
+        self, snapshot_id: str, segment_index: int, groups: Iterable[ArrayGroup]
+    ) -> list[SealedChunk]:
+        """Return a verified copy of each of a segment's groups. Call this in a thread."""
+        manifest = self.get_manifest(snapshot_id)
+        path = self._directory / snapshot_id / manifest.segments[segment_index].file_name
+        source = get_checksum_path(self._verification_directory, snapshot_id), manifest
+        layouts = (locate_group(manifest, segment_index, group) for group in groups)
+        return [
+            SealedChunk(path, read_checksums(*source, segment_index, layout.ranges))
+            for layout in layouts
+        ]
+
     async def verify_installed_snapshots(self) -> None:
         """Verify what is on disk, newest first, before the replica knows which it needs."""
         for snapshot_id in sorted(self.list_stored_ids(), key=self.get_age_seconds):
@@ -118,27 +139,40 @@ class SnapshotStore:
                 self._manifests[snapshot_id] = manifest
         return snapshot_id in self._manifests
 
-    def suspect_snapshot(self, snapshot_id: str) -> None:
-        """Have recheck_snapshots hash a snapshot, which stays in use meanwhile."""
-        self._suspected_ids.add(snapshot_id)
-
     def withdraw_snapshot(self, snapshot_id: str) -> None:
         """Stop using a snapshot until install_snapshot has hashed it again."""
         if self._manifests.pop(snapshot_id, None):
-            self.suspect_snapshot(snapshot_id)
+            self._suspected_ids.add(snapshot_id)
 
     async def recheck_snapshots(self) -> list[str]:
-        """Hash each snapshot that is suspected or has a changed file. Withdraw those that fail."""
+        """Hash each suspected or changed snapshot, and a block of each. Withdraw what fails."""
         damaged_ids = []
         async with self._installation_lock:
             for snapshot_id, manifest in list(self._manifests.items()):
-                path = self._directory / snapshot_id
                 try:
-                    await asyncio.to_thread(self._verify_files, snapshot_id, path, manifest)
+                    await asyncio.to_thread(self._recheck_files, snapshot_id, manifest)
                 except (OSError, SnapshotError, UnavailableError):
                     self.withdraw_snapshot(snapshot_id)
                     damaged_ids.append(snapshot_id)
         return damaged_ids
+
+    def _recheck_files(self, snapshot_id: str, manifest: Manifest) -> None:
+        path, segments = self._directory / snapshot_id, manifest.segments
+        self._verify_files(snapshot_id, path, manifest)
+        blocks = (
+            (index, offset)
+            for index, segment in enumerate(segments)
+            for offset in range(0, segment.size, _RECHECK_BYTES)
+        )
+        if not (block := next(self._unchecked_blocks.setdefault(snapshot_id, blocks), None)):
+            del self._unchecked_blocks[snapshot_id]
+            return
+        index, start = block
+        end = min(start + _RECHECK_BYTES, segments[index].size)
+        checksum_path = get_checksum_path(self._verification_directory, snapshot_id)
+        [checked_range] = read_checksums(checksum_path, manifest, index, [(start, end)])
+        with (path / segments[index].file_name).open("rb") as file:
+            checked_range.verify_content(os.pread(file.fileno(), end - start, start))
 
     def _install_files(self, snapshot_id: str) -> Manifest | None:
         final_path = self._directory / snapshot_id
@@ -242,10 +276,12 @@ class SnapshotStore:
         return await self.install_snapshot(snapshot_id)
 
     async def remove_snapshot(self, snapshot_id: str) -> None:
-        """Delete a snapshot. A worker that still maps it keeps its pages."""
+        """Delete a snapshot. A job that has started keeps its chunks."""
         path = self._directory / snapshot_id
         async with self._installation_lock:
             self._manifests.pop(snapshot_id, None)
+            self._unchecked_blocks.pop(snapshot_id, None)
+            self.on_removal(snapshot_id)
             (self._verification_directory / snapshot_id).unlink(missing_ok=True)
             get_checksum_path(self._verification_directory, snapshot_id).unlink(missing_ok=True)
             await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)

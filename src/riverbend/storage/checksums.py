@@ -5,12 +5,14 @@ the entry before a range, and must arrive at the entry after it.
 """
 
 import hashlib
-import itertools
-import mmap
+import os
+import sys
 from array import array
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from zlib_ng.zlib_ng import crc32
 
@@ -25,7 +27,7 @@ _MAX_HASHING_THREADS = 8
 
 
 def get_checksum_path(verification_directory: Path, snapshot_id: str) -> Path:
-    """Return the file in which a replica keeps a snapshot's checksum tables for its workers."""
+    """Return the file in which a replica keeps a snapshot's checksum tables."""
     return verification_directory / f"{snapshot_id}.crc32"
 
 
@@ -50,26 +52,36 @@ def _build_table(directory: Path, segment: Segment) -> bytes:
     return table.tobytes()
 
 
-class PageChecksums:
-    """content is a result of verify_segment_hashes. Damage to it shows as damage to a segment."""
+class CheckedRange(NamedTuple):
+    """The bytes of a file from start up to end, with the table's entries before and after them."""
 
-    def __init__(self, manifest: Manifest, content: bytes) -> None:
-        sizes = (4 * (_count_pages(segment.size) + 1) for segment in manifest.segments)
-        ends = list(itertools.accumulate(sizes, initial=0))
-        if len(content) != ends[-1]:
-            raise SnapshotError(f"the checksums have {len(content)} bytes, expected {ends[-1]}")
-        self._tables = {
-            segment.file_name: memoryview(content)[ends[index] : ends[index + 1]].cast("I")
-            for index, segment in enumerate(manifest.segments)
-        }
+    start: int
+    end: int
+    first_checksum: int
+    last_checksum: int
 
-    def verify_range(self, segment: Segment, mapping: mmap.mmap, start: int, end: int) -> None:
-        """Raise SnapshotError unless the mapped bytes from offset start up to end are intact."""
-        table = self._tables[segment.file_name]
-        first, last = start // PAGE_BYTES, _count_pages(end)
-        pages = memoryview(mapping)[first * PAGE_BYTES : last * PAGE_BYTES]
-        if crc32(pages, table[first]) != table[last]:
-            raise SnapshotError(f"a checksum of {segment.file_name} is wrong")
+    def verify_content(self, content: bytes | memoryview) -> None:
+        """Raise SnapshotError unless content is those bytes."""
+        is_whole = len(content) == self.end - self.start
+        if not is_whole or crc32(content, self.first_checksum) != self.last_checksum:
+            raise SnapshotError(f"the checksum of bytes {self.start} to {self.end} is wrong")
+
+
+def read_checksums(
+    path: Path, manifest: Manifest, segment_index: int, ranges: Iterable[tuple[int, int]]
+) -> list[CheckedRange]:
+    """Return ranges of whole pages with their checksums.
+
+    path has a result of verify_segment_hashes. Damage to it shows as damage to the segment.
+    """
+    first_entry = sum(_count_pages(item.size) + 1 for item in manifest.segments[:segment_index])
+
+    def read_entry(offset: int) -> int:
+        entry = os.pread(file.fileno(), 4, 4 * (first_entry + _count_pages(offset)))
+        return int.from_bytes(entry, sys.byteorder)
+
+    with path.open("rb") as file:
+        return [CheckedRange(*item, *map(read_entry, item)) for item in ranges]
 
 
 def _count_pages(byte_count: int) -> int:

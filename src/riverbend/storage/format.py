@@ -66,6 +66,7 @@ _READABLE_VERSIONS = (1, 2, 3, 4)
 # Increment this with each correction after which an accepted file gives other stored values.
 IMPORTER_VERSION = 4
 MANIFEST_NAME = "manifest.json"
+SEGMENT_ROW_COUNT = 8_000_000
 ARRAY_ALIGNMENT = 64
 FILE_PADDING = 512
 MAX_PLANE_COUNT = 3

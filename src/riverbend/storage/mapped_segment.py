@@ -24,7 +24,8 @@ def compute_ordinals(offsets: NDArray[Any]) -> NDArray[np.int32]:
     return np.arange(starts[-1], dtype=np.int32) - np.repeat(starts[:-1], np.diff(starts))
 
 
-def _map_file(path: Path) -> mmap.mmap:
+def map_file(path: Path) -> mmap.mmap:
+    """Return a read-only mapping of the file at path."""
     try:
         with path.open("rb") as file:
             return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
@@ -33,14 +34,17 @@ def _map_file(path: Path) -> mmap.mmap:
 
 
 class MappedSegment:
-    """One segment's file, mapped into memory."""
+    """One segment, of which only some arrays may be in memory."""
 
-    def __init__(
-        self, directory: Path, description: Segment, mapping: mmap.mmap | None = None
-    ) -> None:
+    def __init__(self, directory: Path, description: Segment) -> None:
         self.description = description
         self.path = directory / description.file_name
-        self.mapping = _map_file(self.path) if mapping is None else mapping
+        # The mapping and the byte offset of each array that is in memory.
+        self.buffers: dict[str, tuple[mmap.mmap, int]] = {}
+
+    def use_file(self, mapping: mmap.mmap) -> None:
+        """Read every array from mapping, which has the segment's whole file."""
+        description, self.mapping = self.description, mapping
         if len(self.mapping) != description.size:
             raise SnapshotError(
                 f"{self.path} has {len(self.mapping)} bytes, expected {description.size}"
@@ -49,6 +53,7 @@ class MappedSegment:
             end = array.byte_offset + (array.length * array.bit_width + 7) // 8
             if min(array.byte_offset, array.length) < 0 or end + FILE_PADDING > description.size:
                 raise SnapshotError(f"the array {name} does not fit in {self.path}")
+            self.buffers[name] = mapping, array.byte_offset
 
     def read_array(self, name: str) -> NDArray[Any]:
         """Return the array called name. A bitmap is unpacked to one byte per bit.
@@ -68,11 +73,14 @@ class MappedSegment:
             return self._read_narrow_array(name)
         if array is None:
             return compute_ordinals(self.read_array("offsets"))
+        if name not in self.buffers:
+            raise SnapshotError(f"{name} of {self.path} is not in memory")
+        mapping, offset = self.buffers[name]
         if array.bit_width == 1:
-            packed = np.frombuffer(self.mapping, np.uint8, -(-array.length // 8), array.byte_offset)
+            packed = np.frombuffer(mapping, np.uint8, -(-array.length // 8), offset)
             return np.unpackbits(packed, count=array.length, bitorder="little")
         dtype = f"<u{array.bit_width // 8}"
-        return np.frombuffer(self.mapping, dtype, array.length, array.byte_offset)
+        return np.frombuffer(mapping, dtype, array.length, offset)
 
     def _read_narrow_array(self, name: str) -> NDArray[Any]:
         base, differences = (self.read_array(name + suffix) for suffix in NARROW_SUFFIXES)

@@ -3,10 +3,8 @@
 import contextlib
 import functools
 import hashlib
-import itertools
-import mmap
 import os
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -23,7 +21,7 @@ from riverbend.storage.format import (
     StoredColumn,
     parse_manifest,
 )
-from riverbend.storage.mapped_segment import MappedSegment, compute_ordinals
+from riverbend.storage.mapped_segment import MappedSegment, compute_ordinals, map_file
 from riverbend.storage.validation import validate_arrays, validate_manifest, validate_row_totals
 
 if TYPE_CHECKING:
@@ -34,31 +32,27 @@ _MADV_POPULATE_READ = 22
 
 
 class Snapshot:
-    """An immutable version of one dataset, or one of its several tables."""
+    """An immutable version of one dataset, or one of its tables. It starts with no arrays."""
 
-    def __init__(
-        self,
-        directory: Path,
-        snapshot_id: str,
-        manifest: Manifest,
-        mappings: Sequence[mmap.mmap] = (),
-    ) -> None:
+    def __init__(self, directory: Path, snapshot_id: str, manifest: Manifest) -> None:
         self.directory = directory
         self.id = snapshot_id
         self.manifest = manifest
         self.schema = manifest.schema
         self.columns = {column.name: column for column in manifest.columns}
-        self.segments = [
-            MappedSegment(directory, *pair)
-            for pair in itertools.zip_longest(manifest.segments, mappings)
-        ]
+        self.segments = [MappedSegment(directory, segment) for segment in manifest.segments]
         self.row_count = sum(segment.row_count for segment in manifest.segments)
         self.patient_count = sum(segment.patient_count for segment in manifest.segments)
-        mappings = [segment.mapping for segment in self.segments]
         self._tables = {
-            table.schema.table: Snapshot(directory, snapshot_id, table, mappings)
-            for table in manifest.tables
+            table.schema.table: Snapshot(directory, snapshot_id, table) for table in manifest.tables
         }
+
+    def map_files(self) -> None:
+        """Read all arrays from the files themselves, which a worker never does."""
+        for index, segment in enumerate(self.segments):
+            mapping = map_file(segment.path)
+            for table in (self, *self._tables.values()):
+                table.segments[index].use_file(mapping)
 
     def get_table(self, name: str) -> "Snapshot":
         """Return the table called name. The only table of a dataset is the dataset itself."""
@@ -148,4 +142,6 @@ def read_manifest(path: str | os.PathLike[str]) -> tuple[str, Manifest]:
 
 def open_snapshot(path: str | os.PathLike[str]) -> Snapshot:
     """Map the snapshot at path. It checks the manifest and file sizes; `verify` checks content."""
-    return Snapshot(Path(path), *read_manifest(path))
+    snapshot = Snapshot(Path(path), *read_manifest(path))
+    snapshot.map_files()
+    return snapshot

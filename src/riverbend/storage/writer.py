@@ -22,7 +22,13 @@ import pyarrow as pa
 from riverbend.model.schema import Schema
 from riverbend.storage.arrow_columns import Array
 from riverbend.storage.column_arrays import draw_threshold_factor
-from riverbend.storage.format import FORMAT_VERSION, IMPORTER_VERSION, MANIFEST_NAME, Manifest
+from riverbend.storage.format import (
+    FORMAT_VERSION,
+    IMPORTER_VERSION,
+    MANIFEST_NAME,
+    SEGMENT_ROW_COUNT,
+    Manifest,
+)
 from riverbend.storage.layout import Layout, list_ranked_identifiers, plan_layout
 from riverbend.storage.own_texts import check_own_texts
 from riverbend.storage.segment import WrittenSegment
@@ -34,7 +40,6 @@ from riverbend.system.cores import count_cores
 from riverbend.system.files import lock_directory, replace_file, sync_path
 from riverbend.system.threads import ThreadPool, open_thread_pool
 
-SEGMENT_ROW_COUNT = 8_000_000
 # Rows that are encoded together. Fewer would contend for the interpreter lock, more miss caches.
 _BLOCK_ROW_COUNT = 1 << 18
 # Each block reads from every run of the spill, so larger inputs have larger blocks.

@@ -60,6 +60,9 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     peer_proxy: str = ""
     # Query workers of an owner, or gateways of the hub. 0 derives the count from the CPU count.
     worker_count: int = 0
+    # An owner's memory for verified arrays, at their nominal sizes (docs/memory.md). 0 derives it
+    # from the memory of the machine or of the control group.
+    data_memory_bytes: Annotated[int, msgspec.Meta(ge=0)] = 0
     # Whether padding ignores a scan's waits for a core, which can then reveal a patient. Turn it on
     # only where many nodes share one machine, as in a local cluster: there, counting the waits
     # makes a burst 2.5 times slower for the rest of the year (journal/timing-evidence.md).

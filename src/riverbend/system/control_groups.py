@@ -17,6 +17,12 @@ def read_memory_limit(root: Path) -> float:
     return min(limits, default=math.inf)
 
 
+def read_swap_limit(root: Path) -> float:
+    """Return the bytes of the process's group that may be swapped out, under version 2."""
+    limits = (values[0] for values in _read_limits(root, "memory", "memory.swap.max"))
+    return min(limits, default=math.inf)
+
+
 @functools.cache
 def read_cpu_quota(root: Path) -> float:
     """Return the CPU seconds per second past which the process is throttled."""

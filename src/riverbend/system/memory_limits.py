@@ -7,7 +7,7 @@ import resource
 from collections.abc import Iterable
 from pathlib import Path
 
-from riverbend.system.control_groups import read_memory_limit
+from riverbend.system.control_groups import read_memory_limit, read_swap_limit
 
 # The field of /proc/self/statm that each resource limit applies to.
 _STATM_INDEXES = {resource.RLIMIT_AS: 0, resource.RLIMIT_DATA: 5}
@@ -32,6 +32,15 @@ def read_available_bytes(process_ids: Iterable[int], root: Path = Path("/")) -> 
             _, resident, shared, *_ = (root / f"proc/{process_id}/statm").read_text().split()
             byte_count += (int(resident) - int(shared)) * resource.getpagesize()
     return byte_count
+
+
+def may_swap(root: Path = Path("/")) -> bool:
+    """Tell whether the machine has swap space that the process's control group may use."""
+    try:
+        _, *areas = (root / "proc/swaps").read_bytes().splitlines()
+    except (OSError, ValueError):
+        return False
+    return bool(areas) and read_swap_limit(root) > 0
 
 
 def read_spare_bytes(resource_limit: int) -> float:

@@ -20,6 +20,8 @@ _logger = logging.getLogger(__name__)
 _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
 _PROCESS_ID = struct.Struct("I")
 _MAX_SOCKET_COUNT = 8
+# Linux's SCM_MAX_FD.
+_MAX_MESSAGE_DESCRIPTORS = 253
 _IMPORT_TIMEOUT_SECONDS, _FORK_TIMEOUT_SECONDS = 300.0, 5.0
 _RESTART_DELAY_SECONDS = 0.1
 
@@ -74,6 +76,23 @@ class ForkServer:
         self._control.close()
         self._process.kill()
         self._process.wait()
+
+
+def send_descriptors(channel: socket.socket, descriptors: Sequence[int]) -> None:
+    """Give copies of descriptors to the process that calls receive_descriptors."""
+    for start in range(0, len(descriptors), _MAX_MESSAGE_DESCRIPTORS):
+        socket.send_fds(channel, [b"d"], descriptors[start : start + _MAX_MESSAGE_DESCRIPTORS])
+
+
+def receive_descriptors(channel: socket.socket, count: int) -> list[int]:
+    """Return the count descriptors of one send_descriptors call. Exit if any is lost."""
+    descriptors: list[int] = []
+    for _ in range(0, count, _MAX_MESSAGE_DESCRIPTORS):
+        descriptors += socket.recv_fds(channel, 1, _MAX_MESSAGE_DESCRIPTORS)[1]
+    if len(descriptors) != count:
+        _logger.critical("received %d descriptors, expected %d", len(descriptors), count)
+        os._exit(1)
+    return descriptors
 
 
 def serve_forks() -> list[socket.socket]:

@@ -2,7 +2,6 @@
  * kernel without the GIL. Inputs of another width are converted in tiles that fit the L1 cache. */
 #include "vector.h"
 
-#include <sys/resource.h>
 #include <unistd.h>
 
 #define MAX_ARGUMENT_COUNT (MAX_PLANE_COUNT + 1)
@@ -214,7 +213,6 @@ static PyMethodDef methods[] = {
     METHOD(add_peak_bytes),
     METHOD(get_call_count),
     METHOD(get_l2_cache_bytes),
-    METHOD(touch_pages),
     METHOD(map_vector),
     METHOD(copy_vector),
     METHOD(fill_vector),

@@ -29,30 +29,6 @@ FUNCTION(get_l2_cache_bytes) {
 #endif
 }
 
-static long count_page_faults(void) {
-    struct rusage usage = {0};
-#ifdef RUSAGE_THREAD
-    getrusage(RUSAGE_THREAD, &usage);
-#else
-    getrusage(RUSAGE_SELF, &usage);
-#endif
-    return usage.ru_minflt + usage.ru_majflt;
-}
-
-/* In Python, the interpreter's own allocations would add to the count. */
-FUNCTION(touch_pages) {
-    REQUIRE(count == 1);
-    Py_buffer buffer;
-    if (PyObject_GetBuffer(objects[0], &buffer, PyBUF_SIMPLE) < 0) return NULL;
-    const volatile char *bytes = buffer.buf;
-    long earlier_count = count_page_faults();
-    for (Py_ssize_t offset = 0; offset < buffer.len; offset += 4096) (void)bytes[offset];
-    if (buffer.len) (void)bytes[buffer.len - 1];
-    long fault_count = count_page_faults() - earlier_count;
-    PyBuffer_Release(&buffer);
-    return PyLong_FromLong(fault_count);
-}
-
 FUNCTION(map_vector) {
     PyObject *source;
     REQUIRE(count == 4 && PyMemoryView_Check(objects[0]));

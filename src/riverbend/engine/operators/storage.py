@@ -48,17 +48,19 @@ _LOW_BITS = bytes(value & 1 for value in range(256))
 
 
 class SegmentVectors:
-    """The arrays of one segment."""
+    """The arrays of one segment that are in memory. See storage/array_groups.py."""
 
     def __init__(self, segment: MappedSegment, columns: Collection[StoredColumn]) -> None:
         self.row_count = segment.description.row_count
         self.patient_count = segment.description.patient_count
         # With several tables: the same patients in each.
         self.tables: list[SegmentVectors] = []
-        buffer = memoryview(segment.mapping)
+        arrays = segment.description.arrays
         self.vectors = {
-            name: kernels.map_vector(buffer, array.byte_offset, array.length, array.bit_width)
-            for name, array in segment.description.arrays.items()
+            name: kernels.map_vector(
+                memoryview(buffer), offset, arrays[name].length, arrays[name].bit_width
+            )
+            for name, (buffer, offset) in segment.buffers.items()
         }
         self.packed_arrays = open_packed_arrays(self.vectors)
         # The leading arguments of match_tree, by column.
@@ -67,8 +69,9 @@ class SegmentVectors:
             for column in columns
             if column.name + LEAVES_SUFFIX in self.vectors
         }
+        stored_names = {name.partition("#")[0] for name in arrays}
         for column in columns:
-            if not (column.plane_count or self.has_array(column.name)):
+            if column.name not in stored_names and "starts" in self.vectors:
                 self.packed_arrays[column.name] = OrdinalArray(self.vectors)
         # Offsets, ranks and row numbers, as sequences of integers.
         self.integers = {
@@ -76,7 +79,7 @@ class SegmentVectors:
             for name, vector in self.vectors.items()
             if name.rpartition("/")[2] in ("offsets", "ranks", ROW_NAME) and vector.bit_width == 32
         }
-        self._start_bytes = memoryview(self.vectors["starts"])
+        self._start_bytes = memoryview(self.vectors.get("starts", b""))
         self._small_patient_counts: dict[int, int] = {}
 
     def _get_tree(self, name: str) -> tuple[Vector, Vector, Vector, Vector]:
@@ -116,17 +119,20 @@ class SegmentVectors:
             )
         return count
 
-    def weigh_patients(self, max_weight: int | None) -> tuple[int, int, int]:
-        """Return the patients with up to max_weight rows, their rows, and the weight of all."""
-        if not max_weight:
-            return self.patient_count, self.row_count, self.row_count
-        count = self.count_small_patients(max_weight)
-        row_count = self.integers["offsets"][count]
-        return count, row_count, row_count + (self.patient_count - count) * max_weight
+    def find_boundary(self, numerator: int, denominator: int, max_weight: int | None) -> int:
+        """Return how many of the first patients have that fraction of the weight of all.
 
-    def clear_counts(self) -> None:
-        """Discard the results of count_small_patients, which may come from unverified offsets."""
-        self._small_patient_counts.clear()
+        A patient's weight is her row count, up to max_weight. That bounds the work of the other
+        patients whom she moves between parts.
+        """
+        weight = self.row_count * numerator // denominator
+        if max_weight:
+            small_count = self.count_small_patients(max_weight)
+            small_weight = self.integers["offsets"][small_count]
+            total = small_weight + (self.patient_count - small_count) * max_weight
+            if (weight := total * numerator // denominator) > small_weight:
+                return small_count + -(-(weight - small_weight) // max_weight)
+        return self.find_patient(weight - 1, 0, self.patient_count) + 1 if weight else 0
 
     def find_patient(self, row: int, min_patient: int, max_patient: int) -> int:
         """Return the last patient whose offset is at most row, or else the nearer limit."""
@@ -192,7 +198,7 @@ class Storage:
         ]
         self.order_column = snapshot.schema.order_column
         self.columns = snapshot.columns
-        # The (prefix, partition) pairs that bound scans may read, until a worker verifies them.
+        # The (prefix, partition) pairs that the scans of the last execution may read.
         self.selected_partitions: set[tuple[str, int]] = set()
         texts = {item.name: item for item in snapshot.schema.columns if item.type == "text"}
         self.encodings = {
@@ -249,30 +255,19 @@ class Storage:
             operand.validity = [match_table(is_valid, np.array([False, True]))]
         return operand
 
-    def find_boundary(self, part_index: int, part_count: int, max_weight: int | None) -> int:
-        """Return the index of the first patient of a part. Parts have about equal weights.
-
-        A patient's weight is her row count, up to max_weight. That bounds the work of the other
-        patients whom she moves between parts.
-        """
-        sizes = [segment.weigh_patients(max_weight) for segment in self.segments]
-        weight, patient = sum(size for _, _, size in sizes) * part_index // part_count, 0
-        for segment, (small_count, small_weight, size) in zip(self.segments, sizes, strict=True):
-            if max_weight and small_weight < weight < size:
-                return patient + small_count + -(-(weight - small_weight) // max_weight)
-            if weight < size:
-                return patient + (
-                    segment.find_patient(weight - 1, 0, segment.patient_count) + 1 if weight else 0
-                )
-            weight -= size
-            patient += segment.patient_count
-        return patient
+    def reopen_segment(self, snapshot: Snapshot, index: int) -> None:
+        """Follow a change of the arrays that a segment of snapshot has in memory."""
+        for table, schema in zip(self.tables, snapshot.schema.tables, strict=True):
+            table.reopen_segment(snapshot.get_table(schema.table), index)
+        self.segments[index] = SegmentVectors(snapshot.segments[index], self.columns.values())
+        self.segments[index].tables = [table.segments[index] for table in self.tables]
 
     def split_patients(self, first: int, end: int) -> list[tuple[SegmentVectors, int, int]]:
-        """Return a range of the snapshot's patients as ranges of the segments' patients."""
+        """Return a range of the snapshot's patients as non-empty ranges within its segments."""
         ranges = []
         for segment in self.segments:
-            ranges.append((segment, max(first, 0), min(end, segment.patient_count)))
+            if (start := max(first, 0)) < (stop := min(end, segment.patient_count)):
+                ranges.append((segment, start, stop))
             first -= segment.patient_count
             end -= segment.patient_count
         return ranges

@@ -41,7 +41,7 @@ class ApprovedCode:
 
     def authorize_task(self, task: tasks.Task) -> tasks.Assignment:
         """Check each run of task against its own request, and attach the code that they share."""
-        if isinstance(task, tasks.VerifyIntegration):
+        if isinstance(task, tasks.VerifyIntegration | tasks.MapArrays):
             return tasks.Assignment(task, b"")
         if isinstance(task, tasks.PlanStatistic):
             return tasks.Assignment(task, self.get_request(task.request_id, task.dataset).code)

@@ -151,8 +151,8 @@ class Batcher:
         return len(parameters)
 
 
-def build_task(batch: Batch) -> tasks.Task:
-    """Return the task of the batch's next part."""
+def build_task(batch: Batch, part_index: int) -> tasks.Task:
+    """Return the task of one part of batch."""
     run_tasks = [work.task for work in batch.works if isinstance(work.task, tasks.ComputePartials)]
     if not run_tasks:
         return batch.works[0].task
@@ -172,7 +172,7 @@ def build_task(batch: Batch) -> tasks.Task:
         )
     return replace(
         task,
-        part_index=batch.started_part_count,
+        part_index=part_index,
         part_count=_CALIBRATION_PART_COUNT if padding.kind == "calibration" else padding.part_count,
         returns_exact_values=batch.is_long,
         max_cpu_seconds=padding.max_cpu_seconds,

@@ -9,9 +9,14 @@ import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
+from riverbend.owner.compute.arrays.cache import LOAD_SECONDS_PER_BYTE
+from riverbend.owner.compute.arrays.preloader import Preloader
+from riverbend.owner.compute.arrays.working_set import ReplicaResources, WorkingSet
 from riverbend.owner.compute.jobs import (
     Attempt,
     Release,
@@ -32,6 +37,7 @@ from riverbend.owner.state.commands import Candidate, RaiseSlot
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import encode
+from riverbend.storage.array_groups import count_nominal_bytes
 from riverbend.system.errors import NeedsImportError, RiverbendError, UnavailableError
 from riverbend.system.futures import complete_future
 from riverbend.system.timers import Timer
@@ -43,6 +49,7 @@ _IDLE_SECONDS = 1.0
 # Workers plan this many of the newest requests before any run needs them.
 _PLANNED_REQUEST_COUNT = 256
 _PLANNING_INTERVAL_SECONDS, _PLANNING_TIMEOUT_SECONDS = 0.1, 2.0
+_MAPPING_TIMEOUT_SECONDS = 10.0
 # The log keeps a maximum and a count under each key. A statistic's keys are its code's digest with
 # these suffixes, and hold microseconds. The count under the first is that of its overruns.
 _SCAN_KEY_SUFFIX, _SETUP_KEY_SUFFIX = b"/3", b"/3/setup"
@@ -93,6 +100,9 @@ class ComputeDriver:
         # By year, dataset and name.
         self._accounts: dict[tuple[int, str, str], EvidenceAccount] = {}
         self._planning_locks: dict[_StatisticKey, asyncio.Lock] = {}
+        self._limits: dict[_StatisticKey, tasks.PlanLimits] = {}
+        self._working_set = WorkingSet()
+        self._preloader = Preloader(self._working_set, self._select_arrays, self._map_on_workers)
         self._last_run_time = -math.inf
         # Set when a worker may lack a plan.
         self.needs_planning = asyncio.Event()
@@ -115,17 +125,24 @@ class ComputeDriver:
 
     def update_workers(self) -> None:
         """Tell the scheduler which workers there are now, this replica's first."""
-        worker_count = self._workers.worker_count * self._workers.is_ready()
-        replicas = [("", worker_count, self._snapshots.list_snapshot_ids())]
-        shares = {"": self._workers.memory_shares}
+        workers = self._workers
+        replicas = dict.fromkeys(self._peers.list_replicas(), ReplicaResources())
+        resources = self._snapshots.list_snapshot_ids(), workers.arrays.get_capacity()
+        replicas[""] = ReplicaResources(workers.worker_count * workers.is_ready(), *resources)
+        shares = {"": workers.memory_shares}
         for peer in self._peers.list_peers():
             if status := peer.status:
                 shares[peer.endpoint.address] = status.memory_shares
-                replicas.append((peer.endpoint.address, status.worker_count, status.snapshot_ids))
+                resources = status.snapshot_ids, status.array_capacity
+                replicas[peer.endpoint.address] = ReplicaResources(status.worker_count, *resources)
+        if replicas != self._working_set.replicas:
+            self._working_set.replicas = replicas
+            self._place_segments()
+            self._preloader.has_changed.set()
         snapshot_ids = {
-            WorkerId(replica, index): ids
-            for replica, count, ids in replicas
-            for index in range(count)
+            WorkerId(name, index): replicas[name].snapshot_ids
+            for name in shares
+            for index in range(replicas[name].worker_count)
         }
         if shares != self._schedule.memory_shares:
             self._schedule.memory_shares = shares
@@ -163,6 +180,7 @@ class ComputeDriver:
         key = _StatisticKey(self._state.budgets.year, task.dataset, digest, task.snapshot_id)
         statistic = self._statistics.get(key) or await self._load_statistic(key, run)
         self._check_memory(statistic)
+        task = replace(task, array_groups=tuple(self._limits[key].array_groups))
         fields = run.researcher, arrival_time, deadline, key.snapshot_id
         work = Work(task, *fields, statistic, encode(run.parameters))
         candidate: Candidate = await self._run_dataset_work(work, run.request_id, task.dataset)
@@ -182,10 +200,14 @@ class ComputeDriver:
         """Read all padding from the log again, since another leader may have raised it."""
         self._statistics.clear()
         self._statistic_keys.clear()
+        self._limits.clear()
         self._accounts.clear()
 
     async def plan_statistics(self) -> None:
-        """Until cancelled, have every worker plan the newest requests ahead of their first run."""
+        """Until cancelled, plan the newest requests and load their arrays, ahead of any run."""
+        await asyncio.gather(self._plan_requests(), self._preloader.preload_arrays())
+
+    async def _plan_requests(self) -> None:
         planned: dict[_StatisticKey, set[WorkerId]] = {}
         digests: dict[tuple[str, str], bytes] = {}
         while True:
@@ -221,6 +243,35 @@ class ComputeDriver:
                 async with asyncio.timeout(_PLANNING_TIMEOUT_SECONDS):
                     await asyncio.gather(*map(plan, workers), return_exceptions=True)
 
+    def _place_segments(self) -> None:
+        working_set, previous = self._working_set, self._working_set.selections
+        current = {
+            key: limits
+            for key, limits in self._limits.items()
+            if self._state.governance.datasets[key.dataset].snapshot_id == key.snapshot_id
+        }
+        working_set.place_segments((key.snapshot_id, limits) for key, limits in current.items())
+        for key, limits in current.items():
+            statistic = self._statistics[key]
+            statistic.placement = working_set.placements.get(key.snapshot_id)
+            statistic.min_part_count = working_set.count_min_parts(key.snapshot_id, limits)
+        if working_set.selections != previous:
+            self._preloader.has_changed.set()
+
+    async def _select_arrays(self, replica: str, call: tasks.SelectArrays) -> bool:
+        if not replica:
+            return self._workers.arrays.select_arrays(call, self._workers.worker_count)
+        async with asyncio.timeout(_PLANNING_TIMEOUT_SECONDS):
+            return call.decode_reply(await self._peers.send_call(replica, encode(call)))
+
+    async def _map_on_workers(self, replica: str, task: tasks.MapArrays) -> None:
+        await self.wait_until_idle()
+        fields = task, BACKGROUND_RESEARCHER, self._loop.time(), math.inf, task.snapshot_id
+        workers = [worker for worker in self._schedule.workers if worker.replica == replica]
+        calls = (self._run_work(Work(*fields, required_worker=worker)) for worker in workers)
+        async with asyncio.timeout(_MAPPING_TIMEOUT_SECONDS):
+            await asyncio.gather(*calls, return_exceptions=True)
+
     def _check_memory(self, statistic: PaddedStatistic) -> None:
         """Raise ExecutionError, before any row is read, if no worker has the memory for a plan."""
         if statistic.min_memory_bytes > (max_bytes := max(self._workers.memory_shares)):
@@ -253,7 +304,8 @@ class ComputeDriver:
             )
         if key not in self._statistics:
             statistic = self._statistics[key] = self._read_statistic(key, limits)
-            self._statistic_keys[statistic] = key
+            self._statistic_keys[statistic], self._limits[key] = key, limits
+            self._place_segments()
 
     def _read_statistic(self, key: _StatisticKey, limits: tasks.PlanLimits) -> PaddedStatistic:
         read_value = functools.partial(self._state.slots.get_slot, key.year, key.dataset)
@@ -261,6 +313,7 @@ class ComputeDriver:
         evidence = read_value(_EVIDENCE_KEY_PREFIX + name.encode())[0] / _EVIDENCE_FACTOR
         account_key = key.year, key.dataset, name
         scan_seconds, overrun_count = read_value(key.code_digest + _SCAN_KEY_SUFFIX)
+        byte_count = limits.segment_count * count_nominal_bytes(limits.array_groups.values())
         return PaddedStatistic(
             limits.patient_seconds,
             limits.max_run_count,
@@ -270,6 +323,9 @@ class ComputeDriver:
             overrun_count=overrun_count,
             is_measured=overrun_count > 0,
             min_memory_bytes=limits.min_memory_bytes,
+            # A replaced snapshot gets no placement, so its jobs load one segment each.
+            min_part_count=max(limits.segment_count, 1),
+            load_seconds=byte_count * LOAD_SECONDS_PER_BYTE,
         )
 
     def _find_obsolescence(self, source: _RunSource) -> str | None:

@@ -64,7 +64,12 @@ class Batch:
     skipped_run_counts: tuple[int, int] = (0, 0)
     # The result of get_single_job_seconds when the first job started.
     single_job_seconds: float = 0.0
-    started_part_count: int = 0
+    started_parts: set[int] = field(default_factory=set)
+
+    @property
+    def started_part_count(self) -> int:
+        """The number of its jobs that have started."""
+        return len(self.started_parts)
 
     @property
     def part_count(self) -> int:
@@ -89,6 +94,13 @@ class Batch:
     def get_min_overhead_seconds(self) -> float:
         """Return the time to which a job's messages, waits and sealing are padded."""
         return self.is_long * MIN_OVERHEAD_SHARE * self.single_job_seconds
+
+    def find_replica(self, part_index: int) -> str | None:
+        """Return the replica that has a part's segments in memory, or None if every one has."""
+        placement = self.statistic.placement if self.statistic else None
+        if placement is None or self.part_count < len(placement.members):
+            return None
+        return placement.find_replica(part_index, self.part_count)
 
     def is_needed(self) -> bool:
         """Tell whether any caller still waits for the batch."""

@@ -1,6 +1,5 @@
 """Divides a node's memory among its workers. See docs/privacy.md#memory."""
 
-import math
 import resource
 
 from riverbend.system.memory_limits import read_spare_bytes
@@ -13,11 +12,26 @@ _DEFAULT_BYTES_PER_WORKER = 1 << 30
 _LARGE_PLAN_BYTES = 6 << 30
 # Every worker gets this much if possible, which is enough for an ordinary plan.
 _ORDINARY_PLAN_BYTES = 384 << 20
-# The rest is for the node itself and for the page cache.
+# The rest is for the node itself and for its arrays.
 _WORKERS_SHARE = 7 / 8
 # The address space of the libraries that a worker loads only when a plan needs them.
 _LIBRARY_BYTES = 512 << 20
 _STEP_BYTES = 256 << 20
+# By default, arrays may take this share of the memory, if that leaves this many bytes.
+_MAX_DATA_SHARE, _MIN_OTHER_BYTES = 3 / 4, 7 << 30
+
+
+def choose_data_bytes(memory_bytes: int) -> int:
+    """Return the default data_memory_bytes."""
+    max_bytes = min(memory_bytes * _MAX_DATA_SHARE, memory_bytes - _MIN_OTHER_BYTES)
+    return int(max(max_bytes, memory_bytes * (1 - _WORKERS_SHARE)))
+
+
+def count_excess_bytes(memory_bytes: int, data_bytes: int) -> int:
+    """Return how much of the workers' memory is taken by arrays of the nominal size data_bytes."""
+    # An operator who allows more than the default knows that the arrays are smaller than that.
+    data_bytes = min(data_bytes, choose_data_bytes(memory_bytes))
+    return max(data_bytes - int(memory_bytes * (1 - _WORKERS_SHARE)), 0)
 
 
 def divide_memory(memory_bytes: int, worker_count: int) -> tuple[int, ...]:
@@ -71,7 +85,5 @@ class ProcessMemory:
         self._data_bytes = read_spare_bytes(resource.RLIMIT_DATA)
 
     def limit_share(self, share_bytes: int, mapped_bytes: int) -> int:
-        """Return how much of share_bytes the resource limits allow beside a mapped snapshot."""
-        # Rounded, so that no plan's need can be tuned to one patient's rows.
-        address_bytes = self._address_bytes - math.pow(2, mapped_bytes.bit_length())
-        return int(min(share_bytes, self._data_bytes, address_bytes))
+        """Return how much of share_bytes the resource limits allow beside mapped arrays."""
+        return int(min(share_bytes, self._data_bytes, self._address_bytes - mapped_bytes))

@@ -9,6 +9,7 @@ from riverbend.engine.executor import PreparedStatistic, prepare_statistic
 from riverbend.engine.memory import compute_min_memory_bytes
 from riverbend.engine.version import ENGINE_VERSION
 from riverbend.model.expressions import Call
+from riverbend.model.relations import list_scans
 from riverbend.model.schema import Schema
 from riverbend.owner.compute import tasks
 from riverbend.protocol.encoding import decode
@@ -17,6 +18,7 @@ from riverbend.query.plan import Plan, walk_plan
 from riverbend.query.plan_files import load_plan
 from riverbend.query.release_equality import compile_approved_plan
 from riverbend.query.render.evaluation import get_memory_database
+from riverbend.storage.array_groups import ArrayGroup, select_array_groups
 from riverbend.storage.shared_identifiers import clear_declarations
 from riverbend.storage.snapshot import Snapshot
 from riverbend.system.caches import LruCache
@@ -45,8 +47,16 @@ def compile_code(encoded_code: bytes, schema: Schema, directory: Path) -> tuple[
     return code, compile_approved_plan(code.statistic, code.release, code.columns_read, load)
 
 
+def select_plan_groups(plan: Plan, schema: Schema) -> dict[int, ArrayGroup]:
+    """Return the array groups that plan may read with any parameters, by number."""
+    groups: dict[int, ArrayGroup] = {}
+    for scan in list_scans(*(aggregation.input for aggregation in plan.aggregations)):
+        groups |= select_array_groups(schema, scan.table_index, scan.sources)
+    return dict(sorted(groups.items()))
+
+
 class PlanCache:
-    """The most recently used statistics of one snapshot, which stays mapped while this exists."""
+    """The most recently used statistics of one snapshot."""
 
     def __init__(self, snapshot: Snapshot, plan_directory: Path) -> None:
         self._plan_directory = plan_directory
@@ -92,6 +102,8 @@ class PlanCache:
         run_count = 1 if plan.cost_class == "duckdb" else max(run_count, 1)
         min_bytes = compute_min_memory_bytes(plan.patient_bytes)
         reads_order = not self.snapshot.manifest.importer_version and reads_identifier_order(plan)
-        limits = tasks.PlanLimits(plan.patient_seconds, run_count, min_bytes, reads_order)
+        groups = select_plan_groups(plan, self.snapshot.schema)
+        arrays = tuple(groups.items()), len(self.snapshot.segments)
+        limits = tasks.PlanLimits(plan.patient_seconds, run_count, min_bytes, reads_order, *arrays)
         prepared = prepare_statistic(plan, self.snapshot)
         return PlannedStatistic(code, plan, prepared, limits, generation)

@@ -41,6 +41,8 @@ class Retries:
         batch, padding = job.batch, job.batch.padding
         seconds = batch.get_expected_seconds() + batch.get_min_overhead_seconds()
         seconds += padding.get_mean_overrun_seconds() if padding else 0.0
+        if padding and padding.statistic.min_part_count > 1:
+            seconds += padding.statistic.load_seconds / padding.part_count
         if self._schedule.is_contended() or (padding and not padding.statistic.is_measured):
             # The job is likely to be late on any worker.
             seconds += _LATE_HEDGE_SECONDS + _HEDGE_FACTOR * min(seconds, LONG_JOB_SECONDS)
@@ -57,6 +59,8 @@ class Retries:
             workers = [worker for worker in workers if worker.replica in untried_replicas]
         if job.slow_replicas and not self._limits.may_compile_slowly(get_compilation_seconds(job)):
             workers = [worker for worker in workers if worker.replica not in job.slow_replicas]
+        if (preferred_replica := self._find_required_replica(job)) in untried_replicas:
+            workers = [worker for worker in workers if worker.replica == preferred_replica]
         replicas = {attempt.worker.replica for attempt in job.attempts}
         return min(workers, key=lambda worker: worker.replica in replicas, default=None)
 
@@ -99,6 +103,19 @@ class Retries:
             if (padding := attempt.job.batch.padding) and padding.has_overrun:
                 seconds = min(_SLOWNESS_BACKOFF_FACTOR * seconds, _MAX_SLOWNESS_BACKOFF_SECONDS)
                 self._backoff_seconds[attempt.worker] = seconds
+
+    def _find_required_replica(self, job: Job) -> str | None:
+        """Return the replica that holds the job's segments, unless a load would be no slower."""
+        task, padding = job.task, job.batch.padding
+        if not padding or not isinstance(task, tasks.ComputePartials) or job.lost_attempt_count > 1:
+            return None
+        replica = job.batch.find_replica(task.part_index)
+        if replica is not None and job.attempts:
+            seconds = padding.get_expected_seconds() + _LATE_HEDGE_SECONDS
+            seconds += padding.statistic.load_seconds / padding.part_count
+            if self._schedule.has_passed(job.attempts[0].start_time + seconds):
+                return None
+        return replica
 
     def _list_untried_replicas(self, job: Job) -> set[str]:
         workers = self._schedule.list_workers(job.works[0])

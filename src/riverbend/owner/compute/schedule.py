@@ -105,6 +105,19 @@ class Schedule:
         has_alternative = any(item.replica != slow_replica for item in self.list_workers(work))
         return [] if has_alternative else workers
 
+    def assign_parts(self, batch: Batch) -> dict[WorkerId, int]:
+        """Return each worker that can start a part of batch now, with the index of that part."""
+        work, started_parts = batch.works[0], batch.started_parts
+        parts = [index for index in range(batch.part_count) if index not in started_parts]
+        if batch.find_replica(0) is None:
+            return dict.fromkeys(self.list_preferred_workers(work), parts[0])
+        replicas, first_parts = {worker.replica for worker in self.list_workers(work)}, {}
+        for index in reversed(parts):
+            replica = batch.find_replica(index)
+            first_parts.update(dict.fromkeys(replicas & {replica} or replicas, index))
+        workers = (item for item in self.list_idle_workers(work) if item.replica in first_parts)
+        return {worker: first_parts[worker.replica] for worker in workers}
+
     def has_memory(self, worker: WorkerId, statistic: PaddedStatistic) -> bool:
         """Tell whether the share of worker holds the statistic's largest possible patient."""
         shares = self.memory_shares.get(worker.replica)

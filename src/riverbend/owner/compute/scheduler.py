@@ -112,8 +112,7 @@ class Scheduler:
                 break
             time = self._shares.get_virtual_start_time(item)
             if time < start_time and (item.padding or item.statistic not in blocked_statistics):
-                workers = schedule.list_preferred_workers(item.works[0])
-                if workers and not self._limits.must_wait(item):
+                if schedule.assign_parts(item) and not self._limits.must_wait(item):
                     batch, start_time = item, time
                 elif item.statistic:
                     blocked_statistics.add(item.statistic)
@@ -128,11 +127,13 @@ class Scheduler:
             except DeadlineError as error:
                 self._release_works(self.schedule.take_works(batch), [error])
                 return
-        self.schedule.jobs.append(job := Job(batch, batch.works, build_task(batch)))
+        if not (parts := self.schedule.assign_parts(batch)):
+            return
         used_workers = statistic.used_workers if statistic else set()
-        used_workers.add(worker := min(workers, key=lambda item: item not in used_workers))
+        used_workers.add(worker := min(parts, key=lambda item: item not in used_workers))
+        self.schedule.jobs.append(job := Job(batch, batch.works, build_task(batch, parts[worker])))
         self._start_attempt(job, worker)
-        batch.started_part_count += 1
+        batch.started_parts.add(parts[worker])
         if batch.started_part_count == batch.part_count:
             self.schedule.queue.remove(batch)
 

@@ -1,21 +1,25 @@
 """Keeps a replica's worker processes running, and replaces one that does not answer."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import math
 import time
 from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from riverbend.node.children import RESTART_DELAY_SECONDS, ChildTemplate
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
-from riverbend.owner.compute.memory_shares import divide_available_memory
+from riverbend.owner.compute.arrays.cache import ArrayCache, Load
+from riverbend.owner.compute.memory_shares import count_excess_bytes, divide_available_memory
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import UnavailableError
 from riverbend.system.memory_limits import read_available_bytes, read_memory_bytes
+from riverbend.system.timers import Timer
 from riverbend.transport.rpc import Connection
 
 _logger = logging.getLogger(__name__)
@@ -25,49 +29,68 @@ _SILENCE_SECONDS, _SILENCE_FACTOR = 10.0, 4
 _PLANNING_SECONDS = 5.0
 # A measurement of the available memory serves for this long.
 _MEASUREMENT_SECONDS = 0.1
+# A task unmaps this many evicted chunks beyond twice those that it maps, since that delays it.
+_MAX_REMOVED_COUNT = 16
+# A worker that has had no task for this long gets one that unmaps, at this interval.
+_IDLE_SECONDS, _RELEASE_INTERVAL_SECONDS = 2.0, 0.25
+
+
+@dataclass(slots=True)
+class _WorkerProcess:
+    connection: Connection
+    # The chunks that it has mapped, and those of them that the node has evicted.
+    mapped_keys: set[tasks.ChunkKey] = field(default_factory=set)
+    evicted_keys: set[tasks.ChunkKey] = field(default_factory=set)
+    task_time: float = -math.inf
+    last_reply: "asyncio.Future[bytes] | None" = None
 
 
 class WorkerSupervisor:
-    """on_change is called when a worker has started or exited.
+    """on_change is called when a worker has started or exited."""
 
-    on_damage and on_crash get the id of a snapshot that a worker found damaged, or exited on.
-    """
-
-    def __init__(self, template: ChildTemplate, code: ApprovedCode, worker_count: int) -> None:
+    def __init__(
+        self, template: ChildTemplate, code: ApprovedCode, arrays: ArrayCache, worker_count: int
+    ) -> None:
         self.worker_count = worker_count
+        self.arrays = arrays
         self._memory_bytes = read_memory_bytes()
         self._memory_shares: tuple[int, ...] = ()
         self._measurement_time = -math.inf
         self.on_change: Callable[[], None] = lambda: None
-        self.on_damage: Callable[[str], None] = lambda _: None
-        self.on_crash: Callable[[str], None] = lambda _: None
         self._template = template
         self._code = code
-        self._connections: dict[int, Connection] = {}
+        self._processes: dict[int, _WorkerProcess] = {}
+        self._release_timer = Timer(self._release_chunks)
+        arrays.on_eviction = self._record_eviction
 
     @property
     def memory_shares(self) -> tuple[int, ...]:
         """Each worker's bytes of the memory that other programs leave.
 
         What the workers hold counts as available, since it depends on the rows of earlier scans.
+        The arrays count at their nominal size, since the real one is private too.
         """
         if (now := time.monotonic()) >= self._measurement_time + _MEASUREMENT_SECONDS:
-            process_ids = map(self._template.get_process_id, self._connections.values())
-            sizes = self._memory_bytes, read_available_bytes(process_ids), self.worker_count
+            connections = (process.connection for process in self._processes.values())
+            available_bytes = read_available_bytes(map(self._template.get_process_id, connections))
+            excess_bytes = count_excess_bytes(self._memory_bytes, self.arrays.nominal_bytes)
+            available_bytes += self.arrays.count_real_bytes() - excess_bytes
+            sizes = self._memory_bytes - excess_bytes, available_bytes, self.worker_count
             self._memory_shares, self._measurement_time = divide_available_memory(*sizes), now
         return self._memory_shares
 
     def is_ready(self) -> bool:
         """Tell whether any worker runs."""
-        return bool(self._connections)
+        return bool(self._processes)
 
     async def supervise_worker(self, worker_index: int) -> None:
         """Keep one worker running, until cancelled."""
         while True:
-            connection = self._connections[worker_index] = await self._template.start_child()
+            connection = await self._template.start_receiving_child()
+            self._processes[worker_index] = _WorkerProcess(connection)
             self.on_change()
             await connection.wait_until_closed()
-            del self._connections[worker_index]
+            del self._processes[worker_index]
             self.on_change()
             _logger.error("a worker exited; starting another")
             await asyncio.sleep(RESTART_DELAY_SECONDS)
@@ -75,31 +98,91 @@ class WorkerSupervisor:
     def call_worker(self, worker_index: int, task: tasks.Task) -> "asyncio.Future[bytes]":
         """Authorize task, and return its encoded reply. A lost worker gives UnavailableError."""
         assignment = self._code.authorize_task(task)
-        connection = self._connections.get(worker_index)
-        if connection is None:
+        loads = self.arrays.request_chunks(task)
+        if all(load.done() for load in loads.values()):
+            return self._send_assignment(worker_index, assignment, loads)
+        return asyncio.create_task(self._send_when_loaded(worker_index, assignment, loads))
+
+    async def _send_when_loaded(
+        self, worker_index: int, assignment: tasks.Assignment, loads: dict[tasks.ChunkKey, Load]
+    ) -> bytes:
+        await asyncio.wait(loads.values())
+        return await self._send_assignment(worker_index, assignment, loads)
+
+    def _send_assignment(
+        self, worker_index: int, assignment: tasks.Assignment, loads: dict[tasks.ChunkKey, Load]
+    ) -> "asyncio.Future[bytes]":
+        process, task = self._processes.get(worker_index), assignment.task
+        if process is None or process.connection.is_closed:
             raise UnavailableError(f"worker {worker_index} is not running")
+        connection = process.connection
         cpu_seconds = (
             task.max_cpu_seconds if isinstance(task, tasks.ComputePartials) else _PLANNING_SECONDS
         )
         assignment = replace(assignment, memory_bytes=self.memory_shares[worker_index])
+        if process.evicted_keys or not process.mapped_keys.issuperset(loads):
+            assignment = self._send_chunks(process, assignment, loads)
         timeout_seconds = _SILENCE_SECONDS + _SILENCE_FACTOR * cpu_seconds
         timeout_seconds += task.max_compilation_seconds
         loop = asyncio.get_running_loop()
         timer = loop.call_later(timeout_seconds, self._kill_worker, connection, timeout_seconds)
-        reply = connection.call(encode(assignment))
-        reply.add_done_callback(lambda _: timer.cancel())
-        if not isinstance(task, tasks.VerifyIntegration):
-            report_fault = functools.partial(self._report_fault, task.snapshot_id)
-            reply.add_done_callback(report_fault)
+        reply = process.last_reply = connection.call(encode(assignment))
+        if not isinstance(task, tasks.MapArrays):
+            process.task_time = loop.time()
+        reply.add_done_callback(functools.partial(self._finish_task, task, timer))
         return reply
 
-    def _report_fault(self, snapshot_id: str, reply: "asyncio.Future[bytes]") -> None:
+    def _send_chunks(
+        self,
+        process: _WorkerProcess,
+        assignment: tasks.Assignment,
+        loads: dict[tasks.ChunkKey, Load],
+    ) -> tasks.Assignment:
+        """Send the descriptors that the worker lacks, and list the changes in assignment."""
+        mapped_keys, evicted_keys = process.mapped_keys, process.evicted_keys
+        added = [key for key in loads if key not in mapped_keys or key in evicted_keys]
+        descriptors = [loads[key].result().descriptor for key in added]
+        try:
+            self._template.send_descriptors(process.connection, descriptors)
+        except OSError as error:
+            # The worker may have received some of them.
+            self._template.kill_child(process.connection)
+            raise UnavailableError(f"cannot send chunks to a worker: {error}") from None
+        evicted_keys.difference_update(added)
+        removed = sorted(evicted_keys)[: _MAX_REMOVED_COUNT + 2 * len(added)]
+        evicted_keys.difference_update(removed)
+        mapped_keys.difference_update(removed)
+        mapped_keys.update(added)
+        for key in added:
+            if not self.arrays.is_cached(key, loads[key]):
+                self._record_eviction(key)
+        return replace(assignment, removed_chunks=removed, added_chunks=added)
+
+    def _record_eviction(self, key: tasks.ChunkKey) -> None:
+        for process in self._processes.values():
+            if key in process.mapped_keys:
+                process.evicted_keys.add(key)
+                self._release_timer.schedule_after(_RELEASE_INTERVAL_SECONDS)
+
+    def _release_chunks(self) -> None:
+        """Have idle workers unmap evicted chunks, whose memory is not free until then."""
+        now = asyncio.get_running_loop().time()
+        for index, process in self._processes.items():
+            if key := next(iter(process.evicted_keys), None):
+                self._release_timer.schedule_after(_RELEASE_INTERVAL_SECONDS)
+                is_idle = process.last_reply is None or process.last_reply.done()
+                if is_idle and now >= process.task_time + _IDLE_SECONDS:
+                    with contextlib.suppress(UnavailableError):
+                        self.call_worker(index, tasks.MapArrays(key[0], [], ()))
+
+    def _finish_task(
+        self, task: tasks.Task, timer: asyncio.TimerHandle, reply: "asyncio.Future[bytes]"
+    ) -> None:
+        timer.cancel()
         error = None if reply.cancelled() else reply.exception()
-        if isinstance(error, tasks.DamagedSnapshotError):
-            self.on_damage(snapshot_id)
-        elif isinstance(error, UnavailableError):
-            # Reading a mapped page that the disk cannot supply ends a worker with SIGBUS.
-            self.on_crash(snapshot_id)
+        is_damaged = isinstance(error, tasks.DamagedSnapshotError)
+        if is_damaged and not isinstance(task, tasks.VerifyIntegration):
+            self.arrays.on_damage(task.snapshot_id)
 
     def _kill_worker(self, connection: Connection, timeout_seconds: float) -> None:
         _logger.error("killing a silent worker", extra={"timeout_seconds": timeout_seconds})

@@ -3,7 +3,7 @@
 Exact values travel only in these calls.
 """
 
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -17,10 +17,13 @@ from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.ledger import IntegrationEntry
 from riverbend.protocol.owner_calls import FileName, SnapshotId
+from riverbend.storage.array_groups import ArrayGroup
 from riverbend.system.errors import RiverbendError
 
 MAX_BATCH_COUNT = 64
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
+# A snapshot id, the index of a segment, and the number of an array group.
+ChunkKey = tuple[str, int, int]
 
 
 class ExecutionError(RiverbendError):
@@ -57,13 +60,20 @@ class VerifyIntegration(Call[None], frozen=True):
 
 
 class PlanLimits(msgspec.Struct, frozen=True, array_like=True):
-    """What the scheduler knows of a plan. No value depends on the data."""
+    """What the scheduler knows of a plan. Only segment_count depends on the data."""
 
     patient_seconds: float
     max_run_count: int
     min_memory_bytes: int = 0
     # Whether it orders by an identifier that a release before 0.4 has ranked.
     reads_earlier_order: bool = False
+    numbered_groups: tuple[tuple[int, ArrayGroup], ...] = ()
+    segment_count: int = 0
+
+    @property
+    def array_groups(self) -> dict[int, ArrayGroup]:
+        """The groups that the plan's scans may read, by number."""
+        return dict(self.numbered_groups)
 
 
 class PlanStatistic(Call[PlanLimits], frozen=True):
@@ -83,7 +93,7 @@ class Computed(msgspec.Struct, frozen=True, array_like=True):
 
     candidates: list[Candidate]
     exact_values: bytes
-    # The times of the scan and its verification. The time of the rest does not depend on the data.
+    # The times of the scan. The time of the rest does not depend on the data.
     # Noise is added to the first: the elapsed time, or the CPU time with NodeConfig.shares_cores.
     counted_seconds: _Seconds
     wall_seconds: _Seconds
@@ -123,6 +133,8 @@ class ComputePartials(Call[Computed], frozen=True):
     max_compilation_seconds: _Seconds = 0.0
     # By run id: the epsilon of the noise, for each run that refines stored draws.
     draw_epsilons: dict[Name, Count] = {}
+    # The keys of PlanLimits.array_groups, which the node loads before the scan.
+    array_groups: tuple[Count, ...] = ()
 
     def __post_init__(self) -> None:
         if self.part_index >= self.part_count:
@@ -131,7 +143,16 @@ class ComputePartials(Call[Computed], frozen=True):
             raise ValueError(f"exact_parts requires part_count 1, got {self.part_count}")
 
 
-Task = ComputePartials | PlanStatistic | VerifyIntegration
+class MapArrays(Call[None], frozen=True):
+    """Map those of a snapshot's chunks that the node has loaded, so that no later scan has to."""
+
+    snapshot_id: SnapshotId
+    segment_indexes: list[Count]
+    array_groups: tuple[Count, ...]
+    max_compilation_seconds: _Seconds = 0.0
+
+
+Task = ComputePartials | PlanStatistic | VerifyIntegration | MapArrays
 
 
 class RunTask(Call[msgspec.Raw], frozen=True):
@@ -147,6 +168,31 @@ class Assignment(msgspec.Struct, frozen=True, array_like=True):
     task: Task
     code: bytes
     memory_bytes: int = MAX_WORKER_BYTES
+    # The worker first unmaps and maps these. The node has sent the added chunks' descriptors.
+    removed_chunks: list[ChunkKey] = []
+    added_chunks: list[ChunkKey] = []
+
+
+class ArrayCapacity(NamedTuple):
+    """The limits of a node's chunks, and whether a leader has told it which to load."""
+
+    max_bytes: Annotated[int, msgspec.Meta(ge=1)] = 1
+    max_count: Annotated[int, msgspec.Meta(ge=1)] = 1
+    has_selection: bool = False
+
+
+class ArraySelection(NamedTuple):
+    """The chunks of a snapshot that a replica should hold, in order, while it has capacity."""
+
+    array_groups: Annotated[tuple[Count, ...], msgspec.Meta(min_length=1)]
+    preferred_segments: list[Count]
+    other_segments: list[Count]
+
+
+class SelectArrays(Call[bool], frozen=True):
+    """Have a replica load chunks in the background. The reply tells whether it has finished."""
+
+    selections: dict[SnapshotId, ArraySelection]
 
 
 class PeerStatus(msgspec.Struct, frozen=True):
@@ -157,6 +203,7 @@ class PeerStatus(msgspec.Struct, frozen=True):
     clock: float
     # The memory of each worker, in bytes.
     memory_shares: tuple[int, ...] = ()
+    array_capacity: ArrayCapacity = ArrayCapacity()
 
 
 class GetPeerStatus(Call[PeerStatus], frozen=True):

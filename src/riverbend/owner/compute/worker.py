@@ -14,7 +14,6 @@ from dataclasses import dataclass
 from typing import NoReturn
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from riverbend.engine.memory import keep_freed_memory, reserve_memory
@@ -26,10 +25,10 @@ from riverbend.model.statistic import decode_parameters
 from riverbend.node.children import run_template
 from riverbend.node.memory import postpone_memory_release
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.arrays.worker_chunks import WorkerChunks
 from riverbend.owner.compute.compilations import limit_compilation
 from riverbend.owner.compute.memory_shares import ProcessMemory, describe_shortage
 from riverbend.owner.compute.plan_cache import PlanCache, PlannedStatistic, compile_code
-from riverbend.owner.compute.scan_verifier import ScanVerifier
 from riverbend.owner.state.commands import Candidate
 from riverbend.privacy.noise import add_noise, derive_randomness
 from riverbend.privacy.omissions import noise_omitted_count
@@ -37,7 +36,6 @@ from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import seal_values
 from riverbend.query.limits import raise_recursion_limit
-from riverbend.storage.checksums import get_checksum_path
 from riverbend.storage.format import SnapshotError
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import lower_priority, read_core_wait_seconds
@@ -91,6 +89,7 @@ def _scan_rows(
     statistic: PlannedStatistic, task: tasks.ComputePartials, batch: list[Parameters]
 ) -> _ExactValues:
     """Return each run's exact values over the task's part, or nothing if a limit interrupts it."""
+    reserve_memory(statistic.plan)
     try:
         try:
             for signal_number, timer, seconds in (
@@ -111,30 +110,6 @@ def _scan_rows(
         return []
 
 
-def _scan_verified_rows(
-    statistic: PlannedStatistic,
-    task: tasks.ComputePartials,
-    batch: list[Parameters],
-    verifier: ScanVerifier,
-) -> _ExactValues:
-    """Repeat _scan_rows, within the task's limits, until its very bytes have been verified."""
-    part = statistic.plan, task.part_index, task.part_count
-    cpu_limit = time.thread_time() + task.max_cpu_seconds
-    deadline = time.monotonic() + task.timeout_seconds
-    reserve_memory(statistic.plan)
-    verifier.load_pages(*part)
-    while True:
-        cpu_seconds, timeout_seconds = cpu_limit - time.thread_time(), deadline - time.monotonic()
-        remainder = replace(task, max_cpu_seconds=cpu_seconds, timeout_seconds=timeout_seconds)
-        try:
-            exact_values = _scan_rows(statistic, remainder, batch)
-        finally:
-            # Damage can also be the cause of an exception or an interrupt.
-            is_verified = verifier.verify_scan(*part)
-        if is_verified or not exact_values:
-            return exact_values
-
-
 def _add_parts(task: tasks.ComputePartials, value_count: int) -> _ExactValues:
     first_index, following_count = task.skipped_run_counts
     run_count = first_index + len(task.runs) + following_count
@@ -147,12 +122,17 @@ def _add_parts(task: tasks.ComputePartials, value_count: int) -> _ExactValues:
 
 class _Worker:
     def __init__(
-        self, config: NodeConfig, credentials: Credentials, node: Connection, _: list[socket.socket]
+        self,
+        config: NodeConfig,
+        credentials: Credentials,
+        node: Connection,
+        sockets: list[socket.socket],
     ) -> None:
         self._config = config
         self._credentials = credentials
         # By dataset, for the snapshot that was used last.
-        self._snapshots: dict[str, tuple[ScanVerifier, PlanCache]] = {}
+        self._plans: dict[str, PlanCache] = {}
+        self._chunks = WorkerChunks(config, sockets[0])
         self._core_wait_seconds = 0.0
         self._memory = ProcessMemory()
         node.on_message = self._handle_message
@@ -172,6 +152,17 @@ class _Worker:
         self._core_wait_seconds = read_core_wait_seconds()
 
     def _run_task(self, assignment: tasks.Assignment) -> object:
+        try:
+            self._chunks.update_chunks(assignment)
+            return self._dispatch_task(assignment)
+        except SnapshotError:
+            raise tasks.DamagedSnapshotError("cannot read the snapshot") from None
+        except (OSError, MemoryError) as error:
+            # The fault may have left a lookup table incomplete.
+            self._plans.clear()
+            raise UnavailableError(f"the worker cannot compute: {type(error).__name__}") from None
+
+    def _dispatch_task(self, assignment: tasks.Assignment) -> object:
         task, code = assignment.task, assignment.code
         plan_directory = self._config.verification_directory
         if isinstance(task, tasks.VerifyIntegration):
@@ -181,43 +172,28 @@ class _Worker:
             with suppress(NeedsRevisionError), limit_compilation(task.max_compilation_seconds):
                 compile_code(encode(tasks.extract_code(request)), task.schema, plan_directory)
             return None
-        try:
-            verifier, plans = self._open_snapshot(task.dataset, task.snapshot_id)
-            if isinstance(task, tasks.PlanStatistic):
-                with limit_compilation(task.max_compilation_seconds):
-                    return plans.get_statistic(code).limits
-            memory_bytes = self._memory.limit_share(assignment.memory_bytes, verifier.mapped_bytes)
-            return self._compute_partials(task, code, verifier, plans, memory_bytes)
-        except (SnapshotError, OSError, MemoryError, UnavailableError) as error:
-            # These are faults of this replica. Its plans may hold values from unverified bytes.
-            self._snapshots.pop(task.dataset, None)
-            message = f"cannot compute on snapshot {task.snapshot_id}: {type(error).__name__}"
-            if isinstance(error, SnapshotError | OSError):
-                raise tasks.DamagedSnapshotError(message) from None
-            raise UnavailableError(message) from None
-
-    def _open_snapshot(self, dataset: str, snapshot_id: str) -> tuple[ScanVerifier, PlanCache]:
-        verifier, _ = self._snapshots.get(dataset, (None, None))
-        if verifier is None or verifier.snapshot.id != snapshot_id or verifier.has_changed():
-            directory = self._config.verification_directory
-            checksum_path = get_checksum_path(directory, snapshot_id)
-            verifier = ScanVerifier(self._config.snapshot_directory / snapshot_id, checksum_path)
-            self._snapshots[dataset] = verifier, PlanCache(verifier.snapshot, directory)
-        return self._snapshots[dataset]
+        if isinstance(task, tasks.MapArrays):
+            return None
+        plans = self._plans.get(task.dataset)
+        if plans is None or plans.snapshot.id != task.snapshot_id:
+            snapshot = self._chunks.open_snapshot(task.snapshot_id)
+            plans = self._plans[task.dataset] = PlanCache(snapshot, plan_directory)
+        if isinstance(task, tasks.PlanStatistic):
+            with limit_compilation(task.max_compilation_seconds):
+                return plans.get_statistic(code).limits
+        memory_bytes = self._memory.limit_share(assignment.memory_bytes, self._chunks.mapped_bytes)
+        return self._compute_partials(task, code, plans, memory_bytes)
 
     def _compute_partials(
-        self,
-        task: tasks.ComputePartials,
-        code: bytes,
-        verifier: ScanVerifier,
-        plans: PlanCache,
-        memory_bytes: int,
+        self, task: tasks.ComputePartials, code: bytes, plans: PlanCache, memory_bytes: int
     ) -> tasks.Computed:
         with limit_compilation(task.max_compilation_seconds):
             statistic = plans.get_statistic(code, task.plan_generation)
         # Adding the parts reads no rows.
         if (min_bytes := statistic.limits.min_memory_bytes) > memory_bytes and not task.exact_parts:
             raise tasks.ExecutionError(describe_shortage(min_bytes, memory_bytes))
+        if not task.exact_parts and statistic.limits.array_groups.keys() - task.array_groups:
+            raise tasks.ExecutionError("the task's array_groups lack a group that its plan reads")
         statistic.prepared.limit_memory(memory_bytes)
         release = statistic.code.release
         runs = [self._check_run(signed, statistic.code) for signed in task.runs]
@@ -228,7 +204,7 @@ class _Worker:
             earlier_wait_seconds = read_core_wait_seconds()
             wall_time, cpu_time = time.monotonic(), time.thread_time()
             batch = [run.parameters for run in runs]
-            exact_values = _scan_verified_rows(statistic, task, batch, verifier)
+            exact_values = _scan_rows(statistic, task, batch)
             cpu_seconds, wall_seconds = time.thread_time() - cpu_time, time.monotonic() - wall_time
             scan_wait_seconds = read_core_wait_seconds() - earlier_wait_seconds
         wait_seconds = max(read_core_wait_seconds() - self._core_wait_seconds, 0)

@@ -33,6 +33,8 @@ class BatchPadding:
 
     def __post_init__(self) -> None:
         statistic, weight = self.statistic, weigh_runs(self.run_count)
+        if self.kind != "calibration":
+            self.part_count = statistic.round_part_count(self.part_count)
         # Whether an overrun would be unexpected, and so may describe the worker.
         self.has_estimate = self.kind == "scan" and (statistic.is_measured or self.part_count > 1)
         scan_seconds = statistic.scan_seconds + self.first_estimate_seconds

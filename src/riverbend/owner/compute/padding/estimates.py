@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
+from riverbend.owner.compute.arrays.placement import Placement
 from riverbend.owner.compute.padding.noise import EvidenceAccount, NoiseLevel, choose_level
 
 # Runs of a batch share reads and average out their parameters, so n of them cost n to this power,
@@ -58,6 +59,11 @@ class PaddedStatistic:
     used_workers: set[tuple[str, int]] = field(default_factory=set)
     # The memory that a worker needs for the plan, whatever the data.
     min_memory_bytes: int = 0
+    # Set while the replicas divide the snapshot's segments among them.
+    placement: Placement | None = None
+    # Above 1 while scans have to load their arrays, with the padded time of loading all of them.
+    min_part_count: int = 1
+    load_seconds: float = 0.0
     # The value of scan_seconds when setup_seconds was last measured.
     calibrated_seconds: float = 0.0
     # How many parts the batch had that last raised scan_seconds, each with its setup time.
@@ -102,8 +108,13 @@ class PaddedStatistic:
         repeated_seconds = self.setup_seconds * weight + self.get_margin_seconds(run_count)
         useful_count = min(idle_count, int(seconds / max(_MIN_PART_SECONDS, repeated_seconds / 2)))
         needed_count = min(math.ceil(seconds / max_seconds), round(seconds / repeated_seconds / 2))
-        part_count = min(max(useful_count, needed_count, 1), _MAX_PART_COUNT)
+        part_count = self.round_part_count(min(max(useful_count, needed_count), _MAX_PART_COUNT))
         return part_count, seconds / part_count + repeated_seconds
+
+    def round_part_count(self, part_count: int) -> int:
+        """Return a count near part_count, with which each part fits one replica's memory."""
+        step = self.placement.count_ranges() if self.placement else 1
+        return step * max(part_count // step, -(-self.min_part_count // step))
 
     def needs_first_estimate(self) -> bool:
         """Tell whether the statistic has run too rarely to justify an overrun."""

@@ -1,0 +1,265 @@
+"""A node's verified arrays in sealed memory. A chunk holds one array group of one segment.
+
+Only nominal sizes, the start of a job and the leader's selection change what is loaded. In
+particular a running job pins nothing, since its end would show its unpadded time.
+"""
+
+import asyncio
+import collections
+import errno
+import itertools
+import resource
+import time
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from typing import NoReturn
+
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.arrays.load_padding import LoadPadding
+from riverbend.owner.compute.memory_shares import choose_data_bytes
+from riverbend.owner.compute.tasks import ChunkKey
+from riverbend.owner.snapshots import SnapshotStore
+from riverbend.storage.array_groups import (
+    ArrayGroup,
+    count_nominal_bytes,
+    list_array_groups,
+    list_part_segments,
+)
+from riverbend.storage.format import SnapshotError
+from riverbend.storage.sealed_chunks import SealedChunk, close_unused_chunks
+from riverbend.system.configuration import NodeConfig
+from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
+from riverbend.system.futures import call_in_daemon_thread, complete_future
+from riverbend.system.memory_limits import read_memory_bytes
+
+# A load from the page cache takes about half of its padded duration.
+_LOAD_SECONDS, LOAD_SECONDS_PER_BYTE = 0.02, 1.2e-9
+# Half of Linux's default vm.max_map_count.
+_MAX_CHUNK_COUNT = 32_000
+# A locked chunk takes two descriptors, and the node needs others for its connections and files.
+_DESCRIPTORS_PER_CHUNK = 4
+_REHASH_INTERVAL_SECONDS, _REHASH_BYTES_PER_SECOND = 2.0, 16e6
+# The counts of uses are halved when one reaches this, so that old popularity fades.
+_MAX_USE_COUNT = 4096
+_EXHAUSTION_ERRORS = (errno.ENOMEM, errno.ENOSPC, errno.EFBIG, errno.EMFILE, errno.ENFILE)
+
+Load = asyncio.Future[SealedChunk]
+
+
+class ArrayCache:
+    """on_damage gets the id of a snapshot whose file failed a load."""
+
+    def __init__(self, config: NodeConfig, snapshots: SnapshotStore) -> None:
+        self.on_damage: Callable[[str], None] = lambda _: None
+        self.on_eviction: Callable[[ChunkKey], None] = lambda _: None
+        self.nominal_bytes = 0
+        self._max_bytes = config.data_memory_bytes or choose_data_bytes(read_memory_bytes())
+        descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._max_count = min(descriptor_limit // _DESCRIPTORS_PER_CHUNK, _MAX_CHUNK_COUNT)
+        self._snapshots = snapshots
+        self._shares_cores = config.shares_cores
+        self._padding = LoadPadding(_LOAD_SECONDS, LOAD_SECONDS_PER_BYTE)
+        self._loads: dict[ChunkKey, Load] = {}
+        # By snapshot id and segment index: the groups in _loads, by number.
+        self._groups: dict[tuple[str, int], dict[int, ArrayGroup]] = {}
+        # The jobs that have read each tuple of groups, by snapshot id.
+        self._use_counts = collections.Counter[tuple[str, tuple[int, ...]]]()
+        self._selections: Mapping[str, tasks.ArraySelection] = {}
+        self._preloading: asyncio.Task[None] | None = None
+        self._load_tasks: set[asyncio.Task[None]] = set()
+        self._has_chunks = asyncio.Event()
+
+    def get_capacity(self) -> tasks.ArrayCapacity:
+        """Return what the leader needs to know to place segments."""
+        return tasks.ArrayCapacity(self._max_bytes, self._max_count, bool(self._selections))
+
+    def count_real_bytes(self) -> int:
+        """Return the private size of the loaded chunks."""
+        return sum(load.result().size for load in self._loads.values() if load.done())
+
+    def is_cached(self, key: ChunkKey, load: Load) -> bool:
+        """Tell whether load, a result of request_chunks, has not been evicted."""
+        return self._loads.get(key) is load
+
+    def request_chunks(self, task: tasks.Task) -> dict[ChunkKey, Load]:
+        """Return the chunks of task. A scan's are loaded, even if they exceed the capacity."""
+        if isinstance(task, tasks.MapArrays):
+            keys = _list_keys(task.snapshot_id, task.segment_indexes, task.array_groups)
+            return {key: load for key in keys if (load := self._loads.get(key)) and load.done()}
+        if not isinstance(task, tasks.ComputePartials) or task.exact_parts or not task.array_groups:
+            return {}
+        snapshot_id, groups = task.snapshot_id, task.array_groups
+        if not self._snapshots.has_snapshot(snapshot_id):
+            raise UnavailableError(f"this replica lacks snapshot {snapshot_id}")
+        segment_count = len(self._snapshots.get_manifest(snapshot_id).segments)
+        segment_indexes = list_part_segments(segment_count, task.part_index, task.part_count)
+        self._use_counts[snapshot_id, groups] += 1
+        if self._use_counts[snapshot_id, groups] >= _MAX_USE_COUNT:
+            halves = {key: count // 2 for key, count in self._use_counts.items()}
+            self._use_counts = +collections.Counter(halves)
+        keys = _list_keys(snapshot_id, segment_indexes, groups)
+        if missing := [key for key in keys if key not in self._loads]:
+            self._start_loads(self._add_chunks(missing))
+            self._free_capacity(set(keys), may_evict_preferred=True)
+        return {key: self._loads[key] for key in keys}
+
+    def select_arrays(self, call: tasks.SelectArrays, thread_count: int) -> bool:
+        """Answer SelectArrays."""
+        if call.selections != self._selections or not self._preloading:
+            self._selections = call.selections
+            if self._preloading:
+                self._preloading.cancel()
+            self._preloading = asyncio.create_task(self._preload_chunks(thread_count))
+        if is_done := self._preloading.done():
+            # The next call restores what has been evicted by then.
+            self._preloading = None
+        return is_done
+
+    def discard_snapshot(self, snapshot_id: str) -> None:
+        """Evict the chunks of a snapshot that has been deleted."""
+        for key in [key for key in self._loads if key[0] == snapshot_id]:
+            self._evict_chunk(key)
+
+    async def rehash_chunks(self) -> NoReturn:
+        """Verify the chunks again and again, and evict one that faulty memory has changed."""
+        while True:
+            await self._has_chunks.wait()
+            await asyncio.sleep(_REHASH_INTERVAL_SECONDS)
+            await asyncio.to_thread(close_unused_chunks)
+            for key in list(self._loads):
+                if key in self._loads and self._loads[key].done():
+                    byte_count = count_nominal_bytes([self._groups[key[:2]][key[2]]])
+                    await self._rehash_chunk(key)
+                    seconds = byte_count / _REHASH_BYTES_PER_SECOND
+                    await asyncio.sleep(max(seconds, _REHASH_INTERVAL_SECONDS))
+
+    async def _rehash_chunk(self, key: ChunkKey) -> None:
+        def rehash_chunk() -> None:
+            close_unused_chunks()
+            load.result().verify_content()
+
+        load = self._loads[key]
+        try:
+            await asyncio.to_thread(rehash_chunk)
+        except (SnapshotError, OSError):
+            if self.is_cached(key, load):
+                self._evict_chunk(key)
+
+    async def _preload_chunks(self, thread_count: int) -> None:
+        async def preload_segments(segments: Iterator[list[ChunkKey]], may_evict: bool) -> None:
+            for keys in segments:
+                if self._snapshots.has_snapshot(keys[0][0]):
+                    loads = self._add_chunks([key for key in keys if key not in self._loads])
+                    if may_evict:
+                        self._free_capacity(keys, may_evict_preferred=False)
+                    while loads and self._is_over_capacity():
+                        self._evict_chunk(loads.popitem()[0])
+                    self._start_loads(loads)
+                    if pending := [self._loads[key] for key in keys if key in self._loads]:
+                        await asyncio.wait(pending)
+
+        for is_preferred in (True, False):
+            segments = (
+                _list_keys(snapshot_id, [index], item.array_groups)
+                for snapshot_id, item in self._selections.items()
+                for index in (item.preferred_segments if is_preferred else item.other_segments)
+            )
+            lanes = (preload_segments(segments, is_preferred) for _ in range(thread_count))
+            await asyncio.gather(*lanes)
+
+    def _is_over_capacity(self) -> bool:
+        return self.nominal_bytes > self._max_bytes or len(self._loads) > self._max_count
+
+    def _free_capacity(self, kept_keys: Collection[ChunkKey], may_evict_preferred: bool) -> None:
+        """Evict other replicas' segments, and then the least used groups, last segment first.
+
+        Scans are cyclic, so evicting the least recently used chunk would make every one miss.
+        """
+        if not self._is_over_capacity():
+            return
+        preferred_keys = {
+            key
+            for snapshot_id, item in self._selections.items()
+            for key in _list_keys(snapshot_id, item.preferred_segments, item.array_groups)
+        }
+        counts = collections.Counter[tuple[str, int]]()
+        for (snapshot_id, groups), count in self._use_counts.items():
+            counts.update({(snapshot_id, number): count for number in groups})
+        keys = [key for key in self._loads if key not in kept_keys]
+        keys.sort(key=lambda key: (key in preferred_keys, counts[key[0], key[2]], -key[1]))
+        for key in keys:
+            if not self._is_over_capacity() or (key in preferred_keys and not may_evict_preferred):
+                break
+            self._evict_chunk(key)
+
+    def _add_chunks(self, keys: list[ChunkKey]) -> dict[ChunkKey, Load]:
+        """Account for chunks of one snapshot, and return their loads, which have not started."""
+        loads = {key: asyncio.get_running_loop().create_future() for key in keys}
+        if keys:
+            groups = list_array_groups(self._snapshots.get_manifest(keys[0][0]).schema)
+            if (number := max(key[2] for key in keys)) >= len(groups):
+                raise InvalidRequestError(f"array group {number} is not below {len(groups)}")
+            for key in keys:
+                self._set_group(key, groups[key[2]])
+                self._loads[key] = loads[key]
+            self._has_chunks.set()
+        return loads
+
+    def _evict_chunk(self, key: ChunkKey) -> None:
+        del self._loads[key]
+        self._set_group(key, None)
+        self.on_eviction(key)
+
+    def _set_group(self, key: ChunkKey, group: ArrayGroup | None) -> None:
+        groups = self._groups.pop(key[:2], {})
+        self.nominal_bytes -= count_nominal_bytes(groups.values())
+        if group:
+            groups[key[2]] = group
+        else:
+            del groups[key[2]]
+        if groups:
+            self._groups[key[:2]] = groups
+            self.nominal_bytes += count_nominal_bytes(groups.values())
+
+    def _start_loads(self, loads: dict[ChunkKey, Load]) -> None:
+        """Load one segment after another, in one thread."""
+
+        async def load_segments() -> None:
+            for _, keys in itertools.groupby(loads, lambda key: key[:2]):
+                await self._load_segment({key: (loads[key], groups[key]) for key in keys})
+
+        groups = {key: self._groups[key[:2]][key[2]] for key in loads}
+        self._load_tasks.add(task := asyncio.create_task(load_segments()))
+        task.add_done_callback(self._load_tasks.remove)
+
+    async def _load_segment(self, entries: dict[ChunkKey, tuple[Load, ArrayGroup]]) -> None:
+        (snapshot_id, index, _), groups = next(iter(entries)), [g for _, g in entries.values()]
+
+        def read_chunks() -> tuple[list[SealedChunk], float]:
+            close_unused_chunks()
+            return self._snapshots.load_chunks(snapshot_id, index, groups), time.thread_time()
+
+        start_time = time.monotonic()
+        try:
+            chunks, cpu_seconds = await call_in_daemon_thread(read_chunks)
+        except Exception as cause:
+            error = self._report_failure(snapshot_id, cause)
+            for key, (load, _) in entries.items():
+                complete_future(load, None, error)
+                if self.is_cached(key, load):
+                    self._evict_chunk(key)
+            return
+        seconds = cpu_seconds if self._shares_cores else time.monotonic() - start_time
+        end_time = start_time + self._padding.pad_duration(count_nominal_bytes(groups), seconds)
+        await asyncio.sleep(end_time - time.monotonic())
+        for (load, _), chunk in zip(entries.values(), chunks, strict=True):
+            complete_future(load, chunk)
+
+    def _report_failure(self, snapshot_id: str, cause: Exception) -> RiverbendError:
+        is_read_error = isinstance(cause, OSError) and cause.errno not in _EXHAUSTION_ERRORS
+        if is_read_error or isinstance(cause, SnapshotError):
+            self.on_damage(snapshot_id)
+        return UnavailableError(f"cannot load snapshot {snapshot_id}: {type(cause).__name__}")
+
+
+def _list_keys(snapshot_id: str, indexes: Iterable[int], groups: tuple[int, ...]) -> list[ChunkKey]:
+    return [(snapshot_id, index, number) for index in indexes for number in groups]

@@ -1,0 +1,109 @@
+"""A worker's snapshots, which consist of the sealed chunks that its node has sent."""
+
+import collections
+import os
+import socket
+import time
+import weakref
+from typing import NamedTuple
+
+from riverbend.engine.operators.storage import get_storage
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.arrays.load_padding import LoadPadding
+from riverbend.storage.array_groups import (
+    ArrayGroup,
+    count_nominal_bytes,
+    list_array_groups,
+    locate_group,
+)
+from riverbend.storage.mapped_segment import MappedSegment
+from riverbend.storage.sealed_chunks import map_chunk
+from riverbend.storage.snapshot import Snapshot, read_manifest
+from riverbend.system.configuration import NodeConfig
+from riverbend.system.processes import receive_descriptors
+
+# Mapping a full segment takes about half of its padded duration.
+_MAPPING_SECONDS, _MAPPING_SECONDS_PER_BYTE = 0.004, 0.15e-9
+
+
+class _MappedChunk(NamedTuple):
+    snapshot: Snapshot
+    group: ArrayGroup
+    segment: MappedSegment
+    array_names: list[str]
+
+
+class WorkerChunks:
+    """A snapshot stays open while it has a mapped chunk, or a caller refers to it."""
+
+    def __init__(self, config: NodeConfig, channel: socket.socket) -> None:
+        # A nominal size.
+        self.mapped_bytes = 0
+        self._config = config
+        self._channel = channel
+        self._padding = LoadPadding(_MAPPING_SECONDS, _MAPPING_SECONDS_PER_BYTE)
+        self._snapshots = weakref.WeakValueDictionary[str, Snapshot]()
+        self._mapped_chunks: dict[tasks.ChunkKey, _MappedChunk] = {}
+        # The descriptor of each chunk that has to be mapped, or None if it has to be unmapped.
+        self._changes: dict[tasks.ChunkKey, int | None] = {}
+
+    def open_snapshot(self, snapshot_id: str) -> Snapshot:
+        """Return a snapshot, which has only the arrays of the mapped chunks."""
+        if (snapshot := self._snapshots.get(snapshot_id)) is None:
+            path = self._config.snapshot_directory / snapshot_id
+            snapshot = self._snapshots[snapshot_id] = Snapshot(path, *read_manifest(path))
+        return snapshot
+
+    def update_chunks(self, assignment: tasks.Assignment) -> None:
+        """Map and unmap chunks, in a time that follows from their nominal size.
+
+        After an exception, the next call also completes this one.
+        """
+        descriptors = receive_descriptors(self._channel, len(assignment.added_chunks))
+        changes: dict[tasks.ChunkKey, int | None] = dict.fromkeys(assignment.removed_chunks)
+        changes.update(zip(assignment.added_chunks, descriptors, strict=True))
+        self._discard_changes(list(changes))
+        self._changes |= changes
+        if self._changes:
+            start_time, cpu_time = time.monotonic(), time.thread_time()
+            byte_count = self._apply_changes()
+            seconds = time.monotonic() - start_time
+            if self._config.shares_cores:
+                seconds = time.thread_time() - cpu_time
+            end_time = start_time + self._padding.pad_duration(byte_count, seconds)
+            time.sleep(max(end_time - time.monotonic(), 0))
+
+    def _apply_changes(self) -> int:
+        """Return the nominal size of the changes."""
+        groups = collections.defaultdict[tuple[Snapshot, int], list[ArrayGroup]](list)
+        try:
+            for key, descriptor in list(self._changes.items()):
+                if chunk := self._mapped_chunks.pop(key, None):
+                    for name in chunk.array_names:
+                        del chunk.segment.buffers[name]
+                    groups[chunk.snapshot, key[1]].append(chunk.group)
+                if descriptor is not None:
+                    chunk = self._mapped_chunks[key] = self._map_chunk(key, descriptor)
+                    groups[chunk.snapshot, key[1]].append(chunk.group)
+                self._discard_changes([key])
+        finally:
+            for snapshot, index in groups:
+                get_storage(snapshot).reopen_segment(snapshot, index)
+        self.mapped_bytes = count_nominal_bytes(item.group for item in self._mapped_chunks.values())
+        return sum(map(count_nominal_bytes, groups.values()))
+
+    def _map_chunk(self, key: tasks.ChunkKey, descriptor: int) -> _MappedChunk:
+        snapshot_id, index, number = key
+        table = snapshot = self.open_snapshot(snapshot_id)
+        group, mapping = list_array_groups(snapshot.schema)[number], map_chunk(descriptor)
+        offsets = locate_group(snapshot.manifest, index, group).array_offsets
+        if group.table_index is not None:
+            table = snapshot.get_table(snapshot.schema.list_tables()[group.table_index].table)
+        segment = table.segments[index]
+        segment.buffers.update((name, (mapping, offset)) for name, offset in offsets.items())
+        return _MappedChunk(snapshot, group, segment, list(offsets))
+
+    def _discard_changes(self, keys: list[tasks.ChunkKey]) -> None:
+        for key in keys:
+            if (descriptor := self._changes.pop(key, None)) is not None:
+                os.close(descriptor)

@@ -1,0 +1,80 @@
+"""The leader's view of which arrays its statistics read, and of how its replicas divide them."""
+
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
+
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.arrays.placement import Placement, choose_min_part_count
+from riverbend.storage.array_groups import ArrayGroup, count_nominal_bytes
+
+
+class ReplicaResources(NamedTuple):
+    """A member that is down has no workers."""
+
+    worker_count: int = 0
+    snapshot_ids: frozenset[str] = frozenset()
+    capacity: tasks.ArrayCapacity = tasks.ArrayCapacity()
+
+
+class _Arrays(NamedTuple):
+    segment_count: int
+    groups: dict[int, ArrayGroup]
+
+
+class WorkingSet:
+    """A snapshot has a Placement only if some replica cannot hold all arrays that are read."""
+
+    def __init__(self) -> None:
+        # Of all members, in an order on which all leaders agree.
+        self.replicas: Mapping[str, ReplicaResources] = {}
+        self.placements: dict[str, Placement] = {}
+        # By live replica.
+        self.selections: dict[str, dict[str, tasks.ArraySelection]] = {}
+        self._arrays: dict[str, _Arrays] = {}
+
+    def place_segments(self, plans: Iterable[tuple[str, tasks.PlanLimits]]) -> None:
+        """Update placements and selections for plans, each with the id of its snapshot."""
+        self._arrays = {}
+        for snapshot_id, limits in plans:
+            if limits.segment_count:
+                arrays = self._arrays.setdefault(snapshot_id, _Arrays(limits.segment_count, {}))
+                arrays.groups.update(limits.array_groups)
+        live = {name: item for name, item in self.replicas.items() if item.worker_count}
+        fits = all(_compute_ratio(self._arrays.values(), item) <= 1 for item in live.values())
+        self.placements, self.selections = {}, {}
+        for snapshot_id, (segment_count, numbers) in self._arrays.items():
+            holders = tuple(name for name, item in live.items() if snapshot_id in item.snapshot_ids)
+            placement = Placement(tuple(self.replicas), holders)
+            is_divided = not fits and len(holders) > 1 and segment_count >= len(self.replicas)
+            if is_divided:
+                self.placements[snapshot_id] = placement
+            for name in holders:
+                preferred, others = list(range(segment_count)), []
+                if is_divided:
+                    preferred = placement.list_segments(name, segment_count)
+                    others = placement.list_other_segments(name, segment_count)
+                selection = tasks.ArraySelection(tuple(sorted(numbers)), preferred, others)
+                self.selections.setdefault(name, {})[snapshot_id] = selection
+
+    def count_min_parts(self, snapshot_id: str, limits: tasks.PlanLimits) -> int:
+        """Return how many parts a plan's scan needs, which is 1 if its arrays stay in memory."""
+        counts = [1]
+        for name, selections in self.selections.items():
+            if snapshot_id in selections:
+                replica = self.replicas[name]
+                scanned = _Arrays(limits.segment_count, limits.array_groups)
+                preferred = [
+                    self._arrays[key]._replace(segment_count=len(item.preferred_segments))
+                    for key, item in selections.items()
+                ]
+                ratios = _compute_ratio([scanned], replica), _compute_ratio(preferred, replica)
+                sizes = replica.worker_count, scanned.segment_count
+                counts.append(choose_min_part_count(*ratios, *sizes))
+        return max(counts)
+
+
+def _compute_ratio(arrays: Collection[_Arrays], replica: ReplicaResources) -> float:
+    """Return the ratio of arrays to the replica's capacity, in bytes or in chunks."""
+    byte_count = sum(count * count_nominal_bytes(groups.values()) for count, groups in arrays)
+    chunk_count = sum(count * len(groups) for count, groups in arrays)
+    return max(byte_count / replica.capacity.max_bytes, chunk_count / replica.capacity.max_count)

@@ -1,0 +1,75 @@
+"""Copies ranges of a segment file into memory that nothing can change, and verifies them there."""
+
+import fcntl
+import functools
+import logging
+import mmap
+import os
+import weakref
+from collections.abc import Sequence
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from riverbend.storage.checksums import CheckedRange
+from riverbend.storage.format import SnapshotError
+from riverbend.system.memory_limits import may_swap
+
+_logger = logging.getLogger(__name__)
+_SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_SEAL
+# Python has no name for it.
+_MAP_LOCKED = 0x2000
+# The descriptors and mappings of the chunks that nothing refers to any more.
+_unused_resources: list[ExitStack] = []
+
+
+def map_chunk(descriptor: int, flags: int = 0) -> mmap.mmap:
+    """Map a chunk with all its pages, so that reading it causes no page fault."""
+    # Before Linux 6.7, a sealed file refuses even a read-only MAP_SHARED.
+    return mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE | mmap.MAP_POPULATE | flags, mmap.PROT_READ)
+
+
+def close_unused_chunks() -> None:
+    """Free the memory of collected chunks. That takes 0.1 s per GB, so call it in a thread."""
+    with suppress(IndexError):
+        while True:
+            _unused_resources.pop().close()
+
+
+@functools.cache
+def _report_swap() -> None:
+    _logger.warning("verified rows may be swapped; forbid swap, or raise the locked memory limit")
+
+
+class SealedChunk:
+    """A sealed memfd with ranges of the file at path. Damage raises SnapshotError."""
+
+    def __init__(self, path: Path, ranges: Sequence[CheckedRange]) -> None:
+        self._ranges = ranges
+        self.size = sum(item.end - item.start for item in ranges)
+        self.descriptor = os.memfd_create("riverbend-rows", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+        resources = ExitStack()
+        resources.callback(os.close, self.descriptor)
+        weakref.finalize(self, _unused_resources.append, resources)
+        with path.open("rb") as file:
+            for start, end, *_ in ranges:
+                while start < end:
+                    if not (
+                        count := os.sendfile(self.descriptor, file.fileno(), start, end - start)
+                    ):
+                        raise SnapshotError(f"{path} ends at byte {start}, expected {end} or more")
+                    start += count
+        fcntl.fcntl(self.descriptor, fcntl.F_ADD_SEALS, _SEALS)
+        if may_swap():
+            try:
+                resources.enter_context(map_chunk(self.descriptor, _MAP_LOCKED))
+            except OSError:
+                _report_swap()
+        self.verify_content()
+
+    def verify_content(self) -> None:
+        """Raise SnapshotError unless the memory has the checksums of its ranges."""
+        with map_chunk(self.descriptor) as mapping, memoryview(mapping) as view:
+            offset = 0
+            for item in self._ranges:
+                with view[offset : (offset := offset + item.end - item.start)] as content:
+                    item.verify_content(content)
