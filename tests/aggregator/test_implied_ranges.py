@@ -4,10 +4,12 @@ import math
 
 import numpy as np
 import pytest
+from scipy.optimize import isotonic_regression
 
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
 from riverbend.aggregator.cutoffs import combine_cutoff_counts, list_text_notices
+from riverbend.aggregator.implied_ranges import fit_monotonic
 from tests.aggregator.coverage import is_covered
 from tests.aggregator.simulation import assert_coverage, simulate_partials
 from tests.aggregator.test_noised_selection import EPSILON
@@ -222,3 +224,13 @@ def test_a_follow_up_time_has_no_negative_bins(days, has_negative_keys):
         GROUP BY k"""
     (key,) = compile_sql(sql, 1).release.tables[0].keys
     assert (-1 in key.values) == has_negative_keys
+
+
+@pytest.mark.parametrize("is_increasing", [False, True])
+def test_the_monotonic_fit_equals_that_of_scipy(is_increasing):
+    generator = np.random.default_rng(0)
+    for length in range(1, 60):
+        values, variances = generator.normal(size=length), generator.lognormal(0, 5, length)
+        expected = isotonic_regression(values, weights=1 / variances, increasing=is_increasing).x
+        actual = fit_monotonic(values, variances, is_increasing=is_increasing)
+        assert actual == pytest.approx(expected)

@@ -31,14 +31,21 @@ def estimate_variances(terms: Bounds) -> Floats:
 
 
 def fit_monotonic(values: ArrayLike, variances: ArrayLike, *, is_increasing: bool) -> Floats:
-    """Return the isotonic regression of values, with the weights 1 / variances."""
-    steps = np.diff(values)
-    if not (steps < 0 if is_increasing else steps > 0).any():
-        return np.asarray(values, float)
-    from scipy.optimize import isotonic_regression
+    """Return the isotonic regression of values, with the weights 1 / variances.
 
-    weights = 1 / np.nan_to_num(variances).clip(*_VARIANCE_LIMITS)
-    return np.asarray(isotonic_regression(values, weights=weights, increasing=is_increasing).x)
+    SciPy has this too, but importing scipy.optimize takes longer than a run.
+    """
+    sign, weights = 1 if is_increasing else -1, 1 / np.nan_to_num(variances).clip(*_VARIANCE_LIMITS)
+    # The mean, total weight and length of each range of pooled values.
+    pools: list[tuple[float, float, int]] = []
+    for mean, weight in zip(np.asarray(values, float).tolist(), weights.tolist(), strict=True):
+        length = 1
+        while pools and sign * pools[-1][0] > sign * mean:
+            previous_mean, previous_weight, previous_length = pools.pop()
+            mean = (mean * weight + previous_mean * previous_weight) / (weight + previous_weight)
+            weight, length = weight + previous_weight, length + previous_length
+        pools.append((mean, weight, length))
+    return np.array([mean for mean, _, length in pools for _ in range(length)], float)
 
 
 def restrict_running_values(
