@@ -38,6 +38,7 @@ class Outcome(msgspec.Struct, kw_only=True):
     lag_seconds: float = 0.0
     admission_seconds: float = 0.0
     latency_seconds: float = 0.0
+    row_count: int = 0
     partials: dict[str, list[int]] = {}
     excluded: dict[str, str] = {}
 
@@ -56,7 +57,8 @@ async def execute_run(client: AsyncClient, run: PlannedRun, scheduled_at: float)
         timeout_seconds = run.deadline_seconds + _RESULT_GRACE_SECONDS
         result = await client.wait_for_result(admitted.id, timeout_seconds)
         outcome.state, outcome.excluded = result.state, result.excluded
-        outcome.partials = result.partials
+        # Rows are built on first use, which is part of the wait.
+        outcome.partials, outcome.row_count = result.partials, len(result.rows)
     except riverbend.RiverbendError as error:
         is_refused = isinstance(error, riverbend.OverloadedError) and not outcome.run_id
         outcome.state, outcome.error = "refused" if is_refused else "error", repr(error)

@@ -1,9 +1,9 @@
 """Combines the owners' noised partials into a result table with 95% noise intervals."""
 
+import functools
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any
-
-import msgspec
 
 from riverbend.aggregator.margins import Epsilons
 from riverbend.aggregator.totals import ResultColumn, Totals, add_partials
@@ -13,17 +13,40 @@ from riverbend.model.release import ReleaseSpec
 from riverbend.model.statistic import ParameterValue
 
 
-class CombinedTable(msgspec.Struct, frozen=True):
+@dataclass
+class CombinedTable:
     """A result. intervals[i] has (low, high) for each noised column of rows[i].
 
     Values are int, float, bool, str, date or None; a decimal key is a Decimal. An interval is None
     for a noised value that has none: text, a rank by a noised value, or a value that is NULL under
     any noise. An unbounded end is infinite.
+
+    Rows are built on first use, since many large results would keep the garbage collector busy.
     """
 
     columns: list[str]
-    rows: list[dict[str, Any]]
-    intervals: list[dict[str, Any]]
+    # Decoded, and parallel to columns. A column without intervals has no lows.
+    decoded_columns: Sequence[ResultColumn] = ()
+
+    @functools.cached_property
+    def rows(self) -> list[dict[str, Any]]:
+        """The values of each row, by column name."""
+        rows = zip(*(column.values for column in self.decoded_columns), strict=True)
+        return [dict(zip(self.columns, row, strict=True)) for row in rows]
+
+    @functools.cached_property
+    def intervals(self) -> list[dict[str, Any]]:
+        """The intervals of each row, by column name."""
+        intervals: list[dict[str, Any]] = [{} for _ in range(self.row_count)]
+        for name, (_, lows, highs) in zip(self.columns, self.decoded_columns, strict=False):
+            for row, low, high in zip(intervals, lows or (), highs or (), strict=False):
+                row[name] = None if low is None else (low, high)
+        return intervals
+
+    @property
+    def row_count(self) -> int:
+        """The length of rows."""
+        return len(self.decoded_columns[0].values) if self.decoded_columns else 0
 
 
 def combine_partials(
@@ -56,24 +79,20 @@ def read_columns(totals: Totals, parameters: Mapping[str, ParameterValue]) -> li
 
 
 def build_table(release: ReleaseSpec, result_columns: Sequence[ResultColumn]) -> CombinedTable:
-    """Decode the values that compute_columns returned, and arrange them in rows."""
-    row_count = len(result_columns[0].values)
-    rows: list[dict[str, Any]] = [{} for _ in range(row_count)]
-    intervals: list[dict[str, Any]] = [{} for _ in range(row_count)]
+    """Decode the values that compute_columns returned."""
+    decoded_columns = []
     for column, result in zip(release.columns, result_columns, strict=True):
-        name, value_type = column.name, column.source.type
+        value_type, ends = column.source.type, []
         values = _decode_column(result.values, value_type, column.is_noised)
-        for row, value in zip(rows, values, strict=True):
-            row[name] = value
         # Version 1 does not mark an aggregate of cells that noised values select as noised.
         if column.is_noised or result.lows != result.highs:
-            lows, highs = (
-                _decode_column(ends or [None] * row_count, value_type, is_noised=True)
-                for ends in (result.lows, result.highs)
-            )
-            for row, low, high in zip(intervals, lows, highs, strict=True):
-                row[name] = None if low is None else (low, high)
-    return CombinedTable([column.name for column in release.columns], rows, intervals)
+            ends = [
+                _decode_column(items or [None] * len(values), value_type, is_noised=True)
+                for items in (result.lows, result.highs)
+            ]
+        # The garbage collector does not traverse a tuple of numbers again.
+        decoded_columns.append(ResultColumn(*map(tuple, (values, *ends))))
+    return CombinedTable([column.name for column in release.columns], decoded_columns)
 
 
 def find_plain_scan(release: ReleaseSpec) -> Scan | None:

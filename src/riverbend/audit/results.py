@@ -148,7 +148,7 @@ class ResultVerification:
         parameters = RunLimits(request).check_run(run)
         partials, excluded = self._verify_answers(request.release, run, signed_run)
         epsilons = [draw.epsilon for draw in partials.values()]
-        table = CombinedTable([column.name for column in request.release.columns], [], [])
+        table = CombinedTable([column.name for column in request.release.columns])
         if values := [draw.values for draw in partials.values()]:
             table = combine_partials(request.release, values, epsilons, parameters)
         counts = combine_cutoff_counts(request.release, values, epsilons)
@@ -156,7 +156,6 @@ class ResultVerification:
             check_rendering(self._read_line("a cut-off count", "cutoff"), _write_cutoff(count))
         intervals = widen_biased_intervals(request.release, counts, table.intervals)
         interval_notes = self._verify_rows(table, intervals)
-        table = msgspec.structs.replace(table, intervals=intervals)
         notices = list_version_notices(request.draft.statistic) + list_cutoff_notices(counts)
         omitted_counts = {owner: draw.omitted_count for owner, draw in partials.items()}
         omissions = list_omission_notices(request.release, omitted_counts, epsilons)
@@ -172,7 +171,9 @@ class ResultVerification:
             contributors=list(partials),
             excluded=excluded,
             notes=[note, *notices] if excluded else notices,
-            **msgspec.structs.asdict(table),
+            columns=table.columns,
+            rows=table.rows,
+            intervals=intervals,
         )
 
     def _verify_answers(

@@ -26,7 +26,7 @@ from riverbend.privacy.accountant import sum_squared_shares
 from riverbend.protocol.closures import decode_closure
 from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.envelope import open_envelope
+from riverbend.protocol.envelope import open_envelope, read_draws
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES, RunStatus
 from riverbend.protocol.values import Draw, merge_draws
 from riverbend.transport.identity import Verifier
@@ -100,7 +100,7 @@ class Result(ResultTable):
         self.request, self._release = request, request.release
         # For a catalog: whether the hub has confirmed that it has this run's key, or a later one.
         self.is_published = False
-        self._draws: dict[str, list[Draw]] = {}
+        draws: dict[str, Draw] = {}
         self.excluded: dict[str, str] = {}
         # The evidence that an export carries. openings holds (signed partial, plaintext) by owner.
         self.verifier = verifier
@@ -115,39 +115,65 @@ class Result(ResultTable):
             signed = decode(encoded, Signed)
             partial = verify_partial(verifier, signed, owner, status.run)
             plaintext = open_envelope(partial, partial_key)
-            self._draws[owner] = verify_draws(plaintext, partial, request.release, document)
+            draws[owner] = merge_draws(verify_draws(plaintext, partial, request.release, document))
             self.openings[owner] = (signed, plaintext)
-        self._merged = {owner: merge_draws(draws) for owner, draws in self._draws.items()}
-        self.partials = {owner: draw.values for owner, draw in self._merged.items()}
-        self.contributors = list(self.partials)
+        self.contributors, self._run_epsilon = list(draws), document.epsilon
         self.charges = {
             owner: to_decimal(charge)
             for owner, charge in zip(run.owners, status.charges, strict=False)
-            if charge is not None and owner in self.partials
+            if charge is not None and owner in draws
         }
         closure = status.closure and decode_closure(status.closure, status.run)
         publication_ids = zip(run.owners, (closure or status).publication_ids, strict=False)
         self.data_versions = {
-            owner: DataVersion(text) for owner, text in publication_ids if owner in self.partials
+            owner: DataVersion(text) for owner, text in publication_ids if owner in draws
         }
         self.is_resumed = bool(closure and closure.is_resumed)
         self.columns = [column.name for column in request.release.columns]
-        self.rows: list[dict[str, Any]] = []
-        self.noise_intervals: list[dict[str, Any]] = []
-        epsilons = [draw.epsilon for draw in self._merged.values()]
-        if partials := list(self.partials.values()):
-            table = combiner.combine_partials(self._build_combination(*self._merged.values()))
-            self.rows, self.noise_intervals = table.rows, table.intervals
+        self._table = CombinedTable(self.columns)
+        epsilons = [draw.epsilon for draw in draws.values()]
+        if partials := [draw.values for draw in draws.values()]:
+            self._table = combiner.combine_partials(self._build_combination(*draws.values()))
         self.cutoff_counts = combine_cutoff_counts(request.release, partials, epsilons)
-        self.intervals = widen_biased_intervals(
-            request.release, self.cutoff_counts, self.noise_intervals
-        )
         self._version_notices = list(version_notices) if partials else []
-        counts = {owner: draw.omitted_count for owner, draw in self._merged.items()}
+        counts = {owner: draw.omitted_count for owner, draw in draws.items()}
         self._omission_notices = list_omission_notices(request.release, counts, epsilons)
         notices = self._omission_notices + self._version_notices
         self.cutoff_notices = notices + list_cutoff_notices(self.cutoff_counts)
-        self.cutoff_notices += list_text_notices(self.rows, self.intervals)
+        pairs = zip(request.release.columns, self._table.decoded_columns, strict=False)
+        if any(column.source.type.kind == "text" and decoded.lows for column, decoded in pairs):
+            self.cutoff_notices += list_text_notices(self.rows, self.intervals)
+
+    @functools.cached_property
+    def rows(self) -> list[dict[str, Any]]:  # type: ignore[override]
+        """The values of each row, by column name."""
+        return self._table.rows
+
+    @property
+    def noise_intervals(self) -> list[dict[str, Any]]:
+        """The 95% noise intervals of each row, by column name."""
+        return self._table.intervals
+
+    @functools.cached_property
+    def intervals(self) -> list[dict[str, Any]]:  # type: ignore[override]
+        """noise_intervals, widened for each detected cut-off."""
+        return widen_biased_intervals(self._release, self.cutoff_counts, self.noise_intervals)
+
+    @functools.cached_property
+    def partials(self) -> dict[str, list[int]]:
+        """The noised values of each contributor."""
+        return {owner: draw.values for owner, draw in self._merged.items()}
+
+    @functools.cached_property
+    def _draws(self) -> dict[str, list[Draw]]:
+        return {
+            owner: read_draws(plaintext, self.run.id, self._run_epsilon)
+            for owner, (_, plaintext) in self.openings.items()
+        }
+
+    @functools.cached_property
+    def _merged(self) -> dict[str, Draw]:
+        return {owner: merge_draws(draws) for owner, draws in self._draws.items()}
 
     def _build_combination(self, *draws: Draw) -> Combination:
         release, domains = self.request.release, self.request.draft.statistic.parameters
@@ -242,6 +268,7 @@ class Result(ResultTable):
 
     def __repr__(self) -> str:
         return (
-            f"Result(run={self.run.id!r}, state={self.state!r}, row_count={len(self.rows)}, "
+            f"Result(run={self.run.id!r}, state={self.state!r}, "
+            f"row_count={self._table.row_count}, "
             f"contributor_count={len(self.contributors)}, excluded={self.excluded!r})"
         )
