@@ -72,11 +72,11 @@ def generate_command(rng, state):
     run = corpus.build_run(request_id, (DATASET,), str(rng.randrange(8)))
     terms = commands.RunTerms(run.compute_id(), request_id, DATASET, "rika", 10**8)
     if state.budgets.find_budget(DATASET, state.budgets.year) and rng.randrange(2):
-        question = state.release.reuse.compute_question(terms, {"a": "1"}, "publication", b"")
+        question = state.release.reuse.compute_question(terms, {"a": "1"}, "id", b"")
         terms = state.release.plan_reuse(terms, question, 8)
     candidate = commands.Candidate("1", b"plaintext", b"commitment", b"partial")
     signed_run, sender = Unsigned("run", run), rng.choice(SENDERS)
-    hold = commands.Hold(NOW, terms, signed_run, {"a": "1"}, "publication", candidate, sender)
+    hold = commands.Hold(NOW, terms, signed_run, {"a": "1"}, "id", candidate, sender)
     resume = commands.Resume(terms, signed_run, CALLER, sender, rng.choice([None, candidate]))
     closure = ClosureDocument(
         run_id=terms.run_id,

@@ -189,7 +189,7 @@ class RunServer:
         return await self._debit_planned_run(offer._replace(terms=terms))
 
     async def _debit_planned_run(self, offer: _Offer) -> str:
-        if offer.run.reuse == "required" and offer.terms.get_new_epsilon():
+        if offer.run.reuse == "required" and (offer.terms.plan or offer.terms).epsilon:
             return "not_stored"
         if obstacle := self._state.release.find_obstacle(offer.terms):
             return obstacle
