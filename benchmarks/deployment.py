@@ -21,7 +21,7 @@ from riverbend.client.asynchronous import AsyncClient
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.local.data import get_data_seed, link_snapshot
 from riverbend.deploy.local.watchdog import Watchdog
-from riverbend.deploy.provisioning import ClusterSettings
+from riverbend.deploy.provisioning import ClusterSettings, ConfigEditor
 from riverbend.engine.reference.executor import CACHE_SUFFIX
 from riverbend.engine.synthetic import create_synthetic_snapshots
 from riverbend.model.request_file import MAX_RUNS
@@ -30,6 +30,7 @@ from riverbend.system.errors import InvalidRequestError
 from tests.faults.disk_faults import build_slow_sync_environment, compile_library
 
 _CALL_TIMEOUT_SECONDS = 120.0
+_PREPARATION_POLL_SECONDS, _PREPARATION_TIMEOUT_SECONDS = 1.0, 600.0
 _SNAPSHOT_PATTERN = "[0-9a-f]" * 64
 
 
@@ -125,6 +126,7 @@ def run_cluster(
     directory: Path | None = None,
     data_directory: Path | None = None,
     fsync_delay_seconds: float = 0.0,
+    edit_config: ConfigEditor | None = None,
 ) -> Iterator[LocalCluster]:
     """Run a local cluster. One in directory is reused and left running; any other is deleted."""
     with contextlib.ExitStack() as stack:
@@ -141,7 +143,7 @@ def run_cluster(
             if cluster.settings != settings:
                 raise InvalidRequestError(f"the cluster in {directory} has other sizes or seed")
         else:
-            cluster = LocalCluster.provision(directory, settings)
+            cluster = LocalCluster.provision(directory, settings, edit_config=edit_config)
         if is_temporary:
             stack.callback(cluster.stop_cluster, force=True)
         if fsync_delay_seconds:
@@ -166,6 +168,16 @@ def _start_cluster(cluster: LocalCluster, data_directory: Path | None) -> None:
         cluster.initialize(snapshot_ids)
         cluster.wait_until_ready()
         print(f"started {len(stopped_names)} nodes in {time.monotonic() - started_at:.1f} s")
+
+
+def wait_until_prepared(cluster: LocalCluster) -> None:
+    """Wait until this machine's hospitals have planned their requests and loaded their arrays."""
+    started_at = time.monotonic()
+    while any(node.is_preparing for node in cluster.get_status()):
+        if time.monotonic() > started_at + _PREPARATION_TIMEOUT_SECONDS:
+            raise TimeoutError(f"a hospital is preparing after {_PREPARATION_TIMEOUT_SECONDS:g} s")
+        time.sleep(_PREPARATION_POLL_SECONDS)
+    print(f"waited {time.monotonic() - started_at:.1f} s for planning and loading")
 
 
 def load_examples(

@@ -127,6 +127,10 @@ class Node(abc.ABC):
         """Return NodeStatus.hub_silence_seconds."""
         return None
 
+    def is_preparing(self) -> bool:
+        """Return NodeStatus.is_preparing."""
+        return False
+
     def get_problems(self) -> list[str]:
         """Return what keeps this node from making progress."""
         status = self.replica.get_status()
@@ -248,6 +252,7 @@ class Node(abc.ABC):
             certificate_expires_at=self.credentials.identity.expires_at,
             problems=self.get_problems(),
             warnings=self.get_warnings(),
+            is_preparing=self.is_preparing(),
             hub_silence_seconds=self.get_hub_silence_seconds(),
         )
 

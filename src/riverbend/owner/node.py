@@ -168,6 +168,10 @@ class OwnerNode(Node):
             return None
         return asyncio.get_running_loop().time() - self._session.answered_at
 
+    def is_preparing(self) -> bool:
+        """Tell whether this leader is planning requests, or having their arrays loaded."""
+        return bool(self._leader_tasks) and self.compute.is_preparing()
+
     def get_problems(self) -> list[str]:
         """Add the datasets, the workers, the hub link and the queue."""
         problems, governance = super().get_problems(), self.state.governance

@@ -42,6 +42,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     # On an owner's leader: the seconds since the hub last answered. Otherwise None.
     hub_silence_seconds: float | None = None
     warnings: list[str] = []
+    # On an owner's leader: whether requests are still being planned, or their arrays loaded.
+    is_preparing: bool = False
 
 
 class GetNodeStatus(Call[NodeStatus], frozen=True):

@@ -74,6 +74,7 @@ class ClusterNode(msgspec.Struct, frozen=True):
     config_path: str
     log_path: str
     problems: list[str]
+    is_preparing: bool = False
 
 
 def _ignore_progress(description: str, completed: int, total: int) -> None:
@@ -370,6 +371,7 @@ class LocalCluster:
                     config_path=str(self.get_config_path(config.name)),
                     log_path=str(self._get_process(config.name).log_path),
                     problems=problems,
+                    is_preparing=isinstance(reply, NodeStatus) and reply.is_preparing,
                 )
             )
         return nodes

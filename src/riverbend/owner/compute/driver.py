@@ -106,6 +106,7 @@ class ComputeDriver:
         self._last_run_time = -math.inf
         # Set when a worker may lack a plan.
         self.needs_planning = asyncio.Event()
+        self._is_planning = False
 
     def get_queue_age_seconds(self) -> float:
         """Return how long the oldest queued work has waited."""
@@ -122,6 +123,11 @@ class ComputeDriver:
     def has_backlog(self) -> bool:
         """Tell whether any work is unreleased. A worker's own state would reveal its scan time."""
         return bool(self._futures)
+
+    def is_preparing(self) -> bool:
+        """Tell whether plan_statistics has anything left to do."""
+        events = self.needs_planning, self._preloader.has_changed
+        return self._is_planning or self._preloader.is_busy or any(item.is_set() for item in events)
 
     def update_workers(self) -> None:
         """Tell the scheduler which workers there are now, this replica's first."""
@@ -212,6 +218,7 @@ class ComputeDriver:
         digests: dict[tuple[str, str], bytes] = {}
         while True:
             self.needs_planning.clear()
+            self._is_planning = True
             previous, planned = planned, {}
             await self.wait_until_idle()
             digests = {
@@ -224,6 +231,7 @@ class ComputeDriver:
                 workers = self._schedule.workers.keys() & previous.get(key, ())
                 await self._plan_on_workers(key, request_id, planned.setdefault(key, workers))
             await asyncio.sleep(_PLANNING_INTERVAL_SECONDS)
+            self._is_planning = False
             await self.needs_planning.wait()
 
     async def _plan_on_workers(

@@ -20,12 +20,15 @@ class Preloader:
     _select_arrays: Callable[[str, tasks.SelectArrays], Awaitable[bool]]
     _map_on_workers: Callable[[str, tasks.MapArrays], Awaitable[None]]
     has_changed: asyncio.Event = field(default_factory=asyncio.Event)
+    is_busy: bool = False
 
     async def preload_arrays(self) -> NoReturn:
         """Follow the working set, until cancelled."""
         while True:
             self.has_changed.clear()
+            self.is_busy = True
             await asyncio.gather(*map(self._prepare_replica, self._working_set.selections))
+            self.is_busy = False
             await self.has_changed.wait()
 
     async def _prepare_replica(self, replica: str) -> None:
