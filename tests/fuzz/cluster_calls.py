@@ -1,5 +1,7 @@
 """A valid instance of every call type, and its mutation."""
 
+import typing
+
 from msgspec.structs import replace
 
 from riverbend.hub import messages
@@ -7,7 +9,7 @@ from riverbend.hub.blobs import calls as blob_calls
 from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.blobs.format import HEADER, Extent
 from riverbend.owner.compute import tasks
-from riverbend.protocol import calls, hub_calls, owner_calls, snapshot_calls
+from riverbend.protocol import calls, catalogs, hub_calls, owner_calls, snapshot_calls
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.encoding import encode
@@ -22,7 +24,7 @@ from tests.fuzz.releases import generate_request
 HOSPITAL, DATASET = "hospital-02", "hospital-02/visits"
 STAGED_SNAPSHOT_ID = "0" * 64
 # A node accepts these only inside RunTask.
-WORKER_CALL_TYPES = {tasks.VerifyIntegration, tasks.PlanStatistic, tasks.ComputePartials}
+WORKER_CALL_TYPES = set(typing.get_args(tasks.Task))
 # None is a valid host:port, so no node resolves or dials one.
 MALFORMED_ADDRESSES = ["", "host", "a..b:1", "x" * 64 + ":1", "127.0.0.1:" + "9" * 5000]
 # These are never mutated, so that they keep such an address.
@@ -64,6 +66,7 @@ class CallGenerator:
         candidates.append(("operator", HOSPITAL, calls.AddMember(member)))
         fetch = tasks.FetchSnapshots({"1" * 64: [member.address]})
         candidates.append(("peer", HOSPITAL, fetch))
+        candidates.append(("peer", HOSPITAL, tasks.SelectArrays({})))
         missing_types = set(calls.Call.__subclasses__()) - {type(item[2]) for item in candidates}
         # Only a node's own children can send those of hub.messages.
         missing_types = {item for item in missing_types if item.__module__ != messages.__name__}
@@ -90,7 +93,14 @@ class CallGenerator:
         )
         admission = MembershipDocument(owner="hospital-03", is_removed=False, number=1)
         membership = Unsigned("membership", admission)
+        fields = {"request_id": request_id, "run_id": self._run_ids[-1], "private_key": bytes(32)}
+        catalog = Unsigned(
+            "catalog", catalogs.CatalogDocument(generation=1, admitted_at=1, **fields)
+        )
         user_calls = [
+            catalogs.PublishCatalog(catalog),
+            catalogs.ListCatalogs(rng.choice([None, request_id])),
+            catalogs.GetCatalogRun(request_id, self._run_ids[-1], 1, [DATASET]),
             hub_calls.ResumeRun(self._run_ids[-1]),
             hub_calls.ReturnResult(request, record),
             *[hub_calls.SubmitRequest(Unsigned("request", self._pending_request))] * 5,
@@ -118,7 +128,7 @@ class CallGenerator:
                 [hub_calls.ReturnedRequest(request, 0)], [record], self._run_ids
             ),
             hub_calls.ExchangeNetworkRecords(
-                self.session, NetworkRecords(memberships=[membership])
+                self.session, NetworkRecords(memberships=[membership], catalogs=[catalog])
             ),
             *[report] * 5,
         ]
