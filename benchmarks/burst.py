@@ -54,7 +54,7 @@ def main(argument_list: Sequence[str] | None = None) -> int:
     """Run the benchmark. The exit code is 1 if any answer is wrong, incomplete or missing."""
     parser = _build_parser()
     arguments = options.parse_arguments(parser, argument_list)
-    if arguments.schema != "visits" and arguments.preset in ("mixed", "large-results"):
+    if arguments.schema != "visits" and arguments.preset.startswith(("mixed", "large-results")):
         parser.error(f"--preset {arguments.preset} requires --schema visits")
     schema = load_schema(arguments.schema)
     settings = msgspec.structs.replace(options.build_settings(arguments), schema=schema)

@@ -42,6 +42,8 @@ _PRESETS = {
     "burst": _BURST_PRESET,
     "mixed": _BURST_PRESET | {"integrated_requests": 5_000},
     "large-results": _BURST_PRESET | {"rows": 12_000_000, "hospitals": 12, "runs": 200},
+    "large-results-and-counts": _BURST_PRESET
+    | {"rows": 12_000_000, "hospitals": 12, "runs": 200, "researchers": 2},
     "growth": _GROWTH_PRESET,
     "thousand": _THOUSAND_PRESET,
 }

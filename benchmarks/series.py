@@ -7,8 +7,15 @@ from collections.abc import Sequence
 
 import msgspec
 
+from benchmarks import large_results
 from benchmarks.barrier import ShardBarrier
-from benchmarks.deployment import approve_requests, find_snapshots, get_row_counts, load_examples
+from benchmarks.deployment import (
+    approve_requests,
+    find_snapshots,
+    get_row_counts,
+    load_examples,
+    wait_until_prepared,
+)
 from benchmarks.faults import FaultPlan
 from benchmarks.ledgers import describe_reserve
 from benchmarks.load import LoadGenerator
@@ -60,12 +67,17 @@ def run_bursts(
     row_counts = get_row_counts(cluster)
     active_row_counts = select_datasets(row_counts, arguments.active_hospitals)
     records = []
-    with LoadGenerator(cluster.directory / "profiles", arguments.load_processes) as generator:
+    has_sessions = arguments.preset == large_results.PRESET
+    generator_type = large_results.SessionGenerator if has_sessions else LoadGenerator
+    profile_directory = cluster.directory / "profiles"
+    with generator_type(profile_directory, arguments.load_processes, has_sessions) as generator:
         requests = load_examples(
             arguments.statistics, cluster.settings.schema.name, arguments.request_directory
         )
         if arguments.preset == "large-results":
             requests = {("single_pass", LARGE_RESULT): LARGE_RESULT_REQUEST}
+        elif has_sessions:
+            requests = large_results.REQUESTS
         statistics = asyncio.run(approve_requests(cluster, requests))
         mixed = None
         if arguments.preset == "mixed":
@@ -74,10 +86,14 @@ def run_bursts(
             )
         time.sleep(_PLANNING_SECONDS_PER_REQUEST * len(statistics))
         _wait_until_planned(cluster)
+        wait_until_prepared(cluster)
         start_times = arguments.start_at or [None] * arguments.bursts
         for index, start_time in enumerate(start_times, first_index):
             traffic = build_traffic(arguments, index - first_index)
-            runs = plan_burst(traffic, statistics, active_row_counts, index)
+            if has_sessions:
+                runs = large_results.plan_runs(traffic, statistics, sorted(active_row_counts))
+            else:
+                runs = plan_burst(traffic, statistics, active_row_counts, index)
             if mixed:
                 runs = mixed.extend_runs(runs)
                 _wait_until_planned(cluster)

@@ -45,14 +45,20 @@ async def submit_holds(hold_count, epsilon, parameters, escrow_allowance=None):
 def test_verdicts_share_an_entry_with_the_holds_that_they_make_room_for():
     async def check():
         async with submit_holds(8, UNIT // 4, {}) as (state, queue, results, batches):
-            await asyncio.wait(results, return_when=asyncio.FIRST_COMPLETED)
+            await results[1]
+            assert [result.done() for result in results] == [True] * 2 + [False] * 6
+            # A sent envelope leaves the window of the debits that await their receipt.
+            queue.window.sent_charges[DATASET] = UNIT // 2
+            queue.resume_work()
+            await results[3]
             assert [result.done() for result in results] == [True] * 4 + [False] * 4
+            queue.window.sent_charges.clear()
             verdicts = dict.fromkeys(state.debits.outbox, True)
             queue.add_verdicts(verdicts, 0, is_urgent=False)
             queue.resume_work()
-            assert await asyncio.gather(*results) == ["held"] * 8
+            assert await asyncio.gather(*results[:6]) == ["held"] * 6
             sizes = [(len(batch.settle.verdicts), len(batch.holds)) for batch in batches]
-            assert sizes == [(0, 4), (4, 4)]
+            assert sizes == [(0, 2), (0, 2), (4, 2)]
 
     asyncio.run(check())
 

@@ -11,6 +11,7 @@ from riverbend.owner.api import OwnerApi
 from riverbend.owner.leader import session
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
+from riverbend.owner.leader.escrow_window import EscrowWindow
 from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.leader.runs import RunServer
 from riverbend.owner.state.budgets import Budgets
@@ -123,7 +124,7 @@ RELEASE_BUGS = {
     ),
     "ignoring the escrow window": (
         "exceed the escrow window",
-        replace_result(ReportStream, "_fits_in_window", True),
+        replace_result(EscrowWindow, "may_send", True),
     ),
     "charging a late owner": (
         "settled without the hub's acceptance",

@@ -8,18 +8,19 @@ import asyncio
 import collections
 import math
 from collections.abc import Callable
-from typing import NamedTuple
+from dataclasses import dataclass
 
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import commit_command, get_unix_milliseconds
 from riverbend.node.store import Command
 from riverbend.owner.leader.envelopes import Sender
+from riverbend.owner.leader.escrow_window import EscrowWindow
+from riverbend.owner.leader.fair_queue import Demand, FairQueue
 from riverbend.owner.leader.link_estimator import LinkEstimator
 from riverbend.owner.state import release
 from riverbend.owner.state.commands import DebitBatch, Hold, Resume, Settle
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
-from riverbend.privacy.charges import compute_window
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import RiverbendError
@@ -32,13 +33,11 @@ _IDLE_DELAY_SECONDS, _BUSY_DELAY_SECONDS = 0.12, 0.3
 _MAX_BATCH_BYTES = 2**20
 # A hold also waits for its receipt, and for the envelopes before it.
 _LATENESS_FACTOR = 2.5
-# A power loss can reserve every held debit: one window on its way, and one that awaits receipts.
-_HELD_WINDOW_COUNT = 2
 
 
-class _QueuedHold(NamedTuple):
+@dataclass(eq=False, slots=True)
+class _QueuedHold:
     hold: Hold | Resume
-    submitted_at: float
     deadline: float
     result: "asyncio.Future[str]"
 
@@ -67,10 +66,11 @@ class DebitQueue:
         self._session_id = b""
         self._deferred_commit: asyncio.Future[object] | None = None
         self._deferred_commands: list[Command] = []
-        self._holds: list[_QueuedHold] = []
+        self._holds = FairQueue[_QueuedHold]()
         self._receipted_position = self._last_refused_position = 0
         self._settlement_time = math.inf
         self._get_time = asyncio.get_running_loop().time
+        self.window = EscrowWindow(state, self._get_time)
         self._is_due = asyncio.Event()
         # While a run waits for another's verdict: an event that the next commit sets.
         self._settlement: asyncio.Event | None = None
@@ -80,14 +80,16 @@ class DebitQueue:
         self, hold: Hold | Resume, submitted_at: float, deadline: float
     ) -> "asyncio.Future[str]":
         """Return the future of its result. Cancelling it withdraws an unproposed hold."""
-        self._holds.append(_QueuedHold(hold, submitted_at, deadline, asyncio.Future()))
+        queued = _QueuedHold(hold, deadline, asyncio.Future())
+        demand = Demand(submitted_at, hold.terms.researcher, len(encode(hold)))
+        self._holds.demands[queued] = demand
         self._is_due.set()
-        return self._holds[-1].result
+        return queued.result
 
     def resume_work(self) -> None:
         """Try the waiting holds and the next report, because the hub has answered."""
         # Holds wake first. Receipts of expired runs could otherwise take every free report.
-        if self._holds:
+        if self._holds.demands:
             self._is_due.set()
         self.needs_report.set()
 
@@ -95,6 +97,7 @@ class DebitQueue:
         """Drop the replies to an earlier session, whose positions may be of another history."""
         self._session_id, self._receipted_position = session_id, 0
         self.verdicts, self.run_records = {}, {}
+        self.window = EscrowWindow(self._state, self._get_time)
 
     def add_verdicts(self, verdicts: dict[int, bool], position: int, is_urgent: bool) -> None:
         """Queue the reply to a report with receipts up to position."""
@@ -150,7 +153,7 @@ class DebitQueue:
         while await self._is_due.wait():
             self._is_due.clear()
             self._timer.cancel()
-            holds = self._take_holds() if self._holds and self.can_report() else []
+            holds = self._take_holds() if self._holds.demands and self.can_report() else []
             if holds or self._get_time() + TIMER_RESOLUTION_SECONDS >= self._settlement_time:
                 self._propose_deferred_commands()
                 started_at = self._get_time()
@@ -161,41 +164,42 @@ class DebitQueue:
 
     def _take_holds(self) -> list[_QueuedHold]:
         """Remove and return the holds that fit in the escrow window, or need not."""
-        state, now = self._state, self._get_time()
-        held_charges = self._sum_held_charges()
-        holds = [item for item in self._holds if now < item.deadline and not item.result.done()]
-        # A run that was slow to compute does not also wait behind later runs for the window.
-        # Under overload the oldest runs would all be late, so those come last.
-        held_byte_count = sum(len(debit.partial) for debit in state.debits.outbox.values())
-        holds.sort(key=lambda item: (self._may_be_late(item, held_byte_count), item.submitted_at))
-        self._holds, taken, full_datasets, byte_count = [], [], set[str](), 0
-        for queued in holds:
+        state, held_charges = self._state, self._sum_held_charges()
+        taken, full_datasets, byte_count = [], set[str](), 0
+        for queued in self._list_holds():
             terms = queued.hold.terms
             # Only a new draw adds to what one fault can reserve.
-            is_free = isinstance(queued.hold, Resume) or not terms.get_new_epsilon()
-            is_taken = byte_count < _MAX_BATCH_BYTES and (
-                is_free or terms.dataset not in full_datasets
-            )
-            if is_taken and not is_free:
-                budget, held = state.budgets.get_budget(terms.dataset), held_charges[terms.dataset]
-                charge = state.release.compute_charge(budget, terms).epsilon
-                # A run that exceeds the window is held alone.
-                fits = not held or held + charge <= _HELD_WINDOW_COUNT * compute_window(budget)
-                is_taken = fits or bool(state.release.find_obstacle(terms))
-                held_charges[terms.dataset] += charge * fits
-            if is_taken:
-                byte_count += len(encode(queued.hold))
-                taken.append(queued)
-            else:
-                full_datasets.add(terms.dataset)
-                self._holds.append(queued)
+            if isinstance(queued.hold, Hold) and terms.get_new_epsilon():
+                if (dataset := terms.dataset) in full_datasets:
+                    continue
+                charge = state.release.compute_charge(state.budgets.get_budget(dataset), terms)
+                if self.window.may_hold(dataset, held_charges[dataset], charge.epsilon):
+                    held_charges[dataset] += charge.epsilon
+                elif not state.release.find_obstacle(terms):
+                    # Later, smaller charges would keep the window from ever having room for it.
+                    full_datasets.add(dataset)
+                    continue
+            taken.append(queued)
+            if (byte_count := byte_count + self._holds.serve_item(queued)) >= _MAX_BATCH_BYTES:
+                break
         return taken
 
-    def _may_be_late(self, queued: _QueuedHold, held_byte_count: int) -> bool:
-        candidate = queued.hold.candidate
-        byte_count = held_byte_count + (len(candidate.partial) if candidate else 0)
-        seconds = self._commit_seconds + self.estimator.estimate_delivery_seconds(byte_count)
-        return self._get_time() + _LATENESS_FACTOR * seconds > queued.deadline
+    def _list_holds(self) -> list[_QueuedHold]:
+        """Under overload the oldest runs would all be late, so those that may be come last."""
+        now, timely, late = self._get_time(), [], []
+        held_byte_count = sum(len(debit.partial) for debit in self._state.debits.outbox.values())
+        for queued in self._holds.list_items():
+            if now >= queued.deadline or queued.result.done():
+                del self._holds.demands[queued]
+                continue
+            candidate = queued.hold.candidate
+            byte_count = held_byte_count + (len(candidate.partial) if candidate else 0)
+            seconds = self._commit_seconds + self.estimator.estimate_delivery_seconds(byte_count)
+            if now + _LATENESS_FACTOR * seconds > queued.deadline:
+                late.append(queued)
+            else:
+                timely.append(queued)
+        return timely + late
 
     def _sum_held_charges(self) -> collections.Counter[str]:
         """Return what fills each dataset's escrow window after the verdicts of the next batch."""

@@ -10,16 +10,16 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from riverbend.owner.leader.debit_queue import DebitQueue
+from riverbend.owner.leader.fair_queue import Demand, FairQueue
 from riverbend.owner.leader.hub_link import CALL_TIMEOUT_SECONDS, HubLink
 from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
-from riverbend.privacy.charges import compute_window
 from riverbend.protocol.hub_calls import REPORT_INTERVAL_SECONDS, Answer, Outcome, OwnerLoad, Report
 from riverbend.system.errors import UnavailableError
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 
-_MAX_PARTIAL_BYTES, _MAX_CLAIM_COUNT = 2 * 2**20, 4096
+_MAX_PARTIAL_BYTES, _MAX_QUERY_COUNT = 2 * 2**20, 4096
 # A debit without a verdict is asked about again after this long, unless its envelope can be sent.
 _QUERY_INTERVAL_SECONDS = 0.25
 # A report's first attempt repeats its envelopes for this long on a fast link. Then their runs are
@@ -61,8 +61,9 @@ class ReportStream:
     # By the same numbers. Set if the previous report was sent or answered since the last attempt.
     _retry_events: dict[int, asyncio.Event] = field(default_factory=dict)
     _number = _extra_window_size = 0
-    # The charges of the first envelopes in outstanding reports, by dataset.
-    _sent_charges: collections.Counter[str] = field(default_factory=collections.Counter)
+    # The positions of the debits whose envelope waits for the window, or for room in a report.
+    _envelopes: FairQueue[int] = field(default_factory=FairQueue)
+    _recheck_time = -math.inf
     # From this time on, no receipt is deferred.
     _receipt_time = -math.inf
     _has_sent_ledger = False
@@ -129,18 +130,11 @@ class ReportStream:
 
     def _has_capacity(self) -> bool:
         window_size = self._link.window_size + self._extra_window_size
-        if self._estimator.report_seconds > _OVERLOAD_SECONDS and self._is_window_bound():
+        if self._estimator.report_seconds > _OVERLOAD_SECONDS and self._queue.window.is_half_full():
             # The receipts of the next envelopes must not wait for the verdicts on these.
             window_size = max(window_size, 2)
         # The hub would refuse a new report that overtakes a repeated one.
         return len(self._has_failed) < window_size and not any(self._has_failed.values())
-
-    def _is_window_bound(self) -> bool:
-        """Tell whether the outstanding envelopes fill over half of a dataset's escrow window."""
-        return any(
-            2 * charge > compute_window(self._state.budgets.get_budget(dataset))
-            for dataset, charge in self._sent_charges.items()
-        )
 
     def _start_report(self) -> bool:
         """Start delivering the next report, unless it would be empty."""
@@ -175,45 +169,69 @@ class ReportStream:
         return True
 
     def _build_claims(self) -> tuple[dict[int, Answer], collections.Counter[str]]:
-        """Return the claims of the next report, and what they add to _sent_charges."""
+        """Return the claims of the next report, and what they add to the escrow window."""
         claims: dict[int, Answer] = {}
-        full_datasets, release = set[str](), self._state.release
-        byte_count, now, earlier_charges = 0, self._link.get_time(), self._sent_charges.copy()
-        for position, debit in self._state.debits.outbox.items():
-            if byte_count >= _MAX_PARTIAL_BYTES or len(claims) >= _MAX_CLAIM_COUNT:
+        outbox, now = self._state.debits.outbox, self._link.get_time()
+        demands = self._envelopes.demands
+        positions = outbox.keys() - self._claimed_positions - self._queue.verdicts.keys()
+        for position in demands.keys() - positions:
+            del demands[position]
+        # A waiting envelope whose run has ended gets a query.
+        if now < self._recheck_time:
+            positions.difference_update(demands)
+        else:
+            self._recheck_time = now + _QUERY_INTERVAL_SECONDS
+            demands.clear()
+        for position in sorted(positions):
+            if position > self._receipts.position or len(claims) >= _MAX_QUERY_COUNT:
                 break
-            is_pending = position in self._claimed_positions or position in self._queue.verdicts
-            if is_pending or position > self._receipts.position:
+            claim = self._build_claim(debit := outbox[position])
+            if claim.partial:
+                fields = (debit.held_at / 1000, debit.entry.researcher, len(claim.partial))
+                demands[position] = Demand(*fields)
+            elif now >= self._query_times.get(position, now):
+                claims[position] = claim
+        charges = self._add_envelopes(claims)
+        for position in claims:
+            self._query_times.pop(position, None)
+        self._claimed_positions.update(claims)
+        return claims, charges
+
+    def _build_claim(self, debit: Debit) -> Answer:
+        sender_id = self._queue.sender.id
+        claim = self._state.release.build_claim(debit, self.receipted_position, sender_id)
+        return Answer(claim.run_id) if claim.partial and not self._may_send(debit) else claim
+
+    def _add_envelopes(self, claims: dict[int, Answer]) -> collections.Counter[str]:
+        """Move the envelopes that may leave now into claims, and return their charges."""
+        window, charges = self._queue.window, collections.Counter[str]()
+        full_datasets, byte_count = set[str](), 0
+        for position in self._envelopes.list_items():
+            debit = self._state.debits.outbox[position]
+            dataset, charge = debit.entry.dataset, debit.entry.charge * self._risks_reserve(debit)
+            if charge and dataset in full_datasets:
                 continue
-            claim = release.build_claim(debit, self.receipted_position, self._queue.sender.id)
-            may_send = bool(claim.partial) and self._may_send(debit)
-            if may_send and self._risks_reserve(debit):
+            claim = self._build_claim(debit)
+            if charge and claim.partial:
                 earlier_byte_count = self._estimator.outstanding_byte_count + byte_count
                 if not self._is_deliverable(debit, earlier_byte_count):
                     continue
                 # Later, smaller charges would keep the window from ever having room for this one.
-                if debit.entry.dataset in full_datasets or not self._fits_in_window(debit):
-                    full_datasets.add(debit.entry.dataset)
+                if not window.may_send(dataset, charge):
+                    full_datasets.add(dataset)
                     continue
-                self._sent_charges[debit.entry.dataset] += debit.entry.charge
-            if may_send or now >= self._query_times.get(position, now):
-                self._query_times.pop(position, None)
-                is_withheld = claim.partial and not may_send
-                claims[position] = Answer(claim.run_id) if is_withheld else claim
-                byte_count += len(claims[position].partial)
-        self._claimed_positions.update(claims)
+                window.sent_charges[dataset] += charge
+                charges[dataset] += charge
+            claims[position] = claim
+            self._envelopes.serve_item(position)
+            if (byte_count := byte_count + len(claim.partial)) >= _MAX_PARTIAL_BYTES:
+                break
         self._estimator.outstanding_byte_count += byte_count
-        return claims, self._sent_charges - earlier_charges
+        return charges
 
     def _risks_reserve(self, debit: Debit) -> bool:
         """Tell whether sending the envelope is what would make a refusal reserve its charge."""
         return bool(debit.entry.charge) and not self._queue.sender.may_have_left(debit)
-
-    def _fits_in_window(self, debit: Debit) -> bool:
-        """One pause or partition delays at most the escrow window, or one envelope."""
-        sent_charge = self._sent_charges[debit.entry.dataset]
-        window = compute_window(self._state.budgets.get_budget(debit.entry.dataset))
-        return not sent_charge or sent_charge + debit.entry.charge <= window
 
     def _is_deliverable(self, debit: Debit, earlier_byte_count: int = 0) -> bool:
         """Tell whether the run is open, and would be when an envelope first sent now arrives."""
@@ -243,10 +261,14 @@ class ReportStream:
         is_urgent: bool,
     ) -> None:
         """Repeat a report until the hub answers, and queue its verdicts for their commit."""
+        window = self._queue.window
+        sent_charges = {dataset: window.sent_charges[dataset] for dataset in charges}
         outcomes = await self._measure_report(report, claims)
         del self._has_failed[report.number], self._retry_events[report.number]
         self._allow_retry(report.number + 1)
-        self._sent_charges -= charges
+        window.sent_charges -= charges
+        for dataset in charges if Outcome.ACCEPTED in outcomes else ():
+            window.record_acceptance(dataset, sent_charges[dataset])
         if report.is_complete:
             self.is_complete.set()
         # A committed receipted_position beyond the hub's copy shows that the hub has lost history.

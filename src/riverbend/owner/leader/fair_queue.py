@@ -1,0 +1,46 @@
+"""The order in which researchers share a hospital's log and link. See journal/fair-holds.md."""
+
+import collections
+import operator
+from collections.abc import Hashable
+from typing import Generic, NamedTuple, TypeVar
+
+# An item is ranked as if it had been submitted later, by the time that its researcher's earlier
+# items and itself would take at this rate. So a large item yields to small ones, but never starves.
+_RANKING_BYTES_PER_SECOND = 2**14
+_Item = TypeVar("_Item", bound=Hashable)
+
+
+class Demand(NamedTuple):
+    """What the rank of an item depends on. None of it depends on a patient."""
+
+    submitted_at: float
+    researcher: str
+    byte_count: int
+
+
+class FairQueue(Generic[_Item]):
+    """Each researcher's items come oldest first, and researchers with a backlog get equal bytes."""
+
+    def __init__(self) -> None:
+        self.demands: dict[_Item, Demand] = {}
+        # What each researcher was served since her backlog began.
+        self._served_byte_counts = collections.Counter[str]()
+
+    def list_items(self) -> list[_Item]:
+        """Return the keys of demands, in the order in which to serve them."""
+        served, byte_counts, ranks = self._served_byte_counts, dict[str, int](), {}
+        for item, demand in sorted(self.demands.items(), key=operator.itemgetter(1)):
+            submitted_at, researcher, byte_count = demand
+            byte_count += byte_counts.get(researcher) or served.get(researcher, 0)
+            byte_counts[researcher] = byte_count
+            ranks[item] = submitted_at + byte_count / _RANKING_BYTES_PER_SECOND
+        for researcher in served.keys() - byte_counts.keys():
+            served.pop(researcher)
+        return sorted(ranks, key=ranks.__getitem__)
+
+    def serve_item(self, item: _Item) -> int:
+        """Remove item, charge it to its researcher, and return its byte_count."""
+        demand = self.demands.pop(item)
+        self._served_byte_counts[demand.researcher] += demand.byte_count
+        return demand.byte_count

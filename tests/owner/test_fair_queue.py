@@ -1,0 +1,46 @@
+"""The order of holds and envelopes, and the size of the escrow window."""
+
+from riverbend.owner.leader.escrow_window import EscrowWindow
+from riverbend.owner.leader.fair_queue import Demand, FairQueue
+from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
+
+
+def serve_first_item(queue):
+    item = queue.list_items()[0]
+    queue.serve_item(item)
+    return item
+
+
+def test_a_small_item_overtakes_the_large_ones_of_any_number_of_researchers():
+    queue = FairQueue()
+    queue.demands = {index: Demand(0, f"researcher-{index}", 80_000) for index in range(200)}
+    queue.demands["count"] = Demand(3, "rika", 700)
+    assert serve_first_item(queue) == "count"
+
+
+def test_a_backlog_does_not_delay_a_later_researcher_and_stays_in_order():
+    queue = FairQueue()
+    queue.demands = {index: Demand(index / 1000, "busy", 700) for index in reversed(range(400))}
+    assert [serve_first_item(queue) for _ in range(100)] == list(range(100))
+    queue.demands["later"] = Demand(2, "rika", 700)
+    assert serve_first_item(queue) == "later"
+
+
+def test_a_stream_of_small_items_does_not_starve_a_large_one():
+    queue, served_items = FairQueue(), []
+    queue.demands["large"] = Demand(0, "rika", 80_000)
+    for index in range(60):
+        queue.demands[index] = Demand(index / 10, f"researcher-{index}", 700)
+        served_items.append(serve_first_item(queue))
+    assert "large" in served_items[1:]
+
+
+def test_the_window_passes_half_of_the_allowance_only_while_the_hub_accepts_as_much():
+    owner, now = OwnerHarness(), 0
+    owner.integrate()
+    window = EscrowWindow(owner.state, lambda: now)
+    for sent_charge, expected in [(0.2, 0.5), (0.4, 0.8), (0.1, 0.8), (0.9, 1)]:
+        window.record_acceptance(DATASET, round(sent_charge * UNIT))
+        assert window.compute_size(DATASET) == round(expected * UNIT)
+    now = 0.3
+    assert window.compute_size(DATASET) == UNIT // 2
