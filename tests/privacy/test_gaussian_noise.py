@@ -17,9 +17,9 @@ from riverbend.model.statistic import MAX_WEIGHT
 from riverbend.privacy import sampler
 from riverbend.privacy.accountant import compute_cost, sum_squared_shares
 from riverbend.privacy.noise import add_noise
-from riverbend.privacy.omissions import noise_omitted_count
 from riverbend.privacy.sensitivity import compute_noise_scales, compute_omission_scale
 from riverbend.protocol.budgets import Policy
+from tests.privacy.omitted_counts import noise_omitted_count
 from tests.privacy.releases import COUNT, build_release
 
 FALSE_ALARM_RATE = 1e-9

@@ -10,9 +10,9 @@ from riverbend.aggregator.description import describe_release
 from riverbend.audit.export import export_ledger, export_result
 from riverbend.audit.verify import verify_export
 from riverbend.model.epsilon import UNITS_PER_EPSILON
-from riverbend.privacy.omissions import noise_omitted_count
 from riverbend.protocol.envelope import read_omitted_count
 from tests.console.studies import approve_study, run_study, submit_study
+from tests.privacy.omitted_counts import noise_omitted_count
 from tests.query.harness import compile_sql
 
 ERROR_PATCH = """

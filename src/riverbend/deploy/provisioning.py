@@ -48,8 +48,10 @@ _MIN_ROWS_PER_WORKER = 2_000_000
 _MAX_GATEWAY_COUNT = 2
 _CORES_PER_GATEWAY = 6
 _HOSPITALS_PER_GATEWAY = 6
-# The nodes' arrays may take this share of the memory that their processes leave.
-_DATA_MEMORY_SHARE, _NODE_BYTES = 2 / 3, 200 << 20
+# Of the memory that the nodes' processes leave, their preferred segments may take the first share.
+# Other segments are added only up to the second.
+_MAX_DATA_SHARE, _OPTIONAL_DATA_SHARE = 0.9, 0.7
+_NODE_BYTES = 200 << 20
 # The real size of a full segment, as a share of its nominal size.
 _REAL_SIZE_SHARE = 0.6
 
@@ -231,7 +233,7 @@ def plan_data_memory(
     replica_count, sizes = settings.replica_count, {}
     segment_bytes = count_nominal_bytes(list_array_groups(settings.schema))
     spare_bytes = memory_bytes - _NODE_BYTES * len(settings.get_node_groups())
-    spare_bytes = int(max(spare_bytes * _DATA_MEMORY_SHARE, memory_bytes / 8))
+    spare_bytes = max(spare_bytes, memory_bytes // 8)
     # From here on, the unit is a full segment on each replica of one hospital.
     capacity = spare_bytes / (_REAL_SIZE_SHARE * segment_bytes * replica_count)
     for row_count, name in sorted(zip(row_counts, settings.get_hospital_names(), strict=True)):
@@ -239,12 +241,14 @@ def plan_data_memory(
         parts = (list_part_segments(count, index, replica_count) for index in range(replica_count))
         preferred_count = count if count < replica_count else max(map(len, parts))
         sizes[name] = preferred_count, count, row_count / SEGMENT_ROW_COUNT / count
+    optional_capacity = capacity * _OPTIONAL_DATA_SHARE
     counts = {name: preferred_count for name, (preferred_count, _, _) in sizes.items()}
     used = sum(count * fill_ratio for count, _, fill_ratio in sizes.values())
     for name, (preferred_count, count, fill_ratio) in sizes.items():
-        if used + (added := (count - preferred_count) * fill_ratio) <= capacity:
+        if used + (added := (count - preferred_count) * fill_ratio) <= optional_capacity:
             counts[name], used = count, used + added
-    scale, remainder = capacity / max(used, capacity), max(capacity - used, 0) / len(sizes)
+    scale = min(capacity * _MAX_DATA_SHARE / used, 1) if used else 1
+    remainder = max(optional_capacity - used, 0) / len(sizes)
     return {
         name: math.ceil((count * scale + remainder) * segment_bytes)
         for name, count in counts.items()

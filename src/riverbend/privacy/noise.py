@@ -55,11 +55,12 @@ def add_noise(
     exact_values: Sequence[int] | NDArray[np.int64],
     epsilon: int,
     noise_key: bytes,
+    extra_scales: Sequence[float] = (),
 ) -> list[int]:
-    """Return a noised copy of exact_values, saturated to 64 bits. epsilon is in 1e-9."""
-    values = np.asarray(exact_values, np.int64)
-    if values.shape != (release.value_count,):
-        raise ValueError(f"expected {release.value_count} exact values, got shape {values.shape}")
+    """Return a noised copy of exact_values, saturated to 64 bits. epsilon is in 1e-9.
+
+    The values of release are followed by one for each of extra_scales.
+    """
     scales = [scale for scales in compute_noise_scales(release, epsilon) for scale in scales]
     counts = [
         table.cell_count * component.bin_count
@@ -68,6 +69,11 @@ def add_noise(
     ]
     # Each unit is a power of 2, so its product with a scale is exact.
     units = [component.exact_unit for table in release.tables for component in table.components]
+    ones = [1] * len(extra_scales)
+    scales, counts, units = [*scales, *extra_scales], counts + ones, units + ones
+    values = np.asarray(exact_values, np.int64)
+    if values.shape != (sum(counts),):
+        raise ValueError(f"expected {sum(counts)} exact values, got shape {values.shape}")
     noise = SAMPLERS[release.mechanism](noise_key, list(map(operator.mul, scales, units)), counts)
     lower, upper = _INT64_MIN - np.minimum(noise, 0), _INT64_MAX - np.maximum(noise, 0)
     saturated = np.where(noise < 0, np.maximum(values, lower), np.minimum(values, upper))

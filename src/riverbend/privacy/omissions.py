@@ -5,18 +5,24 @@ noised at no further charge, with a share that she leaves unused: the epsilon of
 component, or the rho of all. Every other patient leaves the number unchanged.
 """
 
-import hashlib
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
 
 from riverbend.model.release import ReleaseSpec
-from riverbend.privacy.sampler import SAMPLERS
+from riverbend.privacy.noise import add_noise
 from riverbend.privacy.sensitivity import compute_omission_scale
 
 
-def noise_omitted_count(
-    release: ReleaseSpec, omitted_count: int, epsilon: int, noise_key: bytes
-) -> int:
-    """Return omitted_count plus its noise. epsilon is in units of 1e-9."""
-    key = hashlib.sha256(noise_key + b"omissions").digest()
-    scale = compute_omission_scale(release, epsilon)
-    [noise] = SAMPLERS[release.mechanism](key, [scale], [1]).tolist()
-    return omitted_count + int(noise)
+def noise_partial(
+    release: ReleaseSpec,
+    exact_values: Sequence[int] | NDArray[np.int64],
+    epsilon: int,
+    noise_key: bytes,
+) -> tuple[list[int], int]:
+    """Return the noised values and omitted count. That count is the last of exact_values."""
+    scales = [compute_omission_scale(release, epsilon)]
+    values = add_noise(release, exact_values, epsilon, noise_key, scales)
+    omitted_count = values.pop()
+    return values, omitted_count

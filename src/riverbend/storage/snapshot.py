@@ -37,6 +37,7 @@ class Snapshot:
     def __init__(self, directory: Path, snapshot_id: str, manifest: Manifest) -> None:
         self.directory = directory
         self.id = snapshot_id
+        self.reads_files = False
         self.manifest = manifest
         self.schema = manifest.schema
         self.columns = {column.name: column for column in manifest.columns}
@@ -49,6 +50,7 @@ class Snapshot:
 
     def map_files(self) -> None:
         """Read all arrays from the files themselves, which a worker never does."""
+        self.reads_files = True
         for index, segment in enumerate(self.segments):
             mapping = map_file(segment.path)
             for table in (self, *self._tables.values()):

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import os
 import platform
 import struct
@@ -25,11 +26,16 @@ def count_cores(root: Path = Path("/")) -> int:
     return max(int(min(count or 1, read_cpu_quota(root))), 1)
 
 
+@functools.cache
+def _open_scheduler_statistics(process_id: int) -> int:
+    """process_id makes a forked child open its own file."""
+    return os.open("/proc/self/schedstat", os.O_RDONLY)
+
+
 def read_core_wait_seconds() -> float:
     """Return the total time for which this process was runnable without a core, or 0 if unknown."""
     try:
-        with open("/proc/self/schedstat", "rb", buffering=0) as file:
-            return int(file.read(64).split()[1]) / 1e9
+        return int(os.pread(_open_scheduler_statistics(os.getpid()), 64, 0).split()[1]) / 1e9
     except OSError:
         return 0.0
 

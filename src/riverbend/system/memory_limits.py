@@ -22,16 +22,20 @@ def read_memory_bytes(root: Path = Path("/")) -> int:
 def read_available_bytes(process_ids: Iterable[int], root: Path = Path("/")) -> float:
     """Return the memory that the machine could give those processes, with what they hold now."""
     try:
-        lines = (root / "proc/meminfo").read_text().splitlines()
-    except OSError:
+        _, _, rest = _read_small_file(f"{root}/proc/meminfo").partition(b"MemAvailable:")
+        byte_count = 1024 * float(rest.split(maxsplit=1)[0])
+    except (OSError, IndexError):
         return math.inf
-    fields = dict(line.split()[:2] for line in lines)
-    byte_count = 1024 * float(fields.get("MemAvailable:", math.inf))
     for process_id in process_ids:
         with contextlib.suppress(OSError):
-            _, resident, shared, *_ = (root / f"proc/{process_id}/statm").read_text().split()
+            _, resident, shared, *_ = _read_small_file(f"{root}/proc/{process_id}/statm").split()
             byte_count += (int(resident) - int(shared)) * resource.getpagesize()
     return byte_count
+
+
+def _read_small_file(path: str) -> bytes:
+    with open(path, "rb", buffering=0) as file:
+        return file.read(4096)
 
 
 def may_swap(root: Path = Path("/")) -> bool:

@@ -151,7 +151,8 @@ class ReferenceStatistic:
     def _open_cursors(self, patients: range) -> Iterator[tuple["duckdb.DuckDBPyConnection", range]]:
         """Yield cursors, each with a chunk of `patients` that its tables `stored_rows_N` hold."""
         cache_path, process_id = get_cache_path(self._snapshot), os.getpid()
-        has_cache = self._has_cache = cache_path.exists()
+        # Nothing verifies that copy, so a worker ignores it.
+        has_cache = self._has_cache = self._snapshot.reads_files and cache_path.exists()
         database = (
             _open_cache_file(cache_path, process_id) if has_cache else _open_database(process_id)
         )

@@ -12,6 +12,8 @@ from riverbend.owner.compute.slow_replicas import SlowReplicaDetector
 
 # Far longer runs get only a share of the workers and delay a typical run by less than their time.
 _MAX_MEDIAN_MULTIPLE = 4
+# The partly started batches of a divided snapshot, as a share of the number of workers.
+_MAX_LEAD_SHARE = 2 / 3
 
 
 class Schedule:
@@ -110,13 +112,30 @@ class Schedule:
         work, started_parts = batch.works[0], batch.started_parts
         parts = [index for index in range(batch.part_count) if index not in started_parts]
         if batch.find_replica(0) is None:
+            if batch.statistic and batch.statistic.placement and self._is_replica_behind():
+                return {}
             return dict.fromkeys(self.list_preferred_workers(work), parts[0])
-        replicas, first_parts = {worker.replica for worker in self.list_workers(work)}, {}
+        replicas, first_parts = self._list_responsive_replicas(work), {}
         for index in reversed(parts):
             replica = batch.find_replica(index)
             first_parts.update(dict.fromkeys(replicas & {replica} or replicas, index))
         workers = (item for item in self.list_idle_workers(work) if item.replica in first_parts)
         return {worker: first_parts[worker.replica] for worker in workers}
+
+    def _list_responsive_replicas(self, work: Work) -> set[str]:
+        """Return the replicas with a worker that is idle, or busy with a job that is incomplete."""
+        active = {attempt.worker for job in self.jobs for attempt in job.attempts}
+        workers = self.list_workers(work)
+        return {item.replica for item in workers if item in active or item not in self.idle_times}
+
+    def _is_replica_behind(self) -> bool:
+        """Tell whether so many batches await one replica that the others should start no more.
+
+        Batches that they started early would miss later runs, and each would reserve evidence.
+        """
+        started = [item for item in self.queue if item.padding and not item.is_long]
+        count = sum(item.find_replica(0) is not None for item in started)
+        return count >= self.count_workers(_MAX_LEAD_SHARE)
 
     def has_memory(self, worker: WorkerId, statistic: PaddedStatistic) -> bool:
         """Tell whether the share of worker holds the statistic's largest possible patient."""

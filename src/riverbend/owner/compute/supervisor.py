@@ -74,7 +74,7 @@ class WorkerSupervisor:
             connections = (process.connection for process in self._processes.values())
             available_bytes = read_available_bytes(map(self._template.get_process_id, connections))
             excess_bytes = count_excess_bytes(self._memory_bytes, self.arrays.nominal_bytes)
-            available_bytes += self.arrays.count_real_bytes() - excess_bytes
+            available_bytes += self.arrays.real_bytes - excess_bytes
             sizes = self._memory_bytes - excess_bytes, available_bytes, self.worker_count
             self._memory_shares, self._measurement_time = divide_available_memory(*sizes), now
         return self._memory_shares

@@ -11,7 +11,6 @@ import socket
 import time
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,8 +29,8 @@ from riverbend.owner.compute.compilations import limit_compilation
 from riverbend.owner.compute.memory_shares import ProcessMemory, describe_shortage
 from riverbend.owner.compute.plan_cache import PlanCache, PlannedStatistic, compile_code
 from riverbend.owner.state.commands import Candidate
-from riverbend.privacy.noise import add_noise, derive_randomness
-from riverbend.privacy.omissions import noise_omitted_count
+from riverbend.privacy.noise import derive_randomness
+from riverbend.privacy.omissions import noise_partial
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import seal_values
@@ -67,22 +66,35 @@ class _ScanInterrupt(BaseException):
     """A scan has reached its timeout or its CPU limit."""
 
 
-def _interrupt_scan(*_: object) -> NoReturn:
-    _ignore_timers()
-    raise _ScanInterrupt
+class _ScanTimers:
+    """Raises _ScanInterrupt at most once between start_timers and stop_timers."""
 
+    def __init__(self) -> None:
+        self._is_running = False
 
-def _check_interrupt() -> None:
-    """Raise _ScanInterrupt again, since DuckDB replaces it with an exception of its own."""
-    if signal.getsignal(signal.SIGALRM) is not _interrupt_scan:
-        raise _ScanInterrupt
+    def start_timers(self, task: tasks.ComputePartials) -> None:
+        self._is_running = True
+        for signal_number, timer, seconds in (
+            (signal.SIGPROF, signal.ITIMER_PROF, task.max_cpu_seconds),
+            (signal.SIGALRM, signal.ITIMER_REAL, task.timeout_seconds),
+        ):
+            signal.signal(signal_number, self._interrupt_scan)
+            signal.setitimer(timer, max(seconds, _MIN_TIMER_SECONDS))
 
+    def stop_timers(self) -> None:
+        self._is_running = False
+        for timer in (signal.ITIMER_REAL, signal.ITIMER_PROF):
+            signal.setitimer(timer, 0)
 
-def _ignore_timers() -> None:
-    for signal_number in (signal.SIGALRM, signal.SIGPROF):
-        signal.signal(signal_number, lambda *_: None)
-    for timer in (signal.ITIMER_REAL, signal.ITIMER_PROF):
-        signal.setitimer(timer, 0)
+    def check_interrupt(self) -> None:
+        """Raise _ScanInterrupt again, since DuckDB replaces it with an exception of its own."""
+        if not self._is_running:
+            raise _ScanInterrupt
+
+    def _interrupt_scan(self, *_: object) -> None:
+        if self._is_running:
+            self.stop_timers()
+            raise _ScanInterrupt
 
 
 def _scan_rows(
@@ -90,22 +102,18 @@ def _scan_rows(
 ) -> _ExactValues:
     """Return each run's exact values over the task's part, or nothing if a limit interrupts it."""
     reserve_memory(statistic.plan)
+    timers = _ScanTimers()
     try:
         try:
-            for signal_number, timer, seconds in (
-                (signal.SIGPROF, signal.ITIMER_PROF, task.max_cpu_seconds),
-                (signal.SIGALRM, signal.ITIMER_REAL, task.timeout_seconds),
-            ):
-                signal.signal(signal_number, _interrupt_scan)
-                signal.setitimer(timer, max(seconds, _MIN_TIMER_SECONDS))
+            timers.start_timers(task)
             return execute_with_recovery(
-                statistic.prepared, batch, task.part_index, task.part_count, _check_interrupt
+                statistic.prepared, batch, task.part_index, task.part_count, timers.check_interrupt
             )
         except Exception:
-            _check_interrupt()
+            timers.check_interrupt()
             raise
         finally:
-            _ignore_timers()
+            timers.stop_timers()
     except _ScanInterrupt:
         return []
 
@@ -130,6 +138,7 @@ class _Worker:
     ) -> None:
         self._config = config
         self._credentials = credentials
+        self._plan_directory = config.verification_directory
         # By dataset, for the snapshot that was used last.
         self._plans: dict[str, PlanCache] = {}
         self._chunks = WorkerChunks(config, sockets[0])
@@ -164,7 +173,7 @@ class _Worker:
 
     def _dispatch_task(self, assignment: tasks.Assignment) -> object:
         task, code = assignment.task, assignment.code
-        plan_directory = self._config.verification_directory
+        plan_directory = self._plan_directory
         if isinstance(task, tasks.VerifyIntegration):
             request = verify_integration(self._credentials.verifier, task.entry)
             validate_draft(request.draft)
@@ -230,8 +239,7 @@ class _Worker:
             if task.draw_epsilons:
                 epsilon = task.draw_epsilons.get(run.document.compute_id(), epsilon)
             key, salt = derive_randomness(*inputs, run.payload, release.mechanism, epsilon)
-            noised_values = add_noise(release, values[:-1], epsilon, key)
-            omitted_count = noise_omitted_count(release, int(values[-1]), epsilon, key)
+            noised_values, omitted_count = noise_partial(release, values, epsilon, key)
             candidates.append(
                 self._seal_candidate(run, noised_values, omitted_count, salt, engine_version)
             )

@@ -52,6 +52,8 @@ class ArrayCache:
         self.on_damage: Callable[[str], None] = lambda _: None
         self.on_eviction: Callable[[ChunkKey], None] = lambda _: None
         self.nominal_bytes = 0
+        # The size of the loaded chunks, which is private.
+        self.real_bytes = 0
         self._max_bytes = config.data_memory_bytes or choose_data_bytes(read_memory_bytes())
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._max_count = min(descriptor_limit // _DESCRIPTORS_PER_CHUNK, _MAX_CHUNK_COUNT)
@@ -71,10 +73,6 @@ class ArrayCache:
     def get_capacity(self) -> tasks.ArrayCapacity:
         """Return what the leader needs to know to place segments."""
         return tasks.ArrayCapacity(self._max_bytes, self._max_count, bool(self._selections))
-
-    def count_real_bytes(self) -> int:
-        """Return the private size of the loaded chunks."""
-        return sum(load.result().size for load in self._loads.values() if load.done())
 
     def is_cached(self, key: ChunkKey, load: Load) -> bool:
         """Tell whether load, a result of request_chunks, has not been evicted."""
@@ -205,7 +203,8 @@ class ArrayCache:
         return loads
 
     def _evict_chunk(self, key: ChunkKey) -> None:
-        del self._loads[key]
+        if (load := self._loads.pop(key)).done() and not load.exception():
+            self.real_bytes -= load.result().size
         self._set_group(key, None)
         self.on_eviction(key)
 
@@ -251,7 +250,8 @@ class ArrayCache:
         seconds = cpu_seconds if self._shares_cores else time.monotonic() - start_time
         end_time = start_time + self._padding.pad_duration(count_nominal_bytes(groups), seconds)
         await asyncio.sleep(end_time - time.monotonic())
-        for (load, _), chunk in zip(entries.values(), chunks, strict=True):
+        for (key, (load, _)), chunk in zip(entries.items(), chunks, strict=True):
+            self.real_bytes += chunk.size * self.is_cached(key, load)
             complete_future(load, chunk)
 
     def _report_failure(self, snapshot_id: str, cause: Exception) -> RiverbendError:

@@ -30,19 +30,20 @@ class WorkingSet:
         self.placements: dict[str, Placement] = {}
         # By live replica.
         self.selections: dict[str, dict[str, tasks.ArraySelection]] = {}
-        self._arrays: dict[str, _Arrays] = {}
+        # By live replica that cannot hold its preferred chunks: their ratio to its capacity.
+        self._excess_ratios: dict[str, float] = {}
 
     def place_segments(self, plans: Iterable[tuple[str, tasks.PlanLimits]]) -> None:
         """Update placements and selections for plans, each with the id of its snapshot."""
-        self._arrays = {}
+        snapshots: dict[str, _Arrays] = {}
         for snapshot_id, limits in plans:
             if limits.segment_count:
-                arrays = self._arrays.setdefault(snapshot_id, _Arrays(limits.segment_count, {}))
+                arrays = snapshots.setdefault(snapshot_id, _Arrays(limits.segment_count, {}))
                 arrays.groups.update(limits.array_groups)
         live = {name: item for name, item in self.replicas.items() if item.worker_count}
-        fits = all(_compute_ratio(self._arrays.values(), item) <= 1 for item in live.values())
-        self.placements, self.selections = {}, {}
-        for snapshot_id, (segment_count, numbers) in self._arrays.items():
+        fits = all(_compute_ratio(snapshots.values(), item) <= 1 for item in live.values())
+        self.placements, self.selections, self._excess_ratios = {}, {}, {}
+        for snapshot_id, (segment_count, numbers) in snapshots.items():
             holders = tuple(name for name, item in live.items() if snapshot_id in item.snapshot_ids)
             placement = Placement(tuple(self.replicas), holders)
             is_divided = not fits and len(holders) > 1 and segment_count >= len(self.replicas)
@@ -55,21 +56,21 @@ class WorkingSet:
                     others = placement.list_other_segments(name, segment_count)
                 selection = tasks.ArraySelection(tuple(sorted(numbers)), preferred, others)
                 self.selections.setdefault(name, {})[snapshot_id] = selection
+        for name, selections in self.selections.items():
+            preferred_arrays = [
+                _Arrays(len(item.preferred_segments), snapshots[key].groups)
+                for key, item in selections.items()
+            ]
+            if (ratio := _compute_ratio(preferred_arrays, live[name])) > 1:
+                self._excess_ratios[name] = ratio
 
     def count_min_parts(self, snapshot_id: str, limits: tasks.PlanLimits) -> int:
         """Return how many parts a plan's scan needs, which is 1 if its arrays stay in memory."""
-        counts = [1]
-        for name, selections in self.selections.items():
-            if snapshot_id in selections:
-                replica = self.replicas[name]
-                scanned = _Arrays(limits.segment_count, limits.array_groups)
-                preferred = [
-                    self._arrays[key]._replace(segment_count=len(item.preferred_segments))
-                    for key, item in selections.items()
-                ]
-                ratios = _compute_ratio([scanned], replica), _compute_ratio(preferred, replica)
-                sizes = replica.worker_count, scanned.segment_count
-                counts.append(choose_min_part_count(*ratios, *sizes))
+        counts, scanned = [1], _Arrays(limits.segment_count, limits.array_groups)
+        for name, preferred_ratio in self._excess_ratios.items():
+            ratios = _compute_ratio([scanned], self.replicas[name]), preferred_ratio
+            sizes = self.replicas[name].worker_count, limits.segment_count
+            counts.append(choose_min_part_count(*ratios, *sizes))
         return max(counts)
 
 

@@ -1,0 +1,73 @@
+"""The scheduler on a snapshot whose segments the replicas divide among them."""
+
+import math
+
+import pytest
+
+from riverbend.deploy.provisioning import ClusterSettings, plan_data_memory
+from riverbend.engine.synthetic import split_row_counts
+from riverbend.owner.compute.arrays.placement import Placement
+from riverbend.storage.array_groups import (
+    count_nominal_bytes,
+    list_array_groups,
+    list_part_segments,
+)
+from riverbend.storage.format import SEGMENT_ROW_COUNT
+from tests.simulation.hospital_model import HospitalModel, create_statistic
+
+MEMBERS = ("a", "b", "c")
+
+
+def run_burst(hospital, placement, run_count=40):
+    statistics = [create_statistic(seconds=0.1) for _ in range(5)]
+    for statistic in statistics:
+        statistic.placement = placement
+    works = [hospital.submit_run(statistics[index % 5], 0.03) for index in range(run_count)]
+    hospital.run_for(30)
+    return max(map(hospital.get_wait, works))
+
+
+@pytest.mark.parametrize("live_replicas", [MEMBERS, ("a", "c"), ("b", "c")])
+@pytest.mark.parametrize("segment_count", [3, 4, 125])
+def test_every_part_runs_where_its_segments_are(live_replicas, segment_count):
+    hospital, placement = HospitalModel(worker_count=4), Placement(MEMBERS, live_replicas)
+    workers = hospital.schedule.workers.items()
+    hospital.schedule.workers = {
+        item: ids for item, ids in workers if item.replica in live_replicas
+    }
+    assert run_burst(hospital, placement) < 2
+    for attempt in hospital.attempts:
+        task, replica = attempt.task, attempt.worker.replica
+        preferred = set(placement.list_segments(replica, segment_count))
+        assert preferred >= set(Placement(MEMBERS, MEMBERS).list_segments(replica, segment_count))
+        assert len(preferred) <= segment_count / len(live_replicas) + 2
+        if not task.exact_parts:
+            assert preferred >= set(
+                list_part_segments(segment_count, task.part_index, task.part_count)
+            )
+
+
+@pytest.mark.parametrize("fault", ["stuck", "crashing", "refusing", "absent"])
+def test_other_replicas_take_the_parts_of_one_that_fails(fault):
+    hospital = HospitalModel(worker_count=2)
+    workers = {worker for worker in hospital.workers if worker.replica == "b"}
+    hospital.slowdowns = dict.fromkeys(workers, math.inf if fault == "stuck" else 1)
+    hospital.crashing_workers = workers if fault == "crashing" else set()
+    hospital.refusing_replicas = {"b"} if fault == "refusing" else set()
+    for worker in workers if fault == "absent" else ():
+        del hospital.schedule.workers[worker]
+    assert run_burst(hospital, Placement(MEMBERS, MEMBERS)) < 10
+
+
+@pytest.mark.parametrize("memory_bytes", [96 << 30, 125 << 30, 512 << 30])
+def test_local_cluster_holds_its_preferred_segments_within_the_machine(memory_bytes):
+    settings, row_counts = ClusterSettings(hospital_count=40), split_row_counts(12 * 10**8, 40, 0)
+    sizes, used_bytes = plan_data_memory(settings, row_counts, memory_bytes), 0
+    for name, row_count in zip(settings.get_hospital_names(), row_counts, strict=True):
+        segment_count = math.ceil(row_count / SEGMENT_ROW_COUNT)
+        share = (
+            sizes[name] / count_nominal_bytes(list_array_groups(settings.schema)) / segment_count
+        )
+        assert share >= (1 if segment_count < 3 else 1 / 3)
+        used_bytes += 3 * min(share, 1) * 36 * row_count
+    assert used_bytes + 123 * (250 << 20) < memory_bytes
