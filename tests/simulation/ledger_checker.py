@@ -192,7 +192,7 @@ class LedgerChecker:
         entries = [item for item in sent_entries.values() if item.year == entry.year]
         self._check_draws(owner, entry)
         # Whatever the ledger says of reuse, each distinct value counts once.
-        entries = {self._get_own_value(item): item for item in [*entries, entry] if item.epsilon}
+        entries = {self._get_own_value(item): item for item in [*entries, entry] if item.charge}
         is_covered = not entry.epsilon or are_covered(entries.values(), policy.budget)
         assert is_covered, "the sent envelopes exceed the budget"
         self.check_continuation(owner)
@@ -296,7 +296,7 @@ class LedgerChecker:
         """accepted_ids is what list_accepted_ids returned at the start of the read."""
         entries = map(self._checker.envelopes.sent_entries[owner].get, accepted_ids)
         entries = [entry for entry in entries if entry and entry.year == budget.year]
-        released = sum_charges({self._get_own_value(e): e for e in entries if e.epsilon}.values())
+        released = sum_charges({self._get_own_value(e): e for e in entries if e.charge}.values())
         # A debit is reserved while its run is interrupted.
         total = budget.spent + budget.reserved * (not self._checker.is_hub_healthy)
         assert total >= released, "a budget omits a released partial"
