@@ -28,8 +28,10 @@ KERNEL void copy_byte_ranges(u8 *output, const u8 *input, u32 length, size_t ele
                              const u32 *lows, const u32 *highs, size_t range_count) {
     for (size_t index = 0; index < range_count; index++) {
         size_t ahead = index + RANGE_PREFETCH_DISTANCE;
-        __builtin_prefetch((const void *)((uintptr_t)input + lows[ahead] * element_size));
-        __builtin_prefetch((const void *)((uintptr_t)input + highs[ahead] * element_size - 1));
+        /* The copy loads 64 bytes at a time, so it also waits for a line past the range's end. */
+        size_t last = ((highs[ahead] - lows[ahead]) * element_size - 1) | 63;
+        uintptr_t address = (uintptr_t)input + lows[ahead] * element_size;
+        FOR_EIGHT(line) __builtin_prefetch((const void *)(address + MIN(64 * line, last)));
         u32 high = MIN(highs[index], length), low = MIN(lows[index], high);
         size_t size = (high - low) * element_size, copied = 0;
         do memcpy(output + copied, input + low * element_size + copied, 64);

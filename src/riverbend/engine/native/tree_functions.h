@@ -55,6 +55,8 @@ static enum tree_status match_subtree(const TreeSearch *search, Subtree subtree,
     /* The padding of the parent's last word can ask for one word more than the node has. */
     word_count = MIN(word_count, node_size - first);
     const u64 *words = search->words + node->first_word + first;
+    /* These lines arrive while the children are searched. */
+    for (size_t word = 0; word < MIN(word_count, 512); word += 8) __builtin_prefetch(words + word);
     Subtree children[2] = {
         {subtree.index + 1, subtree.first_leaf, node->split, subtree.depth + 1},
         {subtree.index + node->split - subtree.first_leaf, node->split, subtree.end_leaf,
