@@ -185,7 +185,7 @@ def test_no_parameter_lets_a_rare_code_widen_a_sort_key(code, bit_count, snapsho
 def test_the_range_of_an_identifier_hides_the_row_count(tmp_path_factory):
     rows = [ROWS[0] | {"patient_id": index} for index in range(70_001)]
     snapshots = [write_rows(rows[first:], tmp_path_factory.mktemp("rows")) for first in (0, 1)]
-    operands = [get_storage(item).create_operand("visit_id") for item in snapshots]
+    operands = [get_storage(item).create_operands(["visit_id"])[0] for item in snapshots]
     assert [item.encoding.size for item in operands] == [100_000] * 2
 
 

@@ -31,6 +31,7 @@ from riverbend.model.statistic import (
     check_count,
     decode_parameters,
     encode_parameters,
+    get_first_parameters,
 )
 from riverbend.query.plan import CostClass
 from riverbend.system.text import format_count
@@ -249,8 +250,4 @@ def dry_run_draft(
 
 def _complete_parameters(draft: RequestDraft, values: Mapping[str, object]) -> EncodedParameters:
     domains = draft.statistic.own_parameters
-    defaults: dict[str, object] = {}
-    for name, domain in domains.items():
-        value = domain.values[0] if domain.values else domain.minimum
-        defaults[name] = [value] if domain.is_list else value
-    return encode_parameters(domains, defaults | dict(values))
+    return encode_parameters(domains, {**get_first_parameters(domains), **values})

@@ -14,11 +14,18 @@ from riverbend.engine.operators.aggregation import Aggregation
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.cells import create_key_indexes
 from riverbend.engine.operators.sharing import Readers, SharedRows
-from riverbend.engine.operators.storage import SegmentVectors, get_storage
+from riverbend.engine.operators.storage import SegmentVectors, Storage, get_storage
 from riverbend.engine.reference import executor as reference
-from riverbend.engine.scalars.binder import BatchCache, Binder, Parameters, StaticCache
+from riverbend.engine.scalars.binder import (
+    BatchCache,
+    Binder,
+    Parameters,
+    StaticCache,
+    select_portable_entries,
+)
 from riverbend.engine.scalars.encodings import ANY_TEXT
 from riverbend.engine.vectors import BlockTooLargeError
+from riverbend.model.relations import list_scans
 from riverbend.model.release import MAX_PATIENT_COUNT
 from riverbend.query.plan import Plan
 from riverbend.storage.format import SnapshotError
@@ -66,6 +73,22 @@ class PreparedStatistic:
     def limit_memory(self, memory_bytes: int) -> None:
         """Fit later executions into a process that may use memory_bytes."""
         self.memory_share = min(memory_bytes / FULL_MEMORY_BYTES, 1)
+
+    def bind_public_terms(self, parameters: Parameters) -> None:
+        """Fill the static cache with what depends on no patient, given any valid parameters.
+
+        The time of this call is not padded, so it evaluates nothing on a private dictionary.
+        """
+        if self.plan.duckdb_reason:
+            return
+        scans = list_scans(*(item.input for item in self.plan.aggregations))
+        is_private = any(map(self._storage.has_private_dictionary, scans))
+        storage = self._storage.create_placeholder() if is_private else self._storage
+        cache: StaticCache = {}
+        for index in range(len(self.plan.aggregations)):
+            self._bind_aggregations(index, [parameters], storage, cache)
+        self._static_cache = select_portable_entries(cache) if is_private else cache
+        limit_static_cache(self, self._static_cache, self.memory_share)
 
     def execute(
         self, parameters: Parameters, part_index: int = 0, part_count: int = 1
@@ -117,7 +140,7 @@ class PreparedStatistic:
         ranges = self._storage.split_patients(patients.start, patients.stop)
         max_row_count = max(int(self.plan.max_block_row_count * self.memory_share), 1)
         for index in range(len(self.plan.aggregations)):
-            aggregations = self._bind_aggregations(index, batch)
+            aggregations = self._bind_aggregations(index, batch, self._storage, self._static_cache)
             # Runs that read very different shares of the rows need blocks of different sizes.
             groups: dict[int, list[Aggregation]] = {}
             for item in aggregations:
@@ -164,13 +187,15 @@ class PreparedStatistic:
                 row_count = _add_range(scan, segment, first, end, row_count)
         self._block_row_counts[key] = row_count
 
-    def _bind_aggregations(self, index: int, batch: Sequence[Parameters]) -> list[Aggregation]:
+    def _bind_aggregations(
+        self, index: int, batch: Sequence[Parameters], storage: Storage, cache: StaticCache
+    ) -> list[Aggregation]:
         """Bind the last run first, so that each run finds what it has in common with later ones."""
         batch_cache: BatchCache = {}
         return [
             Aggregation(
-                partial(Binder, parameters, self._static_cache, batch_cache),
-                self._storage,
+                partial(Binder, parameters, cache, batch_cache),
+                storage,
                 self.plan.aggregations[index],
                 self._key_indexes[index],
             )

@@ -1,6 +1,7 @@
 """Divides a process's memory among one patient, a block, and the lookup tables that it keeps."""
 
 import ctypes
+import itertools
 import mmap
 import sys
 import threading
@@ -28,8 +29,10 @@ _M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
 
 # A client's dry runs execute in threads.
 _lock = threading.Lock()
-# The entry count and the byte count of each statistic's static cache, when last measured.
-_cache_sizes: weakref.WeakKeyDictionary[object, tuple[int, int]] = weakref.WeakKeyDictionary()
+# The key under which a static cache holds its entry count and byte count, when last measured.
+_MEASURED_KEY = object()
+# That byte count for each statistic.
+_cache_sizes: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
 
 
 def compute_min_memory_bytes(patient_bytes: int) -> int:
@@ -60,14 +63,15 @@ def reserve_memory(plan: Plan) -> None:
 
 def limit_static_cache(statistic: object, cache: StaticCache, share: float) -> None:
     """Clear the cache of statistic if the process passes that share of MAX_STATIC_TABLE_BYTES."""
-    if _cache_sizes.get(statistic, (0, 0))[0] == len(cache):
+    entry_count, byte_count = cache.setdefault(_MEASURED_KEY, (0, 0))
+    if entry_count == len(cache):
         return
+    # Entries are only appended, so the earlier ones are not measured again.
+    byte_count += sum(map(_count_bytes, itertools.islice(cache.values(), entry_count, None)))
+    cache[_MEASURED_KEY] = len(cache), byte_count
     with _lock:
-        _cache_sizes[statistic] = len(cache), sum(map(_count_bytes, cache.values()))
-        if (
-            sum(byte_count for _, byte_count in _cache_sizes.values())
-            > share * MAX_STATIC_TABLE_BYTES
-        ):
+        _cache_sizes[statistic] = byte_count
+        if sum(_cache_sizes.values()) > share * MAX_STATIC_TABLE_BYTES:
             cache.clear()
             del _cache_sizes[statistic]
 

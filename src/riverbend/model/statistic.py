@@ -418,6 +418,15 @@ def _split_list(value: object, name: str) -> list[object]:
     return [value]
 
 
+def get_first_parameters(domains: Mapping[str, ParameterDomain]) -> EncodedParameters:
+    """Return the first value, or else the minimum, of each of domains."""
+    encoded: EncodedParameters = {}
+    for name, domain in domains.items():
+        text = domain.values[0] if domain.values else domain.minimum or format_scalar(False)
+        encoded[name] = [text] if domain.is_list else text
+    return encoded
+
+
 def decode_parameters(
     domains: Mapping[str, ParameterDomain], encoded: Mapping[str, str | list[str]]
 ) -> dict[str, ParameterValue]:

@@ -28,11 +28,12 @@ def _convert_dates(numbers: NDArray[Any], source_type: str, target_type: str) ->
     cycles = numbers // _CYCLE_LENGTHS[source_type]
     offsets = np.asarray(numbers - cycles * _CYCLE_LENGTHS[source_type])
     results: NDArray[Any] = cycles * _CYCLE_LENGTHS[target_type]
-    results += _tabulate_cycle(source_type, target_type).take(offsets)
+    results += _tabulate_cycle(target_type).take(offsets)
     return results
 
 
 @functools.cache
-def _tabulate_cycle(source_type: str, target_type: str) -> NDArray[Any]:
-    dates = np.arange(_CYCLE_LENGTHS[source_type]).astype(source_type)
-    return dates.astype(target_type).astype(np.int32)
+def _tabulate_cycle(target_type: str) -> NDArray[Any]:
+    months = np.arange(_CYCLE_LENGTHS["M8[M]"] + 1, dtype=np.int32)
+    first_days = months.astype("M8[M]").astype("M8[D]").astype(np.int32)
+    return first_days if target_type == "M8[D]" else np.repeat(months[:-1], np.diff(first_days))

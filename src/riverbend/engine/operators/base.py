@@ -76,6 +76,13 @@ class Operator:
             source = source.order_source
         return source is not None or self.is_patient_level(operand)
 
+    def is_sorted_within(self, operand: Operand, equal_operands: Sequence[Operand]) -> bool:
+        """Like is_sorted, but only among the rows that are equal in all of equal_operands."""
+        columns = operand.preceding_sort_columns
+        # Rows in which a table's order column is sorted are in that table's stored order.
+        has_stored_order = bool(columns) and columns[0] in self.sorted_operands
+        return (has_stored_order and set(columns) <= set(equal_operands)) or self.is_sorted(operand)
+
 
 class Filter(Operator):
     """The rows of `source` on which all conjuncts hold."""
@@ -97,18 +104,18 @@ class Shared(Operator):
 
     def __init__(self, source: Operator) -> None:
         self.inherit_facts(source)
-        self._source = source
+        self.source = source
         self._serial_number = draw_serial_number()
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         sharing = block.sharing
         if sharing and sharing.is_shared(self._serial_number) and sharing.has_groups(candidates):
-            execute = partial(self._source.execute, block, candidates)
+            execute = partial(self.source.execute, block, candidates)
             return sharing.reuse_result((self, candidates), execute)
-        return self._source.execute(block, candidates)
+        return self.source.execute(block, candidates)
 
     def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
-        operator = self._source.apply_conjuncts(conjuncts)
-        if isinstance(operator, Filter) and operator.source is self._source:
+        operator = self.source.apply_conjuncts(conjuncts)
+        if isinstance(operator, Filter) and operator.source is self.source:
             operator.source = self
         return operator

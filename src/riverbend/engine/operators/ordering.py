@@ -1,7 +1,7 @@
 """Sorting within spans, and the cheaper searches that often replace it."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial, reduce
 from typing import NamedTuple
 
@@ -86,15 +86,17 @@ def pack_keys(keys: Sequence[Operand]) -> list[Operand]:
 
 def create_sort_keys(terms: Sequence[OrderTerm], source: Operator) -> list[Operand]:
     """Return the keys that a stable sort of the rows of source needs, which may be none."""
-    keys = []
+    keys: list[Operand] = []
+    operands: list[Operand] = []
     for term in terms:
         operand = term.operand
         if not source.is_patient_level(operand):
             keys.append(create_sort_key(term))
             is_reversed = term.descending and (term.nulls_first or not operand.encoding.nullable)
-            if is_reversed and source.is_sorted(operand):
+            if is_reversed and source.is_sorted_within(operand, operands):
                 keys[-1].reversed_operand = operand
-    while keys and source.is_sorted(keys[-1]):
+            operands.append(operand)
+    while keys and source.is_sorted_within(keys[-1], operands[: len(keys) - 1]):
         keys.pop()
     return keys
 
@@ -166,12 +168,17 @@ def select_distinct(rows: Rows, keys: Sequence[Operand], is_sorted: bool) -> Row
     return select_rows(rows, _mark_distinct(rows, keys))
 
 
-def _mark_first_codes(rows: Rows, planes: Sequence[Operand]) -> Vector:
-    """Return each span's first row with each code of up to three planes."""
+def list_code_masks(rows: Rows, planes: Sequence[Operand]) -> Iterator[Vector]:
+    """Yield the rows that have each code of up to three planes."""
     bitmaps, code_count = ([*map(rows.get_vector, planes)] * 3)[:3], 2 ** len(planes)
     # The truth table of code 0, repeated over the kernel's three planes.
     truth_table = 255 // (2**code_count - 1)
-    masks = (kernels.match_planes(truth_table << code, 0, *bitmaps) for code in range(code_count))
+    return (kernels.match_planes(truth_table << code, 0, *bitmaps) for code in range(code_count))
+
+
+def _mark_first_codes(rows: Rows, planes: Sequence[Operand]) -> Vector:
+    """Return each span's first row with each code of up to three planes."""
+    masks = list_code_masks(rows, planes)
     first_rows = (kernels.scan_bits(mask, rows.starts, True) for mask in masks)
     return reduce(partial(kernels.combine_bits, OR), first_rows)
 

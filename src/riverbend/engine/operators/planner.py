@@ -104,4 +104,4 @@ def _bind_scan(binder: Binder, storage: Storage, scan: relations.Scan) -> Operat
 def _create_scan(storage: Storage, scan: relations.Scan) -> Scan:
     if storage.tables:
         storage = storage.tables[scan.table_index]
-    return Scan(storage, scan.table_index, list(map(storage.create_operand, scan.sources)))
+    return Scan(storage, scan.table_index, storage.create_operands(scan.sources))

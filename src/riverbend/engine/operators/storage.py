@@ -1,10 +1,13 @@
 """A snapshot as the kernels see it: vectors, the encodings of its columns, and blocks."""
 
 import bisect
+import copy
+import itertools
 import weakref
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
@@ -14,6 +17,7 @@ from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.encodings import (
     BIT,
     Encoding,
+    create_dictionary_encoding,
     get_integer_encoding,
 )
 from riverbend.engine.scalars.operands import (
@@ -24,7 +28,9 @@ from riverbend.engine.scalars.operands import (
     create_strict_operand,
 )
 from riverbend.engine.scalars.tables import match_table
+from riverbend.model.relations import Scan
 from riverbend.model.schema import Column, Index
+from riverbend.model.tie_order import list_sort_columns
 from riverbend.query.functions import NOMINAL_DICTIONARY_SIZE
 from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 from riverbend.storage.format import (
@@ -178,13 +184,12 @@ class ProjectionIndex:
 
     def find_partitions(self, codes: Iterable[int]) -> list[int]:
         """For an integer column, return the partitions of those of codes that have one."""
-        return [
-            self._partitions_by_code[code] for code in codes if code in self._partitions_by_code
-        ]
-
-    @cached_property
-    def _partitions_by_code(self) -> dict[int, int]:
-        return {low: index for index, (low, _) in enumerate(self.partitions)}
+        indexes = []
+        for code in codes:
+            index = bisect.bisect_left(self.partitions, (code, code))
+            if index < len(self.partitions) and self.partitions[index][0] == code:
+                indexes.append(index)
+        return indexes
 
 
 class Storage:
@@ -197,6 +202,9 @@ class Storage:
             Storage(snapshot.get_table(table.table), dataset) for table in snapshot.schema.tables
         ]
         self.order_column = snapshot.schema.order_column
+        # The importers that recorded no version ordered ties in several ways.
+        has_tie_order = self.order_column and dataset.manifest.importer_version
+        self._sort_columns = list_sort_columns(snapshot.schema) if has_tie_order else []
         self.columns = snapshot.columns
         # The (prefix, partition) pairs that the scans of the last execution may read.
         self.selected_partitions: set[tuple[str, int]] = set()
@@ -233,8 +241,40 @@ class Storage:
         months = self.encodings[self.order_column + MONTH_SUFFIX]
         return np.where(dates.nulls, months.count, to_months(dates.values) - months.base)
 
-    def create_operand(self, name: str) -> Operand:
-        """Return a new operand for the stored column `name`."""
+    def create_placeholder(self) -> "Storage":
+        """Return a copy for binding only, in which each private dictionary is a fixed one."""
+        storage = copy.copy(self)
+        storage.tables = [table.create_placeholder() for table in self.tables]
+        storage.columns, storage.encodings = dict(self.columns), dict(self.encodings)
+        storage.projections, storage.selected_partitions = dict(self.projections), set()
+        for name, encoding in self.encodings.items():
+            if encoding.is_private:
+                nullable = encoding.nullable
+                storage.columns[name] = replace(
+                    self.columns[name], plane_count=0, has_validity=nullable
+                )
+                storage.encodings[name] = create_dictionary_encoding(
+                    np.array([""], object), nullable, False, encoding.nominal_size
+                )
+                storage.projections.pop(name, None)
+        return storage
+
+    def has_private_dictionary(self, scan: Scan) -> bool:
+        """Return whether scan reads a text column whose values the schema does not list."""
+        table = self.tables[scan.table_index] if self.tables else self
+        return any(table.encodings[name].is_private for name in scan.sources)
+
+    def create_operands(self, names: Sequence[str]) -> list[Operand]:
+        """Return a new operand for each of the stored columns `names`."""
+        operands = list(map(self._create_operand, names))
+        preceding: tuple[Operand, ...] = ()
+        for name in itertools.takewhile(names.__contains__, self._sort_columns):
+            operand = operands[names.index(name)]
+            operand.preceding_sort_columns = preceding
+            preceding += (operand,)
+        return operands
+
+    def _create_operand(self, name: str) -> Operand:
         stored = self._create_stored_operand(name)
         if name not in self._identifier_names:
             return stored
@@ -247,7 +287,7 @@ class Storage:
             return _create_plane_operand(column, self.encodings[name])
         operand = _create_stored_column(name, self.encodings[name])
         if name + MONTH_SUFFIX in self.columns:
-            month = self.create_operand(name + MONTH_SUFFIX)
+            month = self._create_operand(name + MONTH_SUFFIX)
             month.tokens, month.order_source = operand.tokens, operand
             operand.coarse_forms = [(lambda: month, self._month_codes)]
         if column.has_validity:

@@ -316,6 +316,18 @@ class Binder:
         )
 
 
+def select_portable_entries(cache: StaticCache) -> StaticCache:
+    """Return the entries that hold no operand: constants, and the results of Binder.memoize."""
+    portable: StaticCache = {}
+    for key, value in cache.items():
+        match key:
+            case Table(source=None) | (Constant(), ()):
+                portable[key] = value
+            case (_, *arrays) if all(isinstance(item, Array) for item in arrays):
+                portable[key] = value
+    return portable
+
+
 def _widen_to_table(term: Term) -> Term:
     if (
         isinstance(term, Operand)

@@ -90,9 +90,12 @@ class Operand:
     when_valid: "Operand | None" = None
     # An operand of whose codes these codes are a non-decreasing function.
     order_source: "Operand | None" = None
+    # For a stored column: the columns that precede it in the stored order of a patient's rows.
+    preceding_sort_columns: Sequence["Operand"] = ()
     # An operand of which this one is a strictly increasing function, where it is not NULL.
     increasing_source: "Operand | None" = None
-    # For a sort key: a sorted operand of whose codes these codes are a decreasing function.
+    # For a sort key: an operand of whose codes these codes are a decreasing function, and which is
+    # sorted among the rows with equal earlier keys.
     reversed_operand: "Operand | None" = None
     # For a double, or a comparison of two: its value as a part of a larger program.
     formula: Formula | None = None
@@ -102,6 +105,8 @@ class Operand:
     equality_form: "Operand | None" = None
     # For a count or a rank: cheaper tests of whether it is above its least value, and equal to it.
     least_value_tests: "Sequence[Predicate]" = ()
+    # For a table over a private dictionary, such as a truth_table: what is public about it.
+    text_facts = NO_FACTS
     # Computes the values without encoding them.
     compute_array: Callable[[RowSource], Array] | None = None
     # The predicates on this operand by their truth table, so that each is computed once per block.
@@ -142,8 +147,6 @@ class Predicate(Operand):
     # The only operand that is read and, if its domain is small, the result for each of its codes.
     source: Operand | None = None
     truth_table: Values | None = None
-    # What is public about truth_table, if the source is private.
-    text_facts = NO_FACTS
     # The predicate holds exactly where this operand is in this inclusive range of values.
     value_range: tuple[Operand, int, int] | None = None
     # If there are any, the predicate holds exactly where source has one of these values.

@@ -1,5 +1,6 @@
 """The statistics that a worker has ready to execute, by code and snapshot."""
 
+import contextlib
 import functools
 import os
 from pathlib import Path
@@ -11,6 +12,7 @@ from riverbend.engine.version import ENGINE_VERSION
 from riverbend.model.expressions import Call
 from riverbend.model.relations import list_scans
 from riverbend.model.schema import Schema
+from riverbend.model.statistic import decode_parameters, get_first_parameters
 from riverbend.owner.compute import tasks
 from riverbend.protocol.encoding import decode
 from riverbend.query.analysis.identifier_uses import reads_identifier_order
@@ -27,6 +29,8 @@ from riverbend.system.errors import InvalidRequestError, NeedsImportError, Needs
 _MAX_PLAN_COUNT = 512
 # Bounds the size of a batch's reply, and the time that its noise takes.
 _MAX_BATCH_VALUE_COUNT = 100_000
+# Planning has no memory share, so a plan that may need more than this is first bound by a run.
+_MAX_PREBOUND_PATIENT_BYTES = 128 << 20
 
 
 class PlannedStatistic(NamedTuple):
@@ -106,4 +110,11 @@ class PlanCache:
         arrays = tuple(groups.items()), len(self.snapshot.segments)
         limits = tasks.PlanLimits(plan.patient_seconds, run_count, min_bytes, reads_order, *arrays)
         prepared = prepare_statistic(plan, self.snapshot)
+        if plan.patient_bytes <= _MAX_PREBOUND_PATIENT_BYTES:
+            domains = code.statistic.parameters
+            # A run repeats a binding that fails, and recovers from the error.
+            with contextlib.suppress(Exception):
+                prepared.bind_public_terms(
+                    decode_parameters(domains, get_first_parameters(domains))
+                )
         return PlannedStatistic(code, plan, prepared, limits, generation)
