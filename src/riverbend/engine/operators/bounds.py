@@ -18,13 +18,18 @@ from riverbend.engine.scalars.operands import Operand, Predicate, merge_tokens
 from riverbend.engine.vectors import AND, AND_NOT, find_bits, invert_bits, scatter_vector
 
 
+def mark_long_spans(starts: Vector, limit: int) -> Vector:
+    """Return the first row of each span that has more than `limit` rows."""
+    return kernels.combine_bits(AND_NOT, starts, kernels.mark_last_rows(starts, limit))
+
+
 def find_kept_rows(block: Block, rows: Rows, limit: int) -> tuple[Vector | None, int]:
     """Return at most `limit` rows of each patient, and the number of patients who have more.
 
     The rows are a bitmap, or None if they are all rows.
     """
     starts = rows.starts
-    long_spans = kernels.combine_bits(AND_NOT, starts, kernels.mark_last_rows(starts, limit))
+    long_spans = mark_long_spans(starts, limit)
     if not (excess_count := kernels.count_bits(long_spans)):
         return None, 0
     if rows.finds_groups_directly:

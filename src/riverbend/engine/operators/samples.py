@@ -175,18 +175,18 @@ class Sample:
             first_rows = find_mask(select_distinct(spans, [others.operand], False), spans)
         return select_rows(rows, first_rows)
 
-    def _collect_totals(self) -> list[Values]:
-        return [item.collect_totals() for item in self._results]
+    def _get_total(self, total: Total, results: Sequence[Values]) -> Values:
+        return self._passes.get_total(total, results)
 
     def collect_values(self) -> dict[int, Values]:
         """Return the values of each of the sample's components, by its index in the table."""
         table, indexes, results = self._aggregation.table, self._cells.indexes, {}
-        totals = self._collect_totals()
+        totals = [item.collect_totals() for item in self._results]
         for index, output in zip(self._sample.component_indexes, self._outputs, strict=True):
             component, (terms, first_bin) = table.components[index], output
             addends = []
             for total, factor in terms:
-                array = self._passes.get_total(total, totals)
+                array = self._get_total(total, totals)
                 addends.append(array if factor == 1 else array * np.uint64(factor % 2**64))
             bins = reduce(np.add, addends).view(np.int64)
             # The last row receives the numbers that are not cells.

@@ -223,6 +223,7 @@ class Passes:
     """The passes that compute some totals. The pass of a patient count has no conjuncts."""
 
     def __init__(self, totals: Sequence[Total]) -> None:
+        self.totals = totals
         self.passes: list[Pass] = []
         self._locations: dict[Total, Location] = {}
         self.patient_totals = [total for total in totals if total.counts_patients]
