@@ -4,9 +4,11 @@ import numpy as np
 import pytest
 
 from riverbend.engine import executor
+from riverbend.engine.operators import scans
+from riverbend.engine.operators.storage import get_storage
 from tests.engine.cases import write_synthetic_rows
 from tests.engine.test_engine_differential import assert_same_values
-from tests.engine.test_engine_operators import ORDER, assert_same_columns
+from tests.engine.test_engine_operators import AGGREGATES, ORDER, assert_same_columns
 from tests.query.harness import compile_sql
 
 
@@ -108,3 +110,52 @@ def test_an_index_on_a_prefix_answers_a_comparison_of_texts(constant, operator, 
     ):
         sql = f"SELECT count(*) FROM visits WHERE diagnosis_code LIKE 'J%' AND {comparison}"
         assert assert_same_values(compile_sql(sql, 100), snapshot, {}, sql).any()
+
+
+@pytest.mark.parametrize("low", ["I", "I1", "I10", "I48.0", "I60"])
+@pytest.mark.parametrize("high", ["I1", "I10", "I15.9", "I50.2", "J"])
+def test_a_range_of_texts_equals_duckdb(low, high, snapshot):
+    conditions = (
+        f"diagnosis_code BETWEEN '{low}' AND '{high}'",
+        f"'{low}' < diagnosis_code AND '{high}' > diagnosis_code AND diagnosis_code <> 'I10'",
+        f"diagnosis_code >= '{low}' AND left(diagnosis_code, 1) <= '{high}'",
+        f"left(diagnosis_code, 2) BETWEEN '{low}' AND '{high}'",
+    )
+    for condition in conditions:
+        sql = f"SELECT count(*) FROM visits WHERE {condition} OR diagnosis_code LIKE 'E1%'"
+        assert assert_same_values(compile_sql(sql, 100), snapshot, {}, sql).any()
+    assert_same_columns(snapshot, conditions, "FROM visits")
+
+
+@pytest.mark.parametrize("condition", ["BETWEEN 'J40' AND 'J44.9'", "LIKE 'J4%'"])
+def test_a_narrow_range_of_texts_uses_the_index(condition, snapshot):
+    sql = f"SELECT count(*) FROM visits WHERE diagnosis_code {condition}"
+    assert assert_same_values(compile_sql(sql, 100), snapshot, {}, sql).any()
+    assert get_storage(snapshot).selected_partitions
+
+
+@pytest.mark.parametrize(
+    "restriction", ["", "WHERE patient_id IN (SELECT patient_id FROM visits WHERE age > 60)"]
+)
+def test_patients_are_grouped_without_merging_partitions(restriction, snapshot, monkeypatch):
+    aggregates = [
+        *(item.format("") for item in AGGREGATES if "total_cost" not in item),
+        "count(DISTINCT diagnosis_code)",
+        "count(DISTINCT left(diagnosis_code, 3)) FILTER (age > 50)",
+        "count(DISTINCT left(diagnosis_code, 5))",
+        "sum(systolic_bp - 200) FILTER (age > 50)",
+        "max(admit_date) - min(admit_date) FILTER (visit_type = 'emergency')",
+    ]
+    outputs = ", ".join(f"{item} AS a{index}" for index, item in enumerate(aggregates))
+    clauses = f"""FROM (SELECT patient_id, {outputs} FROM visits WHERE age > 20
+        AND left(diagnosis_code, 3) IN ('E11', 'I10', 'I50', 'J44') GROUP BY 1) {restriction}"""
+    monkeypatch.setattr(scans, "MergedPartitions", None)
+    assert_same_columns(snapshot, [f"a{index}" for index in range(len(aggregates))], clauses)
+
+
+@pytest.mark.parametrize("argument", ["left(diagnosis_code, 1)", "age", "right(diagnosis_code, 1)"])
+def test_a_value_in_several_partitions_is_counted_once(argument, snapshot):
+    clauses = (
+        "FROM visits WHERE left(diagnosis_code, 3) IN ('E11', 'I10', 'I50') GROUP BY patient_id"
+    )
+    assert_same_columns(snapshot, [f"count(DISTINCT {argument})"], clauses)

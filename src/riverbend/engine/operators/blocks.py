@@ -401,6 +401,14 @@ class PartitionEntries(ProjectionRows):
         return None
 
 
+def read_entries(block: Block, prefix: str, partitions: Sequence[int]) -> Rows:
+    """Return the PartitionEntries of block, which the runs of a batch share."""
+    create = partial(PartitionEntries, block, prefix, partitions)
+    if block.sharing:
+        return block.sharing.reuse_result((prefix, tuple(partitions)), create)
+    return create()
+
+
 class MergedPartitions(Subset):
     """The block's rows in several partitions that satisfy conjuncts on the projection's columns."""
 
@@ -415,13 +423,9 @@ class MergedPartitions(Subset):
 
     @cached_property
     def _entries(self) -> Rows:
-        return filter_rows(self._read_entries(self._partitions), self._conjuncts)
-
-    def _read_entries(self, partitions: Sequence[int]) -> Rows:
-        create = partial(PartitionEntries, self._block, self._prefix, partitions)
-        if sharing := self._block.sharing:
-            return sharing.reuse_result((self._prefix, tuple(partitions)), create)
-        return create()
+        return filter_rows(
+            read_entries(self._block, self._prefix, self._partitions), self._conjuncts
+        )
 
     def read_unordered(self, subset: Rows, columns: Sequence[Operand | None]) -> Rows:
         """Return subset, which is these rows or a Subset of the block within them, in any order.
@@ -457,7 +461,7 @@ class MergedPartitions(Subset):
             if name in block.segment.vectors
         ]
         if others:
-            bitmaps.append(self._read_entries(others).groups)
+            bitmaps.append(read_entries(block, prefix, others).groups)
         return reduce(partial(kernels.combine_bits, OR), bitmaps)
 
     def count_spans(self) -> int:

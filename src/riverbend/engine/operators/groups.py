@@ -11,8 +11,9 @@ import numpy as np
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
-from riverbend.engine.operators.base import Operator
+from riverbend.engine.operators.base import Operator, Shared
 from riverbend.engine.operators.blocks import Block, TableBlock
+from riverbend.engine.operators.entry_reductions import EntryReducer, can_reduce_entries
 from riverbend.engine.operators.ordering import (
     MAX_STAMP_COUNT,
     mark_key_changes,
@@ -30,6 +31,7 @@ from riverbend.engine.operators.reductions import (
 )
 from riverbend.engine.operators.rows import (
     ROW,
+    Extended,
     Permuted,
     Regrouped,
     Rows,
@@ -40,10 +42,12 @@ from riverbend.engine.operators.rows import (
     restrict_rows,
     select_rows,
 )
+from riverbend.engine.operators.scans import Scan
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import NO_TOKENS, Operand, Predicate, Tokens, merge_tokens
 from riverbend.engine.scalars.tables import Term, match_table, to_operand
 from riverbend.engine.vectors import (
+    AND,
     OR,
     add_vectors,
     create_ones,
@@ -58,6 +62,7 @@ from riverbend.model.expressions import Expression
 # An unsorted key with at most this many codes is grouped code by code.
 _MAX_SPLIT_CODE_COUNT = 16
 _FIRST_ROW = Reduction("first", (), ROW.encoding, ROW)
+_MIN_ROW = Reduction("min", (), ROW.encoding, ROW, is_sorted=True)
 
 
 class Grouping(NamedTuple):
@@ -91,7 +96,15 @@ def bind_group(binder: Binder, group: relations.Group, source: Operator) -> Oper
     keys, reductions = grouping.keys, grouping.reductions
     if not reductions:
         return Distinct(source, keys)
-    operator = KeyGroup(source, keys, reductions) if keys else PatientGroup(source, reductions)
+    operator: Operator
+    if keys:
+        operator = KeyGroup(source, keys, reductions)
+    elif scan := _find_entry_scan(
+        source, [reductions[key] for key in reductions if key is not ROW]
+    ):
+        operator = EntryGroup(scan, reductions)
+    else:
+        operator = PatientGroup(source, reductions)
     operator.selectivity, operator.cost = source.selectivity, source.cost
     operator.tokens, operator.patient_tokens = grouping.tokens, grouping.patient_tokens
     operator.sorted_operands = grouping.sorted_operands
@@ -326,6 +339,37 @@ class KeyGroup(Operator):
         numbers = kernels.scatter_values(numbers, ordered.permutation)
         order = kernels.compress_vector(numbers, invert_bits(match_equal(numbers, 0)))
         return Permuted(groups, add_vectors(order, -1))
+
+
+def _find_entry_scan(source: Operator, reductions: Sequence[Reduction]) -> Scan | None:
+    """Return the scan that source is, if an EntryReducer is the faster way to all reductions."""
+    scan = source.source if isinstance(source, Shared) else source
+    # The patients of a large partition are stored as a bitmap, which answers `exists`.
+    needs_rows = any(item.function != "exists" for item in reductions)
+    if isinstance(scan, Scan) and needs_rows and scan.merges_partitions:
+        return scan if all(can_reduce_entries(scan, item) for item in reductions) else None
+    return None
+
+
+class EntryGroup(Operator):
+    """One row for each patient of a scan of several partitions, which are not merged."""
+
+    def __init__(self, scan: Scan, reductions: dict[Operand, Reduction]) -> None:
+        self._scan = scan
+        self._reductions = reductions | {ROW: _MIN_ROW}
+
+    def execute(self, block: Block, candidates: Vector | None) -> Rows:
+        reducer = EntryReducer(*self._scan.read_entries(block), self._scan)
+        rows, groups = Rows(), reducer.find_patients()
+        rows.groups = (
+            groups if candidates is None else kernels.combine_bits(AND, groups, candidates)
+        )
+        rows.starts = create_ones(kernels.count_bits(rows.groups))
+        return Extended(
+            rows,
+            self.tokens | ROW.tokens,
+            lambda column: reducer.compute_result(self._reductions[column], rows.groups),
+        )
 
 
 class PatientGroup(Operator):

@@ -10,7 +10,7 @@ import numpy as np
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.operators.base import Operator
-from riverbend.engine.operators.blocks import Block, MergedPartitions, read_partition
+from riverbend.engine.operators.blocks import Block, MergedPartitions, read_entries, read_partition
 from riverbend.engine.operators.rows import (
     Compacted,
     Rows,
@@ -18,10 +18,12 @@ from riverbend.engine.operators.rows import (
     restrict_rows,
 )
 from riverbend.engine.operators.storage import ProjectionIndex, Storage
+from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.operands import (
     NEVER,
     Operand,
     Predicate,
+    Tokens,
     list_conjuncts,
     merge_tokens,
 )
@@ -37,9 +39,13 @@ from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 
 # Above this share of all rows, a scan is faster than merging several partitions into a mask.
 MAX_MERGED_SHARE = 0.12
+# The time of the passes over that mask, relative to a scan.
+_MASK_COST = 0.25
 # The assumed share of one key of a dictionary, and of one value of a large integer domain. Real
 # shares would let one patient's row decide the method, and so the time, of a whole scan.
 _KEY_SHARE, _VALUE_SHARE = 1 / 256, 1 / 4096
+# The assumed number of keys that differ only in their last character.
+_KEYS_PER_CHARACTER = 5
 # A run that filters a projection's entries merges fewer of them, so it takes this many such runs
 # to gain from one shared copy of all (journal/scan-cost-in-batches.md).
 MIN_FILTERING_READER_COUNT = 6
@@ -51,12 +57,18 @@ class Access(NamedTuple):
     """The partitions of one projection that hold all rows that satisfy a predicate."""
 
     share: float
+    declaration: Index
     prefix: str
-    partitions: list[int]
+    partitions: Values
     # Whether the partitions hold no other rows.
     is_exact: bool
     # Whether it is one partition with any dictionary.
     is_single: bool
+
+    @property
+    def cost(self) -> float:
+        """The estimated time to read it, relative to a scan of all rows."""
+        return self.share if self.is_single else _MASK_COST + self.share / MAX_MERGED_SHARE
 
 
 class Scan(Operator):
@@ -89,7 +101,7 @@ class Scan(Operator):
                 if conjunct not in self._accesses:
                     self._accesses[conjunct] = self._find_access(conjunct)
                 option = self._accesses[conjunct]
-                if option and (access is None or option.share < access.share):
+                if option and (access is None or option.cost < access.cost):
                     access, self._indexed_conjunct = option, conjunct
         self._access = access
         self._record_access()
@@ -100,7 +112,9 @@ class Scan(Operator):
 
     def _record_access(self) -> None:
         if access := self._access:
-            self._storage.selected_partitions.update((access.prefix, n) for n in access.partitions)
+            self._storage.selected_partitions.update(
+                (access.prefix, n) for n in access.partitions.tolist()
+            )
 
     def _find_access(self, predicate: Predicate) -> Access | None:
         for column in self.columns:
@@ -122,8 +136,45 @@ class Scan(Operator):
         source = scan._indexed_conjunct and scan._indexed_conjunct.source
         return None if source and source.planes else scan
 
+    @property
+    def merges_partitions(self) -> bool:
+        """Whether it reads several partitions of an index, which stores all that it tests."""
+        access, tokens = self._access, merge_tokens(self._residual)
+        return access is not None and not access.is_single and tokens <= self.projected_tokens
+
+    @property
+    def projected_tokens(self) -> Tokens:
+        """The columns that the index stores. Like the next three, it needs merges_partitions."""
+        assert self._access is not None
+        names = self._access.declaration.columns
+        stored = (item for item in self.columns if item.stored_name)
+        return merge_tokens(item for item in stored if names is None or item.stored_name in names)
+
+    def determines_partition(self, operand: Operand) -> bool:
+        """Return whether rows with an equal operand are in the same partition."""
+        assert self._access is not None and self._indexed_conjunct is not None
+        index, facts = self._access.declaration, operand.text_facts
+        is_prefix = facts.is_prefix and operand.tokens == self._indexed_conjunct.tokens
+        has_key = is_prefix and 0 < index.prefix_length <= facts.decisive_length
+        return has_key or operand.stored_name == index.column
+
+    def is_key(self, operand: Operand | None) -> bool:
+        """Return whether an operand that determines the partition is constant within each."""
+        assert self._access is not None and operand is not None
+        return operand.text_facts.decisive_length <= (
+            self._access.declaration.prefix_length or math.inf
+        )
+
+    def read_entries(self, block: Block) -> tuple[Block, Rows]:
+        """Return the table's block, and its rows as entries of the index, not in row order."""
+        assert self._access is not None
+        block = block.get_table(self._table_index)
+        partitions = _list_stored_partitions(block, self._access)
+        return block, filter_rows(
+            read_entries(block, self._access.prefix, partitions), self._residual
+        )
+
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
-        self._record_access()
         block = block.get_table(self._table_index)
         sharing, access, conjuncts = block.sharing, self._access, self._residual
         if sharing and access and not access.is_single and candidates is None:
@@ -144,7 +195,7 @@ class Scan(Operator):
     ) -> Rows:
         access, mask = self._access, None
         if access and access.is_single:
-            rows = read_partition(block, access.prefix, access.partitions[0])
+            rows = read_partition(block, access.prefix, access.partitions.item(0))
             # Any other column costs a cache miss per row, so it is read only for the candidates.
             early = [
                 item for item in conjuncts if candidates is None or rows.is_stored(item.source)
@@ -153,7 +204,8 @@ class Scan(Operator):
             return filter_rows(rows, [item for item in conjuncts if item not in early])
         if access:
             stored = [item for item in conjuncts if block.is_projected(access.prefix, item.source)]
-            merged = MergedPartitions(block, access.prefix, access.partitions, stored)
+            partitions = _list_stored_partitions(block, access)
+            merged = MergedPartitions(block, access.prefix, partitions, stored)
             if len(stored) == len(conjuncts):
                 return restrict_rows(merged, candidates)
             conjuncts, mask = [item for item in conjuncts if item not in stored], merged.mask
@@ -199,11 +251,12 @@ def _find_tabulated_access(storage: Storage, predicate: Predicate) -> Access | N
     partitions = np.flatnonzero(np.bincount(code_partitions)).tolist() or [empty]
     if source.encoding.is_private:
         facts, declaration = predicate.text_facts, index.declaration
-        keys = _list_keys(facts, declaration)
-        if declaration.values and not (keys and keys <= set(declaration.values)):
+        keys, unlisted_count = _list_keys(facts, declaration)
+        if declaration.values and (unlisted_count or not keys <= set(declaration.values)):
             return None
         is_exact = facts.decisive_length <= (declaration.prefix_length or math.inf)
-        is_single, share = len(keys) == 1, len(keys) * _KEY_SHARE or 1
+        key_count = len(keys) + unlisted_count
+        is_single, share = key_count == 1, key_count * _KEY_SHARE
     else:
         ranges = [index.partitions[item] for item in partitions if item != empty]
         is_exact = sum(end - first for first, end in ranges) == len(code_partitions)
@@ -212,7 +265,7 @@ def _find_tabulated_access(storage: Storage, predicate: Predicate) -> Access | N
     # NULL and the values that the index omits are in no partition.
     if empty in code_partitions or (not is_single and share > MAX_MERGED_SHARE):
         return None
-    return Access(share, index.prefix, partitions, is_exact, is_single)
+    return Access(share, index.declaration, index.prefix, np.array(partitions), is_exact, is_single)
 
 
 def _find_integer_access(
@@ -229,12 +282,32 @@ def _find_integer_access(
     ):
         return None
     partitions = index.find_partitions(value - column.encoding.base for value in values)
-    return Access(share, index.prefix, partitions or [len(index.partitions)], True, is_single)
+    return Access(
+        share,
+        index.declaration,
+        index.prefix,
+        np.array(partitions or [len(index.partitions)]),
+        True,
+        is_single,
+    )
 
 
-def _list_keys(facts: TextFacts, index: Index) -> set[str]:
-    """Return the keys of all partitions that can hold a match, or none if they are unknown."""
-    length = index.prefix_length
-    if all(text.endswith(END_OF_TEXT) or 0 < length <= len(text) for text in facts.prefixes):
-        return {text.removesuffix(END_OF_TEXT)[: length or None] for text in facts.prefixes}
-    return set()
+def _list_keys(facts: TextFacts, index: Index) -> tuple[set[str], float]:
+    """Return the known keys of the partitions that can hold a match, and a count of the others."""
+    length, keys, unlisted_count = index.prefix_length, set(), 0.0
+    for text in facts.prefixes:
+        if text.endswith(END_OF_TEXT) or 0 < length <= len(text):
+            keys.add(text.removesuffix(END_OF_TEXT)[: length or None])
+        else:
+            unlisted_count += _KEYS_PER_CHARACTER if 0 < len(text) == length - 1 else math.inf
+    return keys, unlisted_count
+
+
+def _list_stored_partitions(block: Block, access: Access) -> list[int]:
+    """Return the partitions of access that have an entry in the block's segment, or else one.
+
+    Otherwise the partitions of one patient's own texts would cost time in every segment.
+    """
+    offsets = np.asarray(block.segment.integers[access.prefix + "offsets"])
+    lows, highs = (offsets.take(access.partitions + shift, mode="clip") for shift in (0, 1))
+    return access.partitions[lows < highs].tolist() or [int(access.partitions[0])]

@@ -109,6 +109,8 @@ def to_operand(term: Term) -> Operand:
             derived["codes"] = encoding, encoding.encode_array(term.array)
         encoding, codes = derived["codes"]
         term.operand = map_codes(term.source, codes, encoding)
+        if term.source and term.source.stored_name:
+            term.operand.text_facts = term.facts
     return term.operand
 
 

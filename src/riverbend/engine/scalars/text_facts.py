@@ -6,6 +6,7 @@ kernel and the index.
 
 import math
 from collections.abc import Sequence
+from os.path import commonprefix
 from typing import NamedTuple
 
 from riverbend.engine.scalars.arrays import Array
@@ -13,6 +14,7 @@ from riverbend.engine.scalars.arrays import Array
 # Ends a prefix that is a whole text. No stored text has this character.
 END_OF_TEXT = "\0"
 _ORDERINGS = ("less", "less_equal", "greater", "greater_equal", "not_equal")
+_MAX_RANGE_PREFIX_COUNT = 32
 
 
 class TextFacts(NamedTuple):
@@ -26,10 +28,28 @@ class TextFacts(NamedTuple):
     prefixes: frozenset[str] = frozenset([""])
     # Whether the codes whose result is TRUE are one cyclic range, apart from NULL's.
     is_range: bool = False
+    # The result is TRUE only if text >= low and text[: len(high)] <= high.
+    low: str = ""
+    high: str = ""
+
+    @property
+    def is_interval(self) -> bool:
+        """Whether the codes whose result is TRUE are one range that does not wrap around."""
+        return self.is_range and bool(self.low or self.high or "" not in self.prefixes)
 
 
 NO_FACTS = TextFacts()
 IDENTITY_FACTS = TextFacts(is_prefix=True)
+
+
+def _list_range_prefixes(low: str, high: str) -> frozenset[str]:
+    """Return prefixes of which every text within TextFacts.low and TextFacts.high has one."""
+    prefix = commonprefix([low, high])  # noqa: RUF071
+    if prefix not in (low, high):
+        characters = range(ord(low[len(prefix)]), ord(high[len(prefix)]) + 1)
+        if 0 < len(characters) <= _MAX_RANGE_PREFIX_COUNT:
+            return frozenset(prefix + chr(item) for item in characters)
+    return frozenset([prefix])
 
 
 def derive_facts(name: str, arguments: Sequence[TextFacts | Array]) -> TextFacts:
@@ -37,8 +57,12 @@ def derive_facts(name: str, arguments: Sequence[TextFacts | Array]) -> TextFacts
     inputs = [item for item in arguments if isinstance(item, TextFacts)]
     length = max(item.decisive_length for item in inputs)
     if name == "and":
-        prefixes = max((item.prefixes for item in inputs), key=lambda texts: min(map(len, texts)))
-        return TextFacts(length, prefixes=prefixes)
+        low = max(item.low for item in inputs)
+        high = min((item.high for item in inputs if item.high), default="")
+        options = [*(item.prefixes for item in inputs), _list_range_prefixes(low, high)]
+        prefixes = max(options, key=lambda texts: min(map(len, texts)))
+        is_range = all(item.is_interval for item in inputs)
+        return TextFacts(length, prefixes=prefixes, is_range=is_range, low=low, high=high)
     if name == "or":
         return TextFacts(length, prefixes=frozenset().union(*(item.prefixes for item in inputs)))
     constants = [value for item in arguments if isinstance(item, Array) for value in item.to_list()]
@@ -51,7 +75,13 @@ def derive_facts(name: str, arguments: Sequence[TextFacts | Array]) -> TextFacts
         # For text < constant and its negation, the constant and all its extensions are alike.
         is_text_first = arguments[0] is inputs[0]
         names = ("less", "greater_equal") if is_text_first else ("greater", "less_equal")
-        return TextFacts(min(length, len(str(constants[0])) + (name not in names)), is_range=True)
+        text = str(constants[0])
+        facts = TextFacts(min(length, len(text) + (name not in names)), is_range=True)
+        if name == "not_equal":
+            return facts
+        if name.startswith("greater") == is_text_first:
+            return facts._replace(low=text)
+        return facts._replace(high=text[: int(min(length, len(text)))])
     if arguments[0] is not inputs[0]:
         return TextFacts(length)
     if name == "left" and isinstance(constants[0], int) and 0 < constants[0] < 2**31:
