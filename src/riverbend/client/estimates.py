@@ -6,7 +6,7 @@ import tempfile
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
@@ -19,9 +19,8 @@ from riverbend.client.bound_proposals import BoundProposal, propose_bounds
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.client.models import Dataset
 from riverbend.client.reviews import add_other_warnings, review_statistic
-from riverbend.inference.estimates import Estimates
-from riverbend.inference.regression import CohortSize
 from riverbend.model.catalog_columns import map_catalog_columns
+from riverbend.model.design import CohortSize
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.request_file import RequestDraft
@@ -40,6 +39,9 @@ from riverbend.views.formatting import format_value
 from riverbend.views.markup import render_notebook
 from riverbend.views.requests import build_noise_section, describe_cost
 from riverbend.views.results import Caveats, tabulate_estimates
+
+if TYPE_CHECKING:
+    from riverbend.inference.estimates import Estimates
 
 DEFAULT_DRY_RUN_ROWS = 200_000
 MAX_DRY_RUN_ROWS = 20_000_000
@@ -125,7 +127,7 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
     cutoff_counts: list[CutoffCount]
     cutoff_notices: list[str]
     # The fit of a model, whose rows and notices are also those above.
-    coefficients: Estimates | None = None
+    coefficients: "Estimates | None" = None
     proposal: BoundProposal | None = None
 
     @property

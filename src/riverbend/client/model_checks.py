@@ -6,7 +6,14 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from riverbend.aggregator.description import ErrorEstimate, estimate_errors
-from riverbend.model.design import FIT_ID, FIT_ROUND, LAST_PERIOD, build_design, split_epsilon
+from riverbend.model.design import (
+    FIT_ID,
+    FIT_ROUND,
+    LAST_PERIOD,
+    CohortSize,
+    build_design,
+    split_epsilon,
+)
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.request_file import RequestDraft
 from riverbend.model.scalars import format_scalar
@@ -20,7 +27,6 @@ if TYPE_CHECKING:
 
     from riverbend.engine.executor import PreparedStatistic
     from riverbend.inference.estimates import Estimates
-    from riverbend.inference.regression import CohortSize
 
 _FAMILY_DESCRIPTIONS = {
     "linear": "A linear regression: how the mean of {0.outcome} depends on",
@@ -80,7 +86,7 @@ def estimate_run_errors(draft: RequestDraft, release: ReleaseSpec) -> list[Error
     return estimate_errors(release, draft.epsilon, len(draft.datasets))
 
 
-def estimate_needed_size(draft: RequestDraft, release: ReleaseSpec) -> "CohortSize | None":
+def estimate_needed_size(draft: RequestDraft, release: ReleaseSpec) -> CohortSize | None:
     """Return the cohort that a fit needs if every dataset contributes, or None without a model."""
     if not draft.statistic.model:
         return None

@@ -10,15 +10,15 @@ import numpy as np
 from riverbend.inference.baseline import Array
 from riverbend.inference.newton import compute_shrunk_step, correct_step
 from riverbend.inference.rounds import PooledRounds, Round
-from riverbend.model.design import TERM_UNITS, CountKind, Design, Sum
+from riverbend.model.design import TERM_UNITS, CohortSize, CountKind, Design, Sum
 
 INTERCEPT = "intercept"
 # A fit has converged if noise leaves each coefficient's variance this relative error at most,
 _MAX_INFORMATION_ERROR = 0.35
 # and if the curvature that its last step met moved each by at most this many standard errors.
 _MAX_STEP_ERROR = 0.5
-# The same limit on the linear predictor, since a perfect predictor has a huge standard error.
-_MAX_CORRECTION = 0.1
+# A perfect predictor has a huge standard error, but each step moves its coefficient by 0.5.
+_MAX_STEP = 0.3
 # The total information must exceed this many deviations of its noise, whose tails can be heavy.
 _MIN_TOTAL_DEVIATIONS = 8
 # The variance of a feature for which a cohort is sized: that of a level that 5% have, or of values
@@ -89,7 +89,7 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
         curvature = shrunk @ information @ shrunk / math.sqrt(information[0, 0]) / 4
         errors = np.maximum(errors, curvature * np.sqrt(np.diag(transform @ inverse @ transform.T)))
         is_moving = ~(errors <= _MAX_STEP_ERROR * np.sqrt(np.diag(covariance)))
-        is_moving |= np.abs(correction[-len(terms) :]) > _MAX_CORRECTION
+        is_moving |= (np.abs(step) > _MAX_STEP + 4 * np.sqrt(np.diag(noise)))[-len(terms) :]
         if moving_terms := [term for term, flag in zip(terms, is_moving, strict=True) if flag]:
             return ModelEstimate(
                 counts,
@@ -130,23 +130,6 @@ def _build_unit_transform(design: Design) -> tuple[list[str], Array, Array]:
     start = int(design.model.family == "cox")
     terms = [INTERCEPT, *(covariate.name for covariate in design.covariates)]
     return terms[start:], transform[start:], offsets[start:]
-
-
-@dataclass(frozen=True)
-class CohortSize:
-    """How many `unit` a fit needs to converge, and for noise no larger than its sampling error."""
-
-    unit: str
-    minimum: int
-    recommended: int
-
-    def describe_need(self) -> str:
-        """Return both sizes and their assumptions, in sentences."""
-        return (
-            f"A fit needs about {self.minimum:,} {self.unit} in all to give an estimate, and "
-            f"{self.recommended:,} for noise no larger than its sampling error. It needs more if "
-            "fewer than 5% of them have a level, or if bounds are much wider than the values."
-        )
 
 
 def estimate_cohort_size(design: Design, noise_variances: Sequence[Sequence[float]]) -> CohortSize:

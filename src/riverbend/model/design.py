@@ -169,6 +169,23 @@ class Design:
         }
 
 
+@dataclass(frozen=True)
+class CohortSize:
+    """How many `unit` a fit needs to converge, and for noise no larger than its sampling error."""
+
+    unit: str
+    minimum: int
+    recommended: int
+
+    def describe_need(self) -> str:
+        """Return both sizes and their assumptions, in sentences."""
+        return (
+            f"A fit needs about {self.minimum:,} {self.unit} in all to give an estimate, and "
+            f"{self.recommended:,} for noise no larger than its sampling error. It needs more if "
+            "fewer than 5% of them have a level, or if bounds are much wider than the values."
+        )
+
+
 def compute_weights(sums: list[Sum]) -> list[int]:
     """Return the share of a round's cost for each of a design's sums, or of its period_sums."""
     groups = [(kind, (first > 0) + (second > 0)) for kind, first, second in sums]

@@ -177,9 +177,11 @@ def assign_weights(aggregation: Aggregation, statistic: Statistic) -> Aggregatio
 
 def format_round_sql(design: Design) -> str:
     """Return the SQL of a round. Its first CTE is a placeholder for the patients' rows."""
-    # In units, and 0 for a patient who lacks a value.
+    # In units, and 0 for a patient who lacks a value. The engine computes an integer once, but
+    # would repeat the formula of a double in each sum.
     units = {
-        f"{kind}_units": f"greatest(least(coalesce({kind} * patients, 0), 1), -1) * {TERM_UNITS}"
+        f"{kind}_units": f"(greatest(least(coalesce({kind} * patients, 0), 1), -1)"
+        f" * {TERM_UNITS})::BIGINT"
         for kind, *_ in (*design.sums, *design.period_sums)
     }
     units["incomplete_units"] = f"(1 - patients) * {TERM_UNITS}"
@@ -201,7 +203,7 @@ def _format_sums(sums: list[Sum]) -> str:
     items = []
     for kind, *indexes in sums:
         product = " * ".join([f"{kind}_units", *(f"x{index}" for index in indexes if index)])
-        items.append(f"sum(coalesce(({product})::BIGINT, 0)) AS {kind}_{indexes[0]}_{indexes[1]}")
+        items.append(f"sum(({product})::BIGINT) AS {kind}_{indexes[0]}_{indexes[1]}")
     return ", ".join(items)
 
 

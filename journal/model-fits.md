@@ -1,0 +1,72 @@
+# Regression in noised rounds
+
+Researchers who wrote Newton steps in SQL spent epsilon 4 and diverged, and a Cox model on noised cells gave a significant
+hazard ratio of 2 to 3 where the truth was 1. The target was a logistic or Cox model of 250,000 patients within one pooled
+standard error (SE), for 1% of a year's rho. `python -m benchmarks.models --fits 400 --seed 1` gives 0.63 and 0.64 SE, with 94.3%
+and 95.3% coverage. All tuning used seed 0, with the same generator and formula.
+
+## A round is an ordinary statistic
+
+A model is lowered to SQL whose sums are clamped by the engine, so the privacy argument has no new step. A norm bound on a
+patient's whole vector would suit sparse covariates better, but would rest on floating-point arithmetic; it was not built.
+
+The fit id and the round are parameters, and determine the idempotency key. One debit per run id then means one per round, and
+no stored format changed. Numbering fits from 1 to `max_runs` would need no state, but run ids include the researcher, so each
+collaborator could take the largest round of every fit. Instead, only round 1 counts, and each later round needs the previous debit.
+
+## Newton steps under noise
+
+Figures are for 100 fits, 6 covariates and 12 hospitals.
+
+| Change | Effect |
+|---|---|
+| No step in a direction that noise explains | Logistic, 20,000 patients: 84% to 99% converge with Gaussian noise, 47% to 70% with Laplace |
+| 60% more cost for the information matrix | No more fits converge, and the error grows from 0.83 to 1.02 SE. Reverted |
+| More of the same cost for its first row, on which a rare level's variance depends | 70% to 82% converge |
+
+A test of the last step against the standard error passed a perfect predictor, whose standard error is huge. There is now an
+absolute limit too. Laplace tails also let an empty cohort pass, until the total information had to exceed 8 deviations.
+
+## Cox: few knots were wrong
+
+The first design was a piecewise exponential model with adaptive knots as further coefficients. On the synthetic cohort it looked
+right: 0.06 SE from lifelines without noise. That cohort has weak effects. With Weibull baselines, a hazard ratio of 2 or 3 and
+unequal censoring, on 250,000 patients without noise, the largest distance from lifelines in SE was:
+
+| Shape, cumulative hazard | 3 knots | 5 knots | 32 periods |
+|---|--:|--:|--:|
+| 0.5, 0.2 | 6.1 | 2.2 | 0.08 |
+| 2.5, 0.5 | 13.0 | 7.0 | 0.13 |
+| 0.6, 4 | 21.1 | 3.7 | 4.1 |
+
+Each knot also cost a share of epsilon. Sums grouped by a patient's last period cost the same for any number of periods, so the
+client now profiles the baseline out with them. Three mistakes showed only as low coverage on those Weibull cohorts:
+
+- Priors chosen by marginal likelihood alone shrank both factors of the correction, which biased it. They now have floors, and
+  carry over between rounds.
+- Rounds with different baselines have different intercepts. Pooling them as equal biased a coefficient by 4 total SE.
+- A hazard that changes within a period biases the score. The interval now allows for that.
+
+Coverage on those cohorts is now 92 to 98% over 50 fits each, except in the last row: 91% without noise, 95% with Gaussian and 84% with
+Laplace noise. Periods that adapt to the events' quantiles are the next thing to try.
+
+## Speed
+
+The engine fuses doubles into one formula per sum, so each sum repeated the linear predictor. CPU seconds for one round on 1 million
+rows of 103,000 patients, in single runs on a loaded machine:
+
+| | Logistic, 6 | Logistic, 20 | Cox, 6 | Cox, 20 |
+|---|--:|--:|--:|--:|
+| At first | 0.087 | 2.1 | 0.41 | 3.2 |
+| Without `coalesce` in each sum | 0.079 | 1.5 | 0.28 | 2.0 |
+| With the residual as an integer | 0.036 | 1.2 | 0.36 | 1.4 |
+| Both | 0.029 | 0.44 | 0.24 | 0.76 |
+
+Compiling takes 0.5 to 4 s. A Cox round evaluates the cohort twice, once for each aggregation.
+
+## Estimators
+
+Each interval inverts a score test whose variance is sampling error plus noise, which gives Wilson's interval without noise and Fieller's
+without sampling error. Comparisons recover variances from those limits, and their p-values invert the interval. Over 2,000 datasets in each
+of two regimes (`pytest tests/inference/test_estimator_coverage.py --noise-regime noisy`), coverage was 94.0 to 96.1%, and null tests
+rejected 3.9 to 5.9%.

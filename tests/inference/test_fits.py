@@ -1,0 +1,248 @@
+"""Fits, estimators and reports on a cluster of real processes."""
+
+import concurrent.futures
+import pickle
+import re
+import subprocess
+import sys
+import tomllib
+from decimal import Decimal
+from pathlib import Path
+from unittest import mock
+
+import pandas
+import pytest
+
+import riverbend
+from benchmarks.deployment import find_snapshots
+from benchmarks.models import COHORT_SQL, RESPONSES, fit_pooled
+from riverbend import inference
+from riverbend.model.design import FIT_ID, FIT_ROUND, build_design
+from riverbend.protocol.documents import RunLimits
+from riverbend.storage.snapshot import open_snapshot
+from tests.cli.conftest import cli  # noqa: F401
+from tests.console.studies import approve_study, submit_study
+from tests.deploy.waiting import wait_until
+from tests.query.harness import load_plain_database
+
+HOSPITALS = ["hospital-01", "hospital-02", "hospital-03"]
+DATASETS = [f"{name}/visits" for name in HOSPITALS]
+EPSILON, PARAMETERS = 100_000, {"min_age": 25}
+# Dies when the given round has been admitted, before it has read that round's result.
+CRASHING_CLIENT = """
+import os, sys, riverbend
+from riverbend.client.asynchronous import AsyncClient
+submit_run = AsyncClient.submit_run
+async def submit_and_crash(self, *arguments, **options):
+    run = await submit_run(self, *arguments, **options)
+    if run.parameters["_fit_round"] == sys.argv[3]:
+        os._exit(9)
+    return run
+AsyncClient.submit_run = submit_and_crash
+riverbend.connect(sys.argv[1]).fit_model(sys.argv[2], {"min_age": 25})
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    return create_module_cluster(budget=10**8, row_counts=[8000] * 3, keeps_results=True)
+
+
+@pytest.fixture(scope="module")
+def rika(cluster):
+    with cluster.connect("rika") as client:
+        yield client
+
+
+def connect_data_owner(cluster, hospital):
+    return cluster.connect(f"{hospital}-owner-1")
+
+
+def approve_request(cluster, rika, **fields):
+    request = submit_study(
+        cluster, **{"title": "Admissions <b>", "epsilon": EPSILON, "max_runs": 1} | fields
+    )
+    return rika.wait_for_request(approve_study(cluster, request).id)
+
+
+def approve_model(cluster, rika, family="logistic", **fields):
+    return approve_request(
+        cluster,
+        rika,
+        sql=f"{COHORT_SQL} AND min(age) >= $min_age",
+        parameters={"min_age": {"type": "int", "min": 20, "max": 60}},
+        model={"family": family, "formula": f"{RESPONSES[family]} age + female + usage"},
+        **fields,
+    )
+
+
+def list_debits(cluster, request, hospital):
+    with connect_data_owner(cluster, hospital) as owner:
+        return owner.list_debits(f"{hospital}/visits", request_id=request.id)
+
+
+def list_spending(cluster, request):
+    return [sum(item.epsilon for item in list_debits(cluster, request, name)) for name in HOSPITALS]
+
+
+def assert_equals_pooled(cluster, fit, hospitals):
+    paths = find_snapshots(cluster, cluster.get_node_names())
+    databases = (load_plain_database(open_snapshot(paths[name])) for name in hospitals)
+    frame = pandas.concat(
+        item.execute(f"{COHORT_SQL} AND min(age) >= 25").df() for item in databases
+    )
+    expected, errors = fit_pooled(build_design(fit.request.draft.statistic), frame)
+    assert fit.contributors == hospitals
+    assert max(abs(list(fit.coefficients.values()) - expected) / errors) < 0.05
+
+
+@pytest.mark.parametrize("family", RESPONSES)
+def test_fit_equals_the_pooled_fit_and_costs_one_epsilon(cluster, rika, family):
+    request = approve_model(cluster, rika, family)
+    fit = rika.fit_model(request.id, PARAMETERS)
+    assert_equals_pooled(cluster, fit, HOSPITALS)
+    assert rika.get_request(request.id).run_count == 1
+    with pytest.raises(riverbend.ConflictError, match="max_runs"):
+        rika.fit_model(request.id, PARAMETERS)
+    with pytest.raises(riverbend.ConflictError, match="other parameters"):
+        rika.fit_model(request.id, {"min_age": 30}, fit_id=fit.id)
+    repeated = rika.fit_model(request.id, PARAMETERS, fit_id=fit.id)
+    for other in (repeated, rika.get_fit(fit.run_ids[0]), pickle.loads(pickle.dumps(fit))):
+        assert other.intervals == fit.intervals
+    assert list_spending(cluster, request) == list(fit.charges.values()) == [EPSILON] * 3
+
+
+@pytest.mark.parametrize("round_number", [1, 3, 5])
+def test_crashed_client_does_not_pay_twice(cluster, rika, round_number):
+    request = approve_model(cluster, rika, max_runs=2)
+    arguments = cluster.get_profile_path("rika"), request.id, str(round_number)
+    assert subprocess.run([sys.executable, "-c", CRASHING_CLIENT, *arguments]).returncode == 9
+    wait_until(lambda: rika.list_runs(request_id=request.id)[0].state == "complete")
+    assert_equals_pooled(cluster, rika.fit_model(request.id, PARAMETERS), HOSPITALS)
+    assert list_spending(cluster, request) == [EPSILON] * 3
+
+
+def test_concurrent_fits_are_separate(cluster, rika):
+    request = approve_model(cluster, rika, max_runs=3)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        fits = list(pool.map(rika.fit_model, [request.id] * 3, [PARAMETERS] * 3))
+    assert len({fit.id for fit in fits}) == 3 and all(fit.is_converged for fit in fits)
+    assert list_spending(cluster, request) == [3 * EPSILON] * 3
+
+
+def test_hospital_that_leaves_is_removed_from_all_rounds(cluster, rika):
+    request = approve_model(cluster, rika)
+    arguments = cluster.get_profile_path("rika"), request.id, "2"
+    subprocess.run([sys.executable, "-c", CRASHING_CLIENT, *arguments])
+    unfinished = rika.get_fit(rika.list_runs(request_id=request.id)[0].id)
+    assert "stopped after round 2" in unfinished.failure and not unfinished.coefficients
+    with connect_data_owner(cluster, "hospital-03") as owner:
+        owner.revoke_request(request.id)
+    fit = rika.fit_model(request.id, PARAMETERS)
+    assert_equals_pooled(cluster, fit, HOSPITALS[:2])
+    assert fit.excluded == {"hospital-03": "revoked"} and "hospital-03" in fit.to_csv()
+    assert list_spending(cluster, request) == list(fit.charges.values())
+    assert fit.charges["hospital-03"] == EPSILON / 5
+
+
+def test_each_round_is_answered_once_at_its_share(cluster, rika):
+    request = approve_model(cluster, rika, collaborators=["researcher-0001"])
+    last = rika.get_run(rika.fit_model(request.id, PARAMETERS, fit_id="a").run_ids[-1])
+
+    def submit_round(client, fit_id, number, share, key=None, **values):
+        parameters = last.parameters | {FIT_ID: fit_id, FIT_ROUND: number} | values
+        arguments = None, EPSILON * Decimal(share), 30, key or f"{fit_id}/{number}"
+        with mock.patch.object(RunLimits, "check_run"):
+            return client.wait_for_result(client.submit_run(request.id, parameters, *arguments).id)
+
+    with pytest.raises(riverbend.InvalidRequestError, match="fit_model"):
+        rika.submit_run(request.id, PARAMETERS)
+    with pytest.raises(riverbend.InvalidRequestError, match="must have epsilon"):
+        submit_round(rika, "b", 2, "1")
+    with pytest.raises(riverbend.InvalidRequestError, match="idempotency key"):
+        submit_round(rika, "a", 5, "0.5", key="again")
+    with pytest.raises(riverbend.ConflictError):
+        submit_round(rika, "a", 5, "0.5", _fit_coefficient_1=7)
+    with cluster.connect("researcher-0001") as colleague:
+        for client, fit_id in ((rika, "b"), (colleague, "a")):
+            result = submit_round(client, fit_id, 5, "0.5")
+            assert result.excluded == dict.fromkeys(HOSPITALS, "invalid_run")
+    assert list_spending(cluster, request) == [EPSILON] * 3
+
+
+def test_unaffordable_fit_spends_nothing(cluster, rika):
+    request = approve_model(cluster, rika, epsilon=2 * 10**8)
+    with pytest.raises(riverbend.ConflictError, match="Nothing was spent"):
+        rika.fit_model(request.id, PARAMETERS)
+    assert rika.get_request(request.id).run_count == 0
+
+
+def test_commands(cluster, rika, cli, tmp_path):  # noqa: F811
+    request, profile = approve_model(cluster, rika, "cox"), cluster.get_profile_path("rika")
+    review = cli.run("request", "show", request.id, "--profile", profile).stdout
+    assert "A Cox regression" in review and "5 rounds" in review and "_fit_" not in review
+    options = "--param", "min_age=25", "--profile", profile
+    fit = cli.read_json("model", "fit", request.id, *options)
+    assert list(fit["coefficients"]) == ["age", "female", "usage[mid]", "usage[top]"]
+    for command in ("show", "report"):
+        output = cli.run("run", command, fit["run_ids"][1], *options[2:]).stdout
+        assert "Hazard ratios" in output and "_fit_" not in output
+    report = cli.read_json("run", "report", fit["run_ids"][-1], *options[2:])
+    assert f"epsilon {EPSILON} per patient, in total over 5 rounds" in report["methods"]
+    assert all(row["publication"] and row["charge"] == str(EPSILON) for row in report["hospitals"])
+    cli.run("run", "report", fit["run_ids"][0], "--output", tmp_path / "fit.html", *options[2:])
+    html = (tmp_path / "fit.html").read_text()
+    assert "data:image/png" in html and "Admissions &lt;b&gt;" in html and "<b>" not in html
+
+    request = approve_model(cluster, rika, epsilon="0.001")
+    outcome = cli.run("model", "fit", request.id, *options, expected_exit_code=1)
+    assert "There is no estimate" in outcome.stdout and "p_value" not in outcome.stdout
+
+
+def test_estimates_by_hospital_and_report_of_a_run(cluster, rika):
+    sql = (
+        f"SELECT female, count_if(admitted) AS cases, count(*) AS n FROM ({COHORT_SQL}) GROUP BY 1"
+    )
+    request = approve_request(cluster, rika, sql=sql, epsilon=1, max_rows_per_patient=1)
+    with connect_data_owner(cluster, "hospital-02") as owner:
+        owner.revoke_request(request.id)
+    result = rika.wait_for_result(rika.submit_run(request.id).id)
+    ratios = inference.estimate_odds_ratio(result, "cases", "n", "female", by_hospital=True)
+    assert [row["hospital"] for row in ratios.rows] == ["hospital-01", "hospital-03", "all"]
+    odds = [row["cases"] / (row["n"] - row["cases"]) for row in result.rows_by_owner["hospital-03"]]
+    assert ratios.rows[1]["estimate"] == pytest.approx(odds[1] / odds[0])
+    assert "hospital-02 (revoked)" in ratios.to_csv()
+    assert ratios.plot().axes[0].get_yticklabels()[2].get_text() == "all, true"
+    report = rika.build_report(result.run.id)
+    assert "hospital-02 (revoked)" in report.methods and "Laplace" in report.methods
+    assert [row["epsilon"] for row in report.hospitals] == [1, None, 1]
+    assert "data:image/png" in report.to_html()
+
+
+def test_gaussian_fit_and_audit(create_cluster, cli, tmp_path):  # noqa: F811
+    cluster = create_cluster(hospital_count=1, row_counts=[20_000])
+    with connect_data_owner(cluster, "hospital-01") as owner, cluster.connect("rika") as rika:
+        owner.set_policy(DATASETS[0], accountant="zcdp")
+        wait_until(lambda: rika.list_datasets()[0].budget.accountant == "zcdp")
+        request = approve_model(cluster, rika, datasets=DATASETS[:1], noise="gaussian", epsilon=5)
+        budget = owner.get_budget(DATASETS[0])
+        fit = rika.fit_model(request.id, PARAMETERS)
+        assert fit.is_converged and "rho 12.5" in rika.build_report(fit.run_ids[0]).methods
+        expected = budget.compute_charge(Decimal(5), 1, request.document.release)
+        assert owner.get_budget(DATASETS[0]).spent == pytest.approx(expected)
+    options = "--profile", cluster.get_profile_path(owner.name)
+    cli.run("audit", "export", "--output", tmp_path / "ledger.jsonl", *options)
+    cli.run("audit", "verify", tmp_path / "ledger.jsonl", *options)
+
+
+def test_guide(cluster, rika):
+    """Each TOML block of the guide is approved, and the Python blocks after it use its request."""
+    text = (Path(__file__).parents[2] / "docs" / "studies.md").read_text()
+    variables = {"rika": rika}
+    for language, block in re.findall(r"```(toml|python)\n(.*?)```", text, re.DOTALL):
+        if language == "toml":
+            fields = tomllib.loads(block) | {"datasets": DATASETS, "epsilon": 100}
+            variables["request"] = approve_request(cluster, rika, **fields)
+        else:
+            exec(block, variables)
+    assert variables["fit"].is_converged and len(variables["curves"].rows) == 72

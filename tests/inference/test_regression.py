@@ -1,0 +1,250 @@
+"""Fits in one process, on the real compiler and engine."""
+
+import numpy as np
+import pandas
+import pytest
+from msgspec.structs import replace
+
+from benchmarks import models
+from benchmarks.models import COHORT_SQL, RESPONSES, ReferenceSums, compile_model, fit_pooled
+from riverbend.client.estimates import check_draft, dry_run_draft
+from riverbend.client.model_checks import complete_draft
+from riverbend.client.request_text import format_revised_request
+from riverbend.engine.executor import prepare_statistic
+from riverbend.inference.simulation import simulate_fit
+from riverbend.model.design import FIT_ROUND, TERM_UNITS, build_design, split_epsilon
+from riverbend.model.epsilon import parse_epsilon
+from riverbend.model.request_file import load_request_draft, parse_request_text
+from riverbend.model.scalars import parse_decimal
+from riverbend.protocol.schema import load_default_schema
+from riverbend.query.compiler import compile_statistic
+from riverbend.system.errors import InvalidRequestError
+
+TERMS = "age + female + diabetes + usage"
+HUGE_EPSILON = 10**7
+REQUEST = {
+    "title": "Admissions",
+    "purpose": "Test",
+    "datasets": [f"hospital-{index:02}/visits" for index in range(12)],
+    "epsilon": 1,
+    "max_runs": 2,
+    "sql": COHORT_SQL,
+    "model": {"family": "logistic", "formula": f"admitted ~ {TERMS}"},
+    "bounds": {"age": [20, 99]},
+}
+
+
+def run_fit(statistic, plan, compute_sums, epsilon=HUGE_EPSILON, hospital_count=3, seed=0):
+    arguments = parse_epsilon(epsilon), hospital_count, np.random.default_rng(seed).bytes
+    return simulate_fit(statistic, plan.release, compute_sums, *arguments)
+
+
+def bind_engine(plan, snapshot):
+    prepared = prepare_statistic(plan, snapshot)
+    return lambda values: prepared.execute({k: parse_decimal(v, k) for k, v in values.items()})
+
+
+def assert_equals_pooled(estimate, design, frame):
+    expected, errors = fit_pooled(design, frame)
+    tolerance = 0.1 if design.model.family == "cox" else 0.002
+    assert estimate.failure is None
+    assert np.abs((estimate.coefficients - expected) / errors).max() < tolerance
+    dispersion = estimate.dispersion if design.model.family == "poisson" else 1
+    assert np.sqrt(np.diag(estimate.covariance) / dispersion) == pytest.approx(errors, rel=0.01)
+
+
+@pytest.mark.parametrize("family", RESPONSES)
+def test_huge_epsilon_gives_the_pooled_fit(snapshot, read_frame, family):
+    statistic, plan = compile_model(family, f"{RESPONSES[family]} {TERMS}")
+    design, frame = build_design(statistic), read_frame(COHORT_SQL)
+    execute, reference = bind_engine(plan, snapshot), ReferenceSums(design, frame)
+
+    def compute_sums(values):
+        sums = execute(values)
+        assert sums / TERM_UNITS == pytest.approx(reference(values) / TERM_UNITS, abs=1e-4)
+        return sums
+
+    estimate = run_fit(statistic, plan, compute_sums)
+    assert estimate.terms[-3:] == ["diabetes", "usage[mid]", "usage[top]"]
+    assert ("intercept" in estimate.terms) == (family != "cox")
+    assert plan.duckdb_reason is None and not plan.release.cutoff_components
+    assert_equals_pooled(estimate, design, frame)
+
+
+def test_missing_clamped_and_late_values(snapshot, read_frame):
+    sql = """SELECT max(age) AS age, max(sex) AS sex, avg(systolic_bp) AS pressure,
+        max(admit_date) - min(admit_date) AS days, bool_or(visit_type = 'emergency') AS event,
+        least(count(*) // 8, 2) AS usage FROM visits GROUP BY patient_id"""
+    sections = {
+        "bounds": {"days": [0, 1500], "age": [10, 80], "pressure": [60, 220]},
+        "keys": {"sex": ["M", "F"]},
+    }
+    formula = "Surv(days, event) ~ age + sex + pressure + C(usage)"
+    statistic, plan = compile_model("cox", formula, sql, **sections)
+    estimate, rows = run_fit(statistic, plan, bind_engine(plan, snapshot)), read_frame(sql)
+    frame = rows[rows.sex != "U"].dropna()
+    counts = {name: round(count.value) for name, count in estimate.counts.items()}
+    assert counts == {
+        "patients": len(frame),
+        "incomplete": len(rows) - len(frame),
+        "clamped": (~frame.age.between(10, 80)).sum(),
+        "limited": 0,
+    }
+    assert estimate.terms == ["age", "sex[F]", "pressure", "usage[1]", "usage[2]"]
+    frame = frame.assign(event=frame.event & (frame.days <= 1500), age=frame.age.clip(10, 80))
+    assert_equals_pooled(estimate, build_design(statistic), frame)
+
+
+@pytest.mark.parametrize("shape", [0.5, 2.5])
+def test_cox_model_follows_a_changing_baseline(shape):
+    """Strong effects and unequal censoring make the covariates drift among those at risk."""
+    statistic, plan = compile_model("cox", models.WEIBULL_FORMULA)
+    frame = models.generate_weibull_patients(20_000, shape, 0.4, np.random.default_rng(0))
+    design = build_design(statistic)
+    assert_equals_pooled(run_fit(statistic, plan, ReferenceSums(design, frame)), design, frame)
+
+
+@pytest.mark.xfail(strict=True, reason="a hazard that falls within the first periods biases it")
+def test_cox_model_with_most_events_at_the_start():
+    statistic, plan = compile_model("cox", models.WEIBULL_FORMULA)
+    frame = models.generate_weibull_patients(5000, 0.6, 4, np.random.default_rng(0))
+    design = build_design(statistic)
+    assert_equals_pooled(run_fit(statistic, plan, ReferenceSums(design, frame)), design, frame)
+
+
+def test_rare_outcome_with_a_strong_effect_converges():
+    random = np.random.default_rng(0)
+    frame = pandas.DataFrame({"age": random.integers(20, 99, 50_000)})
+    frame["diabetes"] = random.random(len(frame)) < 0.02
+    frame["admitted"] = random.random(len(frame)) < np.exp(frame.age / 25 - 9) * 20**frame.diabetes
+    statistic, plan = compile_model("logistic", "admitted ~ age + diabetes")
+    design = build_design(statistic)
+    assert_equals_pooled(run_fit(statistic, plan, ReferenceSums(design, frame)), design, frame)
+
+
+@pytest.mark.parametrize("family", RESPONSES)
+def test_intervals_cover_the_population(read_frame, family):
+    noise = "gaussian" if family in ("linear", "cox") else "laplace"
+    epsilon = models.COSTS[noise] * (24 if family == "poisson" else 6)
+    arguments = read_frame(COHORT_SQL), family, noise, 5000, 200, 10, 0, round(epsilon, 3), 3
+    converged_share, error, coverage = models.measure_accuracy(*arguments)
+    assert converged_share > 0.95 and error < 1.5
+    assert 0.93 <= coverage <= 0.97
+
+
+@pytest.mark.parametrize(
+    ("column", "epsilon", "message"),
+    [
+        ("diabetes", 0.01, "noise hides"),
+        ("NOT female", HUGE_EPSILON, "noise hides the information on female, extra"),
+        ("admitted AND age > 60", HUGE_EPSILON, "still moved"),
+        ("age > 98 AND diabetes", HUGE_EPSILON, "noise hides the information on extra"),
+    ],
+)
+def test_unconverged_fit_has_no_estimate(snapshot, column, epsilon, message):
+    sql = f"SELECT *, {column} AS extra FROM ({COHORT_SQL})"
+    statistic, plan = compile_model("logistic", "admitted ~ age + female + extra", sql)
+    for seed in range(5):
+        estimate = run_fit(statistic, plan, bind_engine(plan, snapshot), epsilon, seed=seed)
+        assert message in estimate.failure and not estimate.coefficients.size
+
+
+@pytest.mark.parametrize("family", RESPONSES)
+@pytest.mark.filterwarnings("error")
+def test_empty_cohort_has_no_estimate(family):
+    statistic, plan = compile_model(family, f"{RESPONSES[family]} female")
+    zeros = np.zeros(plan.release.value_count, np.int64)
+    for seed in range(120):
+        epsilon = ("0.000001", 1, 10**9)[seed % 3]
+        assert run_fit(statistic, plan, lambda _: zeros, epsilon, seed=seed).failure
+
+
+def test_check_states_a_cohort_size_that_suffices(read_frame):
+    check = check_draft(load_request_draft(REQUEST), load_default_schema())
+    summary, size = " ".join(check.summary), check.cohort_size
+    assert "how the odds of admitted depend on age, female, diabetes, usage (low, mid" in summary
+    assert "_fit_" not in summary and "min(age) [step 2] >= 20" in summary
+    assert size.unit == "events" and not check.errors
+    statistic, plan = compile_model(
+        "logistic", "admitted ~ age + female + diabetes + infection + hypertension"
+    )
+    population = read_frame(COHORT_SQL)
+
+    def count_estimates(event_count):
+        frame = population.sample(
+            round(event_count / population.admitted.mean()), replace=True, random_state=0
+        )
+        sums = ReferenceSums(build_design(statistic), frame)
+        return sum(not run_fit(statistic, plan, sums, 1, 12, seed).failure for seed in range(20))
+
+    assert count_estimates(size.minimum) >= 15
+    assert count_estimates(size.minimum / 10) <= 2
+
+
+def test_dry_run_fits_the_model():
+    draft = load_request_draft(REQUEST | {"epsilon": 100})
+    dry_run = dry_run_draft(draft, load_default_schema(), row_count=20_000)
+    assert [row["term"] for row in dry_run.rows[:2]] == ["intercept", "age"]
+    assert all(row["low"] < row["estimate"] < row["high"] for row in dry_run.rows)
+
+
+def test_completed_request_can_be_edited_as_a_file():
+    schema = load_default_schema()
+    draft = complete_draft(load_request_draft(REQUEST), schema)
+    reopened = load_request_draft(parse_request_text(format_revised_request(draft)))
+    assert complete_draft(reopened, schema) == replace(draft, revision=1)
+
+
+@pytest.mark.parametrize("rounds", [4, 5, 20])
+@pytest.mark.parametrize(("noise", "power"), [("laplace", 1), ("gaussian", 2)])
+def test_rounds_spend_the_epsilon_of_one_fit(noise, power, rounds):
+    model = REQUEST["model"] | {"rounds": rounds}
+    statistic = load_request_draft(REQUEST | {"noise": noise, "model": model}).statistic
+    for epsilon in (10**9, 147_600_001, 10**18):
+        epsilons = split_epsilon(statistic, epsilon)
+        assert len(epsilons) == rounds
+        assert 0.999999 * epsilon**power <= sum(item**power for item in epsilons) <= epsilon**power
+
+
+@pytest.mark.parametrize(
+    ("model", "fields", "message"),
+    [
+        ({"family": "probit"}, {}, "expected one of linear"),
+        ({"formula": "admitted"}, {}, "needs one like"),
+        ({"family": "cox"}, {}, r"Surv\(days, died\)"),
+        ({"formula": "admitted ~ age * female"}, {}, "products, in sql"),
+        ({"formula": 'admitted ~ age" OR 1'}, {}, "has the term"),
+        ({"formula": "admitted ~ age + AGE"}, {}, "more than once"),
+        ({"formula": "admitted ~ age + weight"}, {}, "the columns of sql are"),
+        ({"formula": "admitted ~ age + patient_id"}, {}, "has the type identifier"),
+        ({"formula": "admitted ~ age + offset(log(days))"}, {}, "only a poisson"),
+        ({"formula": "emergencies ~ age"}, {}, "must be a Boolean"),
+        ({"formula": "admitted ~ age + C(days)"}, {}, "number of levels of days"),
+        ({"formula": "admitted ~ female"}, {}, "the formula does not use"),
+        ({"rounds": 1}, {}, "from 4 to 20"),
+        ({}, {"keys": {"usage": [1, 2]}}, "values of the type text"),
+        ({}, {"epsilon": "0.000000001"}, "each round's epsilon"),
+        ({}, {"shared": True}, "a model cannot have"),
+        ({}, {"sql": "SELECT count(*) AS admitted FROM visits"}, "one row per patient"),
+        ({}, {"sql": "SELECT * FROM visits", "max_rows_per_patient": 2}, "one row per patient"),
+        ({}, {"sql": f"{COHORT_SQL}), other AS (SELECT 1"}, "syntax error"),
+        ({}, {"sql": f"{COHORT_SQL} AND $_fit_coefficient_0 > 0"}, "declare it under"),
+    ],
+)
+def test_invalid_model_is_refused(model, fields, message):
+    request = REQUEST | fields | {"model": REQUEST["model"] | model}
+    with pytest.raises(InvalidRequestError, match=message):
+        check_draft(load_request_draft(request), load_default_schema())
+
+
+def test_only_a_model_has_rounds():
+    """Either request would have runs that do not count toward max_runs."""
+    statistic, _ = compile_model("logistic", "admitted ~ age")
+    rounds = {FIT_ROUND: replace(statistic.parameters[FIT_ROUND], maximum="99")}
+    with pytest.raises(InvalidRequestError, match="parameters of its rounds"):
+        compile_statistic(
+            replace(statistic, parameters=statistic.parameters | rounds), load_default_schema()
+        )
+    request = {**REQUEST, "model": None, "max_rows_per_patient": 1}
+    with pytest.raises(InvalidRequestError, match="cannot start with _fit_"):
+        load_request_draft(request | {"parameters": {FIT_ROUND: {"type": "int", "values": [2]}}})
