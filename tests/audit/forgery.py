@@ -46,9 +46,14 @@ class Forgery:
         for position, entry in enumerate(entries, 1):
             record = ledger.LedgerRecord(1, position, record_hash, 0, entry in recovered, entry)
             record_hash = ledger.compute_record_hash(encode(record))
-            has_values = hasattr(entry, "commitment") and entry not in (
-                *recovered,
-                *valueless,
+            has_values = (
+                hasattr(entry, "commitment")
+                and hasattr(entry, "epsilon")
+                and entry
+                not in (
+                    *recovered,
+                    *valueless,
+                )
             )
             plaintext = has_values and self.plaintexts.get(entry.commitment, self.plaintext)
             records.append((record, record_hash, plaintext or None))

@@ -86,7 +86,7 @@ def list_violations(f):
         ],
         "further dataset": [*start, replace(f.build_policy("operator"), dataset="hospital-01/b")],
         "only an upgrade": [*start, ledger.TotalsEntry(BudgetStatus(debit.dataset, 1, Policy()))],
-        "unknown options": [
+        "early debit has a commitment": [
             *start,
             f.change_debit(options=ledger.DebitOptions(inputs_id="unknown")),
         ],

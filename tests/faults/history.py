@@ -288,6 +288,13 @@ class Hold(LedgerEntry, kw_only=True):
     is_paced: bool = False
 
 
+class Commitment(LedgerEntry, kw_only=True):
+    """The value of an early debit, whose Hold has an empty commitment."""
+
+    run_id: str
+    commitment: str
+
+
 class Settlement(LedgerEntry, kw_only=True):
     """The run ids of the debits that enter each state, in the order of the fields."""
 
@@ -338,7 +345,14 @@ class Ledger(Record, kw_only=True):
 
     dataset: str
     entries: list[
-        Hold | Settlement | Loss | BudgetConfirmation | LoggedDecision | Integration | PolicyChange
+        Hold
+        | Commitment
+        | Settlement
+        | Loss
+        | BudgetConfirmation
+        | LoggedDecision
+        | Integration
+        | PolicyChange
     ]
     debits: list[DebitView]
     # The previous_hash and own hash of every record, from position 1.

@@ -48,6 +48,9 @@ def _convert_entry(record, dataset, requests):
             if entry.rho:
                 fields["rho"] = _compute_rho(entry, requests[entry.request_id])
             return history.Hold(commitment=entry.commitment.hex(), **fields, **common)
+        case ledger.CommitmentEntry():
+            fields = {"run_id": entry.run_id, "commitment": entry.commitment.hex()}
+            return history.Commitment(**fields, **common)
         case ledger.VerdictEntry():
             return history.Settlement(**msgspec.structs.asdict(entry), **common)
         case ledger.LossEntry():

@@ -255,6 +255,18 @@ def add_late_read(history, paused_name="first-1"):
     history.additions.append(model.Fault(injected_at=7, action="pause", targets=[paused_name]))
 
 
+def add_commitment(is_revoked=False):
+    """Return a mutation that appends the commitment of the first dataset's debit."""
+
+    def mutate_history(history):
+        entries = history.ledger.entries
+        if is_revoked:
+            entries.append(model.LoggedDecision(position=7, request_id="request", kind="revoke"))
+        entries.append(model.Commitment(position=8, run_id="run", commitment=entries[3].commitment))
+
+    return mutate_history
+
+
 def add_restore(group):
     fault = model.Fault(injected_at=18.5, action="restore_group", targets=[group])
     return lambda history: history.additions.append(fault)
@@ -431,6 +443,9 @@ BAD_HISTORIES = [
     ),
     ("no_debit_uses_a_later_year", set_field("ledger.true_year", YEAR - 1)),
     ("refused_runs_spend_nothing", set_field("run.error", "ConflictError")),
+    ("early_debits_get_one_value", add_commitment()),
+    ("no_value_follows_a_refusal", add_commitment(is_revoked=True)),
+    ("released_partial_is_the_stored_one", set_field("ledger.entries.3.commitment", "")),
     ("holds_are_resolved", set_field("late_ledger.entries.4.reserved", [])),
     ("ledgers_are_recorded", set_field("late_ledger", None)),
     ("excluded_owners_are_not_charged", lambda history: settle_late_hold(history.late_ledger)),

@@ -2,7 +2,6 @@
 
 import collections
 import datetime
-import operator
 
 from riverbend.owner.state import commands
 from riverbend.owner.state.release import HELD
@@ -13,8 +12,16 @@ from riverbend.system.configuration import HUB_GROUP
 from riverbend.system.errors import RiverbendError
 from tests.simulation.ledger_model import SPENT_STATES, LedgerModel, are_covered, sum_charges
 
-_get_terms = operator.attrgetter("commitment", "year", "charge", "rho")
 _WEEK_SECONDS = 7 * 86_400
+
+
+def _get_value_id(entry):
+    """Return what fixes the value of a debit. It does not change when the value is stored."""
+    return entry.options.inputs_id.encode() or entry.commitment
+
+
+def _get_terms(entry):
+    return _get_value_id(entry), entry.year, entry.charge, entry.rho
 
 
 class LedgerChecker:
@@ -40,6 +47,10 @@ class LedgerChecker:
         self._first_debit_times = {}
         # By owner and run id: the only process that may have sent the envelope of a debit.
         self._senders = collections.defaultdict(dict)
+        # By owner: the run ids of the early debits that have had no value in any history.
+        self._valueless_ids = collections.defaultdict(set)
+        # By inputs_id, over all histories.
+        self._early_commitments = {}
         self._epoch_counts = collections.Counter()
         self._max_clock_times = collections.defaultdict(float)
         self._plaintexts = {}
@@ -78,10 +89,12 @@ class LedgerChecker:
     def observe_epoch(self, group):
         self._epoch_counts[group] += 1
         self._senders[group].clear()
+        self._valueless_ids[group].clear()
 
     def observe_loss(self, owner):
         self.models[owner] = LedgerModel()
         self._senders[owner].clear()
+        self._valueless_ids[owner].clear()
 
     def observe_double_loss(self, owner, is_detectable):
         sent_entries = self._checker.envelopes.sent_entries[owner]
@@ -116,11 +129,19 @@ class LedgerChecker:
     def observe_command(self, owner, command, result):
         if not isinstance(command, commands.DebitBatch) or isinstance(result, RiverbendError):
             return
-        senders = self._senders[owner]
+        senders, valueless_ids = self._senders[owner], self._valueless_ids[owner]
         for hold, outcome in zip(command.holds, result, strict=True):
             run_id = hold.terms.run_id
             if outcome != HELD:
                 self._path_counts[f"candidate dropped: {outcome}"] += 1
+            elif hold.candidate and not hold.candidate.commitment:
+                self._path_counts["early debit"] += 1
+                valueless_ids.add(run_id)
+            elif run_id in valueless_ids:
+                is_resumed = isinstance(hold, commands.Resume)
+                self._path_counts["early debit computed in another session"] += is_resumed
+                valueless_ids.remove(run_id)
+                senders[run_id] = hold.sender
             elif isinstance(hold, commands.Hold):
                 # The value that a debit takes over may have left before.
                 if not (hold.terms.plan and hold.terms.plan.reserved_run_id):
@@ -150,7 +171,7 @@ class LedgerChecker:
                 self._record_times[record_hash] = self._simulation.now
                 if isinstance(record.entry, ledger.DebitEntry):
                     self._first_debit_times.setdefault(
-                        record.entry.commitment, self._simulation.now
+                        _get_value_id(record.entry), self._simulation.now
                     )
             if is_replayed or is_known:
                 continue
@@ -169,6 +190,11 @@ class LedgerChecker:
         match entry := record.get_content():
             case ledger.DebitEntry():
                 self._check_debit(owner, entry)
+            case ledger.CommitmentEntry():
+                first = self._early_commitments.setdefault(entry.inputs_id, entry.commitment)
+                assert first == entry.commitment, "an early debit has a second value"
+                self._check_draws(owner, self.models[owner].debits[entry.run_id].entry)
+                self._checker.on_transition(owner)
             case ledger.VerdictEntry():
                 self._check_verdicts(owner, entry)
             case ledger.LossEntry():
@@ -190,7 +216,8 @@ class LedgerChecker:
         sent_entries = self._checker.envelopes.sent_entries[owner]
         assert entry.run_id not in sent_entries, "a run was noised again"
         entries = [item for item in sent_entries.values() if item.year == entry.year]
-        self._check_draws(owner, entry)
+        if entry.commitment:
+            self._check_draws(owner, entry)
         # Whatever the ledger says of reuse, each distinct value counts once.
         entries = {self._get_own_value(item): item for item in [*entries, entry] if item.charge}
         is_covered = not entry.epsilon or are_covered(entries.values(), policy.budget)
@@ -202,7 +229,7 @@ class LedgerChecker:
 
     def _get_own_value(self, entry):
         """A debit of an earlier release has a plaintext of random bytes."""
-        plaintext = self._plaintexts.get(entry.commitment, entry.commitment)
+        plaintext = self._plaintexts.get(entry.commitment, _get_value_id(entry))
         return plaintext[-16:]
 
     def _check_draws(self, owner, entry):
@@ -245,7 +272,7 @@ class LedgerChecker:
             assert is_debited(entry), "a hospital continues without the debit of a sent envelope"
         loss_time = self._record_times.get(model.loss_hash, -1)
         for entry in self._doubtful_entries[owner]:
-            is_declared = loss_time > self._first_debit_times.get(entry.commitment, 0)
+            is_declared = loss_time > self._first_debit_times.get(_get_value_id(entry), 0)
             assert is_declared or is_debited(entry), "a hospital continues after a double loss"
         blocked_ids = checker.requests.blocked_ids[owner]
         assert blocked_ids <= model.blocked_ids, "a restore undid an acknowledged revocation"
@@ -270,6 +297,7 @@ class LedgerChecker:
                 "a sent envelope is refunded"
             )
             self._path_counts["debit refunded"] += 1
+            self._path_counts["early debit refunded"] += not model.debits[run_id].entry.commitment
         for run_id in (*entry.settled, *entry.reserved):
             is_late = model.debits[run_id].entry.year < model.year
             self._path_counts["verdict after the new year"] += is_late
@@ -314,9 +342,9 @@ class LedgerChecker:
 
     def check_debit_rows(self, rows):
         entries = (self._records[key].entry for key in self._receipted_hashes)
-        commitments = {item.commitment for item in entries if isinstance(item, ledger.DebitEntry)}
+        value_ids = {_get_value_id(item) for item in entries if isinstance(item, ledger.DebitEntry)}
         for row in rows:
-            is_durable = row.hold.commitment in commitments
+            is_durable = _get_value_id(row.hold) in value_ids
             assert is_durable or not row.is_confirmed, "a confirmed debit has no receipt"
             key = (row.hold.run_id, row.hold.dataset.partition("/")[0])
             is_released = row.state != "held" and key in self._checker.hub.accepted_commitments
@@ -329,6 +357,9 @@ class LedgerChecker:
 
     def has_no_unpaid_refund(self):
         """Tell whether each running process has answered for the envelopes that it never sent."""
+        for owner, model in self.models.items():
+            if self._valueless_ids[owner].intersection(model.list_run_ids("reserved")):
+                return False
         return not any(
             self._senders[owner].get(run_id) == node.debit_queue.sender.id
             and not self._checker.envelopes.has_left(model.debits[run_id].entry.commitment)
@@ -380,8 +411,9 @@ class LedgerChecker:
         leader.flush_state()
         dump = leader.dump_database()
         for run_id in model.list_run_ids("refunded"):
-            plaintext = self._plaintexts[model.debits[run_id].entry.commitment]
-            assert plaintext.hex().upper() not in dump, "a refunded value is still stored"
+            if commitment := model.debits[run_id].entry.commitment:
+                plaintext = self._plaintexts[commitment]
+                assert plaintext.hex().upper() not in dump, "a refunded value is still stored"
         commitments = {debit.entry.commitment for debit in model.debits.values()}
         for commitment in self._plaintexts.keys() - commitments:
             plaintext = self._plaintexts[commitment]

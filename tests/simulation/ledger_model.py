@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from fractions import Fraction
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from riverbend.privacy.accountant import compute_cap
 from riverbend.privacy.sensitivity import compute_cost_shares
 from riverbend.protocol import ledger
@@ -154,6 +156,12 @@ class LedgerModel:
                 self._check_sources(entry)
                 self._check_budget(entry)
                 self._check_pace(entry)
+                is_fixed = bool(entry.commitment) != bool(entry.options.inputs_id)
+                assert is_fixed, "a debit needs either a commitment or pinned inputs"
+            case ledger.CommitmentEntry():
+                request_id = self.debits[entry.run_id].entry.request_id
+                assert request_id not in self.blocked_ids, "a value follows a committed revocation"
+                self.check_release(request_id)
             case ledger.IntegrationEntry():
                 request_id = hashlib.sha256(entry.request.payload).hexdigest()
                 assert request_id in self._approved_ids, "an integration lacks the own approval"
@@ -177,6 +185,11 @@ class LedgerModel:
                 assert entry.run_id not in self.debits, "a run has two debits"
                 window = _get_window(self.find_policy(entry.year))
                 self.debits[entry.run_id] = Debit(entry, self.record_hash, window)
+            case ledger.CommitmentEntry():
+                debit = self.debits[entry.run_id]
+                assert not debit.entry.commitment, "a debit has two commitments"
+                assert debit.state != "refunded", "a refunded debit gets a value"
+                debit.entry = replace(debit.entry, commitment=entry.commitment)
             case ledger.VerdictEntry():
                 for state, previous_states in _PREVIOUS_STATES.items():
                     for debit in map(self.debits.get, getattr(entry, state)):

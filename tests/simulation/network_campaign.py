@@ -57,6 +57,8 @@ RARE_PATHS = (
     "debit refunded",
     "debit reserved",
     "debit taken over by another leader",
+    "early debit computed in another session",
+    "early debit refunded",
     "empty disk",
     "failed result",
     "gateway paused during a revocation",

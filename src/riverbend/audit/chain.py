@@ -16,7 +16,7 @@ from riverbend.audit.lines import (
     require_condition,
 )
 from riverbend.audit.reports import LedgerReport
-from riverbend.audit.rules import LedgerRules, MissingValuesError
+from riverbend.audit.rules import LedgerRules, MissingValuesError, UncommittedValuesError
 from riverbend.client.models import build_budget, convert_time
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.ledger import GENESIS_HASH, LedgerRecord, compute_record_hash
@@ -72,7 +72,7 @@ class LedgerVerification:
                 self._verify_line(line_number, text)
             except VerificationError:
                 raise
-            except MissingValuesError as error:
+            except (MissingValuesError, UncommittedValuesError) as error:
                 raise self._build_error(str(error), error.position) from None
             except (RiverbendError, *MALFORMED_ERRORS) as error:
                 raise VerificationError(describe_error(error), line_number, position) from None
@@ -88,6 +88,8 @@ class LedgerVerification:
                 "one was and every later hash was recomputed",
                 self._position,
             )
+        if uncommitted := self._rules.find_uncommitted_values():
+            raise self._build_error(str(uncommitted), uncommitted.position)
         if self._head.chain:
             self._check_restatement()
         elif missing := self._earlier_rules.find_missing_values(self._head.withheld_run_ids or ()):

@@ -23,6 +23,7 @@ _CURRENT_ENTRY_NAMES: dict[type, str] = {
     ledger.VetoEntry: "veto",
     ledger.IntegrationEntry: "integration",
     ledger.DebitEntry: "debit",
+    ledger.CommitmentEntry: "commitment",
     ledger.VerdictEntry: "verdict",
     ledger.LossEntry: "loss",
     ledger.BudgetConfirmationEntry: "budget_confirmation",

@@ -137,6 +137,14 @@ class MissingValuesError(ViolationError):
         self.position = position
 
 
+class UncommittedValuesError(ViolationError):
+    """The line of the early debit at position has values that no CommitmentEntry matches."""
+
+    def __init__(self, run_id: str, position: int) -> None:
+        super().__init__(f"the values of run {run_id} do not match its commitment")
+        self.position = position
+
+
 class LedgerRules:
     """adopted_ranges are the positions that, by the signed head, came back without their values."""
 
@@ -158,6 +166,8 @@ class LedgerRules:
             _RequestState
         )
         self._debits: dict[str, AuditedDebit] = {}
+        # By run id: the hash of an early debit's values, until its CommitmentEntry.
+        self._expected_commitments: dict[str, bytes] = {}
         # What is spent or reserved of each cap.
         self._spending: collections.Counter[tuple[str, int, str, str]] = collections.Counter()
         self._notes: list[str] = []
@@ -199,6 +209,8 @@ class LedgerRules:
                 self._check_integration(entry)
             case ledger.DebitEntry():
                 self._check_debit(entry, record, plaintext)
+            case ledger.CommitmentEntry():
+                self._check_commitment(entry, record)
             case ledger.VerdictEntry():
                 for name in _PREVIOUS_STATES:
                     for run_id in getattr(entry, name):
@@ -220,7 +232,9 @@ class LedgerRules:
     def _is_repeatable(self, entry: ledger.LedgerEntry) -> bool:
         if isinstance(entry, ledger.DecisionEntry):
             return decode(entry.decision.payload, DecisionDocument).kind != "approve"
-        return isinstance(entry, ledger.DebitEntry) and bool(self._loss_position)
+        return isinstance(entry, ledger.DebitEntry | ledger.CommitmentEntry) and bool(
+            self._loss_position
+        )
 
     def list_budgets(self) -> list[BudgetStatus]:
         """Return the recomputed budget of each dataset and year."""
@@ -369,7 +383,13 @@ class LedgerRules:
             raise ViolationError(
                 f"run {entry.run_id} already has a debit, at position {earlier.position}"
             )
-        require_condition(not entry.options.inputs_id, "the debit has unknown options")
+        is_early = bool(entry.options.inputs_id)
+        require_condition(
+            not is_early or not (entry.commitment or entry.options.run_epsilon),
+            "an early debit has a commitment, or uses another debit",
+        )
+        is_fixed = is_early or entry.commitment or record.is_recovered
+        require_condition(is_fixed, "nothing fixes the values of the debit")
         state = self._request_states[entry.request_id, entry.dataset]
         state.debit_counts[state.get_quota_key(entry)] += fits.is_counted_run(entry.parameters)
         budget = self._get_budget(entry.dataset, entry.year)
@@ -387,7 +407,10 @@ class LedgerRules:
                 source.is_transferred, budget = True, self._get_budget(entry.dataset, entry.year)
         draw_digest = b""
         if plaintext is not None:
-            check_commitment(plaintext, entry.commitment)
+            if is_early:
+                self._expected_commitments[entry.run_id] = hashlib.sha256(plaintext).digest()
+            else:
+                check_commitment(plaintext, entry.commitment)
             draws = read_draws(plaintext, entry.run_id, entry.epsilon)
             reuse.check_draws(entry, draws, self._debits)
             draw_digest, value_count = reuse.compute_draw_digest(draws[-1]), len(draws[0].values)
@@ -395,8 +418,7 @@ class LedgerRules:
             require_condition(
                 value_count == expected, f"{value_count} values were released, not {expected}"
             )
-        is_adopted = any(record.position in positions for positions in self._adopted_ranges)
-        flags = (plaintext is not None, record.is_recovered or is_adopted)
+        flags = (plaintext is not None, self._may_lack_values(record))
         debit = AuditedDebit(
             record.position, replace(entry, parameters={}), *flags, question, draw_digest
         )
@@ -408,7 +430,30 @@ class LedgerRules:
         if entry.charge and not record.is_recovered:
             self._check_totals(entry)
 
-    def _check_permission(self, entry: ledger.DebitEntry, state: _RequestState) -> None:
+    def _check_commitment(self, entry: ledger.CommitmentEntry, record: ledger.LedgerRecord) -> None:
+        debit = self._debits.get(entry.run_id)
+        if not debit or debit.entry.commitment or debit.state == "refunded":
+            raise ViolationError(f"run {entry.run_id} has no early debit that awaits its values")
+        is_pinned = entry.inputs_id == debit.entry.options.inputs_id
+        require_condition(is_pinned, f"run {entry.run_id} was debited for other inputs")
+        if not record.is_recovered:
+            state = self._request_states[debit.entry.request_id, debit.entry.dataset]
+            self._check_approval(debit.entry, state)
+        if self._expected_commitments.pop(entry.run_id, entry.commitment) != entry.commitment:
+            raise UncommittedValuesError(entry.run_id, debit.position)
+        debit.entry = replace(debit.entry, commitment=entry.commitment)
+        debit.may_lack_values |= self._may_lack_values(record)
+
+    def _may_lack_values(self, record: ledger.LedgerRecord) -> bool:
+        ranges = self._adopted_ranges
+        return record.is_recovered or any(record.position in positions for positions in ranges)
+
+    def find_uncommitted_values(self) -> UncommittedValuesError | None:
+        """Return the error for values whose early debit has had no CommitmentEntry, if any."""
+        run_id = next(iter(self._expected_commitments), None)
+        return UncommittedValuesError(run_id, self._debits[run_id].position) if run_id else None
+
+    def _check_approval(self, entry: ledger.DebitEntry, state: _RequestState) -> None:
         request = f"request {entry.request_id}"
         require_condition(state.limits, f"no earlier entry integrates {request}")
         require_condition(
@@ -425,6 +470,9 @@ class LedgerRules:
             or confirmed_year >= min(self._year, self._loss_year),
             f"the budget was not confirmed after the loss at position {self._loss_position}",
         )
+
+    def _check_permission(self, entry: ledger.DebitEntry, state: _RequestState) -> None:
+        self._check_approval(entry, state)
         require_condition(entry.year == self._year, f"{entry.year} was not the open year")
         require_condition(
             (entry.dataset, entry.publication_id) in self._publications,
@@ -544,7 +592,9 @@ class LedgerRules:
         debit, previous_states = self._debits.get(run_id), _PREVIOUS_STATES[state]
         if not debit or debit.state not in previous_states:
             raise ViolationError(f"run {run_id} has no {' or '.join(previous_states)} debit")
-        if state == "settled" and not (debit.has_values or debit.may_lack_values):
+        # Both copies can lose the CommitmentEntry of a partial that a researcher then returns.
+        is_lost = debit.position < self._loss_position and not debit.entry.commitment
+        if state == "settled" and not (debit.has_values or debit.may_lack_values or is_lost):
             raise MissingValuesError(run_id, debit.position)
         is_disclosed = state == "refunded" and debit.has_values
         require_condition(not is_disclosed, f"run {run_id} is refunded, but has values")

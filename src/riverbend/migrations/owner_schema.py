@@ -27,7 +27,7 @@ CREATE INDEX requests_by_integration ON requests (integration_position);
 CREATE TABLE debits (
     position INTEGER PRIMARY KEY, run_id TEXT NOT NULL UNIQUE, dataset TEXT, request_id TEXT,
     researcher TEXT, state TEXT, verdict_position INTEGER DEFAULT 0, was_settled INTEGER DEFAULT 0,
-    is_transferred INTEGER DEFAULT 0
+    is_transferred INTEGER DEFAULT 0, commitment BLOB, commitment_position INTEGER
 );
 CREATE TABLE incomplete_runs (run_id TEXT PRIMARY KEY, verdict_position INTEGER) WITHOUT ROWID;
 CREATE TABLE changes (id BLOB PRIMARY KEY, position INTEGER) WITHOUT ROWID;

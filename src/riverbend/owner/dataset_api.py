@@ -9,6 +9,7 @@ import msgspec
 
 from riverbend.consensus.file_quorum import UNAPPLIED_INDEX, FileQuorum
 from riverbend.consensus.replica import Replica
+from riverbend.engine.version import ENGINE_VERSION
 from riverbend.model.epsilon import validate_epsilon
 from riverbend.model.request_file import check_dataset_name
 from riverbend.model.schema import validate_schema
@@ -200,6 +201,7 @@ class DatasetApi:
             time.time(),
             self._workers.memory_shares,
             self._workers.arrays.get_capacity(),
+            ENGINE_VERSION,
         )
 
     async def _read_chunk(self, _caller: Identity, call: tasks.ReadSnapshotChunk) -> bytes:

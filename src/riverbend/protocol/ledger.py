@@ -117,7 +117,7 @@ class DebitOptions(msgspec.Struct, frozen=True, omit_defaults=True):
 
     # The settled debits whose draws this one's partial repeats, before its own if it has one.
     reused_run_ids: tuple[Name, ...] = ()
-    # The noise inputs of a debit that precedes its value, and so has an empty commitment.
+    # A keyed hash of all that fixes the value of an early debit, whose commitment is empty.
     inputs_id: str = ""
     # Whether the charge is taken from the paced share of the budget.
     is_paced: bool = False
@@ -148,6 +148,14 @@ class DebitEntry(_Entry, frozen=True):
     run_digest: bytes
     commitment: bytes
     options: DebitOptions = DebitOptions()
+
+
+class CommitmentEntry(_Entry, frozen=True):
+    """The commitment of an early debit, which was made while its scan ran."""
+
+    run_id: Name
+    inputs_id: Name
+    commitment: bytes
 
 
 class VerdictEntry(_Entry, frozen=True):
@@ -218,6 +226,7 @@ LedgerEntry = (
     | VetoEntry
     | IntegrationEntry
     | DebitEntry
+    | CommitmentEntry
     | VerdictEntry
     | LossEntry
     | CheckpointEntry

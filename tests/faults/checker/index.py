@@ -177,6 +177,8 @@ class LedgerLog:
                 self._transferred_holds[source.run_id] = replace(source, epsilon=0, charge=0, rho=0)
             self.holds[entry.run_id], self.states[entry.run_id] = entry, ["held"]
             yield Transition(entry, None, "held")
+        elif isinstance(entry, history.Commitment) and (hold := self.holds.get(entry.run_id)):
+            self.holds[hold.run_id] = replace(hold, commitment=hold.commitment or entry.commitment)
         for state in ("settled", "reserved", "refunded"):
             for run_id in filter(self.holds.get, getattr(entry, state, ())):
                 hold = self._transferred_holds.get(run_id, self.holds[run_id])

@@ -38,6 +38,25 @@ def check_debits(index):
                 yield Violation("holds_are_resolved", log.dataset, hold)
 
 
+def check_early_debits(index):
+    for log in index.ledgers.values():
+        awaited_ids, blocked_ids = set(), set()
+        for entry in log.ledger.entries:
+            match entry:
+                case history.Hold(commitment=""):
+                    awaited_ids.add(entry.run_id)
+                case history.Settlement():
+                    awaited_ids.difference_update(entry.refunded)
+                case history.LoggedDecision() if entry.kind != "approve":
+                    blocked_ids.add(entry.request_id)
+                case history.Commitment() if entry.run_id in log.holds:
+                    if entry.run_id not in awaited_ids:
+                        yield Violation("early_debits_get_one_value", log.dataset, entry)
+                    if log.holds[entry.run_id].request_id in blocked_ids and not entry.is_recovered:
+                        yield Violation("no_value_follows_a_refusal", log.dataset, entry)
+                    awaited_ids.discard(entry.run_id)
+
+
 def check_charges(index):
     for run in index.runs.values():
         for dataset in run.submission.datasets:

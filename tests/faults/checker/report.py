@@ -32,6 +32,7 @@ _CHECKS = (
     runs.check_noise,
     runs.check_listings,
     releases.check_debits,
+    releases.check_early_debits,
     releases.check_escrow_windows,
     releases.check_charges,
     releases.check_provisional_results,
@@ -108,6 +109,8 @@ class Report:
                 counts.update(f"Exclusion {reason}" for reason in run.result.excluded.values())
         for log in self.index.ledgers.values():
             counts["Double loss"] += len(log.losses)
+            holds = (entry for entry in log.ledger.entries if isinstance(entry, history.Hold))
+            counts["Debit early"] += sum(not hold.commitment for hold in holds)
             for run_id, hold in log.holds.items():
                 counts[f"Debit {log.get_state(run_id)}"] += 1
                 counts["Debit voided and refunded"] += "refunded" in log.states[run_id]

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
+from riverbend.engine.version import ENGINE_VERSION
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
@@ -115,6 +116,21 @@ class ComputeDriver:
     def measure_queue(self) -> tuple[int, float]:
         """Return the number of queued runs, and the least padded seconds that they need."""
         return self._schedule.measure_queue()
+
+    def estimate_run_seconds(self, request_id: str, dataset: str) -> float:
+        """Return the queue's age plus a run's least padded time, or infinity without a plan."""
+        digest = self._code.get_request(request_id, dataset).code_digest
+        snapshot_id = self._state.governance.datasets[dataset].snapshot_id
+        key = _StatisticKey(self._state.budgets.year, dataset, digest, snapshot_id)
+        if not (statistic := self._statistics.get(key)):
+            return math.inf
+        seconds = statistic.get_padded_duration(1, max(len(self._schedule.workers), 1))
+        return self.get_queue_age_seconds() + seconds
+
+    def has_one_engine_version(self) -> bool:
+        """Tell whether every running replica computes the values that this one does."""
+        statuses = (peer.status for peer in self._peers.list_peers())
+        return all(status.engine_version == ENGINE_VERSION for status in statuses if status)
 
     def get_stall_seconds(self) -> float:
         """Return how long pending work has made no progress."""

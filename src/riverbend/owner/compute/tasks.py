@@ -204,6 +204,7 @@ class PeerStatus(msgspec.Struct, frozen=True):
     # The memory of each worker, in bytes.
     memory_shares: tuple[int, ...] = ()
     array_capacity: ArrayCapacity = ArrayCapacity()
+    engine_version: bytes = b""
 
 
 class GetPeerStatus(Call[PeerStatus], frozen=True):

@@ -18,7 +18,7 @@ from riverbend.owner.leader.escrow_window import EscrowWindow
 from riverbend.owner.leader.fair_queue import Demand, FairQueue
 from riverbend.owner.leader.link_estimator import LinkEstimator
 from riverbend.owner.state import release
-from riverbend.owner.state.commands import DebitBatch, Hold, Resume, Settle
+from riverbend.owner.state.commands import DebitBatch, Hold, Resume, RunTerms, Settle
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.closures import RunRecord
@@ -67,6 +67,8 @@ class DebitQueue:
         self._deferred_commit: asyncio.Future[object] | None = None
         self._deferred_commands: list[Command] = []
         self._holds = FairQueue[_QueuedHold]()
+        # By run id, oldest first: the holds without a partial, whose scans are running.
+        self._early_holds: dict[str, Hold] = {}
         self._receipted_position = self._last_refused_position = 0
         self._settlement_time = math.inf
         self._get_time = asyncio.get_running_loop().time
@@ -86,10 +88,22 @@ class DebitQueue:
         self._is_due.set()
         return queued.result
 
+    def add_early_hold(self, hold: Hold) -> None:
+        """Propose hold if the escrow window has room before withdraw_early_hold is called."""
+        self._early_holds[hold.terms.run_id] = hold
+        self._is_due.set()
+
+    def withdraw_early_hold(self, run_id: str) -> None:
+        """Leave the debit of a run to the hold with its partial, unless it has been proposed."""
+        self._early_holds.pop(run_id, None)
+
+    def _has_holds(self) -> bool:
+        return bool(self._holds.demands or self._early_holds)
+
     def resume_work(self) -> None:
         """Try the waiting holds and the next report, because the hub has answered."""
         # Holds wake first. Receipts of expired runs could otherwise take every free report.
-        if self._holds.demands:
+        if self._has_holds():
             self._is_due.set()
         self.needs_report.set()
 
@@ -153,36 +167,61 @@ class DebitQueue:
         while await self._is_due.wait():
             self._is_due.clear()
             self._timer.cancel()
-            holds = self._take_holds() if self._holds.demands and self.can_report() else []
-            if holds or self._get_time() + TIMER_RESOLUTION_SECONDS >= self._settlement_time:
+            holds, early_holds = [], []
+            if self._has_holds() and self.can_report():
+                held_charges = self._sum_held_charges()
+                holds = self._take_holds(held_charges)
+                early_holds = self._take_early_holds(held_charges)
+            is_settlement_due = self._get_time() + TIMER_RESOLUTION_SECONDS >= self._settlement_time
+            if holds or early_holds or is_settlement_due:
                 self._propose_deferred_commands()
                 started_at = self._get_time()
-                await self._commit_batch(self._take_verdicts(), holds)
+                await self._commit_batch(self._take_verdicts(), holds, early_holds)
                 self._commit_seconds = self._get_time() - started_at
                 self.resume_work()
             self._timer.schedule_at(self._settlement_time)
 
-    def _take_holds(self) -> list[_QueuedHold]:
+    def _take_holds(self, held_charges: collections.Counter[str]) -> list[_QueuedHold]:
         """Remove and return the holds that fit in the escrow window, or need not."""
-        state, held_charges = self._state, self._sum_held_charges()
         taken, full_datasets, byte_count = [], set[str](), 0
         for queued in self._list_holds():
             terms = queued.hold.terms
             # Only a new draw adds to what one fault can reserve.
-            if isinstance(queued.hold, Hold) and terms.get_new_epsilon():
-                if (dataset := terms.dataset) in full_datasets:
+            is_new = isinstance(queued.hold, Hold) and terms.get_new_epsilon()
+            if is_new and not self._state.debits.find_early_debit(terms.run_id):
+                if terms.dataset in full_datasets:
                     continue
-                charge = state.release.compute_charge(state.budgets.get_budget(dataset), terms)
-                if self.window.may_hold(dataset, held_charges[dataset], charge.epsilon):
-                    held_charges[dataset] += charge.epsilon
-                elif not state.release.find_obstacle(terms):
+                fits = self._add_held_charge(terms, held_charges)
+                if not (fits or self._state.release.find_obstacle(terms)):
                     # Later, smaller charges would keep the window from ever having room for it.
-                    full_datasets.add(dataset)
+                    full_datasets.add(terms.dataset)
                     continue
             taken.append(queued)
             if (byte_count := byte_count + self._holds.serve_item(queued)) >= _MAX_BATCH_BYTES:
                 break
         return taken
+
+    def _take_early_holds(self, held_charges: collections.Counter[str]) -> list[Hold]:
+        """Remove and return the early holds that fit in what the others leave of the window."""
+        taken, byte_count = [], 0
+        for hold in () if self._holds.demands else self._early_holds.values():
+            if byte_count >= _MAX_BATCH_BYTES or not self._add_held_charge(
+                hold.terms, held_charges
+            ):
+                break
+            taken.append(hold)
+            byte_count += len(encode(hold))
+        for hold in taken:
+            del self._early_holds[hold.terms.run_id]
+        return taken
+
+    def _add_held_charge(self, terms: RunTerms, held_charges: collections.Counter[str]) -> bool:
+        """Add the charge of a run to held_charges if it fits, and return whether it does."""
+        budget = self._state.budgets.get_budget(terms.dataset)
+        charge = self._state.release.compute_charge(budget, terms).epsilon
+        fits = self.window.may_hold(terms.dataset, held_charges[terms.dataset], charge)
+        held_charges[terms.dataset] += charge * fits
+        return fits
 
     def _list_holds(self) -> list[_QueuedHold]:
         """Under overload the oldest runs would all be late, so those that may be come last."""
@@ -229,15 +268,17 @@ class DebitQueue:
         position = self._receipted_position if is_current else 0
         return Settle(get_unix_milliseconds(), session_id, verdicts, position, unsent, records)
 
-    async def _commit_batch(self, settle: Settle, holds: list[_QueuedHold]) -> None:
+    async def _commit_batch(
+        self, settle: Settle, holds: list[_QueuedHold], early_holds: list[Hold]
+    ) -> None:
+        commands = [*(queued.hold for queued in holds), *early_holds]
         is_ahead = settle.receipted_position > self._state.ledger.receipted_position
         if not (
-            holds or settle.verdicts or settle.unsent_envelopes or settle.run_records or is_ahead
+            commands or settle.verdicts or settle.unsent_envelopes or settle.run_records or is_ahead
         ):
             return
         try:
-            batch = DebitBatch(settle, [queued.hold for queued in holds])
-            results = await commit_command(self._replica, batch)
+            results = await commit_command(self._replica, DebitBatch(settle, commands))
         except RiverbendError:
             # The runs try again, and the next report asks for the verdicts again.
             results = [release.NOT_READY] * len(holds)
@@ -248,6 +289,7 @@ class DebitQueue:
         if self._settlement:
             self._settlement.set()
             self._settlement = None
-        for queued, result in zip(holds, results, strict=True):
+        # If an early hold is refused, the hold with its partial is checked like any other.
+        for queued, result in zip(holds, results, strict=False):
             if not queued.result.done():
                 queued.result.set_result(result)

@@ -12,6 +12,7 @@ from riverbend.node.base import commit_command, get_unix_milliseconds
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.state.commands import FinishFetch, KeepRequest, Settle
+from riverbend.owner.state.debits import NO_SENDER
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import RunRecord
@@ -65,7 +66,10 @@ class RecordFetcher:
         request_fetch = self._link.tasks.create_task(self._fetch_missing_requests())
         while True:
             # An adopted debit can be held. Its record is fetched only after its verdict.
-            awaits_verdict = not all(debit.partial for debit in self._state.debits.outbox.values())
+            awaits_verdict = not self.has_caught_up and not all(
+                debit.partial or debit.sender == NO_SENDER
+                for debit in self._state.debits.outbox.values()
+            )
             await self._fetch_due_runs()
             self.has_caught_up |= not awaits_verdict
             if self.has_caught_up and request_fetch.done() and self._state.recovery.needs_fetch():

@@ -185,7 +185,10 @@ class ReportStream:
         for position in sorted(positions):
             if position > self._receipts.position or len(claims) >= _MAX_QUERY_COUNT:
                 break
-            claim = self._build_claim(debit := outbox[position])
+            # A hub that accepts an envelope then also has the record of its commitment.
+            if (debit := outbox[position]).commitment_position > self._receipts.position:
+                continue
+            claim = self._build_claim(debit)
             if claim.partial:
                 fields = (debit.held_at / 1000, debit.entry.researcher, len(claim.partial))
                 demands[position] = Demand(*fields)

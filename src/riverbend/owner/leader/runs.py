@@ -46,6 +46,9 @@ _RETRY_SECONDS = 0.1
 _HOLD_MARGIN_SECONDS = 0.25
 # No envelope leaves this close to the deadline, or within the last twentieth of a shorter time.
 _ENVELOPE_MARGIN_SECONDS = 0.05
+# An early debit costs a second record, so it is made only where the hub is at least this far, and
+# the run is expected to take at most this long. See journal/early-debits.md.
+_MIN_EARLY_ROUND_TRIP_SECONDS, _MAX_EARLY_RUN_SECONDS = 0.008, 0.25
 NEEDS_IMPORT = "needs_import"
 # Metrics list each from the start, since a rate over a series misses its first sample.
 RUN_RESULTS = (
@@ -137,6 +140,9 @@ class RunServer:
         if result == release.HELD:
             self._link.expiry_times[terms.run_id] = offer.expiry_time
             self._queue.needs_report.set()
+        elif self._state.debits.find_early_debit(terms.run_id):
+            # An early debit that gets no partial must not fill the escrow window.
+            self._link.expiry_times.pop(terms.run_id, None)
         self._run_ids.remove(terms.run_id)
         self._queue.expects_holds = bool(self._run_ids)
         self._on_result(terms.run_id, result)
@@ -209,10 +215,32 @@ class RunServer:
         self._link.expiry_times[terms.run_id] = offer.expiry_time
         publication_id = state.governance.datasets[terms.dataset].publication_id
         fields = (terms, offer.signed, offer.run.parameters, publication_id)
-        candidate = await self._build_candidate(offer)
+        if self._should_debit_early(offer):
+            signer = self._reuser.check_run(offer.signed, terms.dataset)
+            inputs = Candidate(signer.serial_number, b"", b"", b"", ENGINE_VERSION, signer)
+            hold = Hold(get_unix_milliseconds(), *fields, inputs, self._queue.sender.id)
+            self._queue.add_early_hold(hold)
+        try:
+            candidate = await self._build_candidate(offer)
+        finally:
+            self._queue.withdraw_early_hold(terms.run_id)
         if not candidate:
             return await self._prepare_hold(offer._replace(terms=replace(terms, plan=None)))
         return Hold(get_unix_milliseconds(), *fields, candidate, self._queue.sender.id)
+
+    def _should_debit_early(self, offer: _Offer) -> bool:
+        """Every input is public or padded, so the choice shows nothing of a patient."""
+        link, compute, terms = self._link, self._compute, offer.terms
+        return (
+            link.estimator.round_trip_seconds >= _MIN_EARLY_ROUND_TRIP_SECONDS
+            and not (terms.plan or link.is_narrow())
+            # A run that has waited this long may be late, or find an equal run's draw.
+            and offer.deadline - link.get_time() > offer.run.deadline_milliseconds / 2000
+            # During an upgrade, a worker's value could have other inputs than the pinned ones.
+            and compute.has_one_engine_version()
+            and compute.estimate_run_seconds(terms.request_id, terms.dataset)
+            <= _MAX_EARLY_RUN_SECONDS
+        )
 
     def _find_unconfirmed_reason(self, terms: RunTerms) -> str:
         """A request that can never run again says so, whatever the dataset needs."""
@@ -222,7 +250,7 @@ class RunServer:
 
     async def _prepare_resume(self, offer: _Offer, debit: Debit) -> Resume | str:
         """Return the command for a run that has debit, or the obstacle to it."""
-        state, terms, candidate = self._state, offer.terms, None
+        state, terms, candidate, publication_id = self._state, offer.terms, None, ""
         if obstacle := state.release.find_resumption_obstacle(debit, offer.signed):
             return obstacle
         signer = self._credentials.verifier.verify("run", extract_signed_part(offer.signed))
@@ -236,8 +264,9 @@ class RunServer:
                     debit.entry.epsilon, options.reused_run_ids, options.reserved_run_id
                 )
                 offer = offer._replace(terms=replace(terms, plan=plan))
+            publication_id = state.governance.datasets[terms.dataset].publication_id
             candidate = await self._build_candidate(offer)
-        return Resume(terms, offer.signed, signer, self._queue.sender.id, candidate)
+        return Resume(terms, offer.signed, signer, self._queue.sender.id, candidate, publication_id)
 
     async def _build_candidate(self, offer: _Offer) -> Candidate | None:
         """Return None if a draw of the run's plan is lost, or stems from other software."""

@@ -151,7 +151,10 @@ class RunTerms(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Candidate(msgspec.Struct, frozen=True, array_like=True):
-    """A noised, sealed and signed partial that nothing outside the hospital has seen."""
+    """A noised, sealed and signed partial that nothing outside the hospital has seen.
+
+    That of an early debit has no plaintext, commitment or partial yet.
+    """
 
     # The serial number of the certificate that signed the run.
     signer_serial_number: str
@@ -183,8 +186,9 @@ class Resume(Command, frozen=True):
     run: Signed
     signer: Identity
     sender: bytes
-    # The partial, computed again, if a restore has lost it.
+    # The partial, if the debit has none yet or a restore has lost it, and the rows that it read.
     candidate: Candidate | None = None
+    publication_id: str = ""
 
 
 class Settle(RecordedCommand, frozen=True):

@@ -1,18 +1,21 @@
 """The bookkeeping of debits. release.py decides when each operation applies.
 
 A sender is a random id of one replica process. While a debit names one, no other process may send
-its envelope, so that process alone can tell whether the envelope has left.
+its envelope, so that process alone can tell whether the envelope has left. An early debit has no
+sender until it has a partial.
 """
 
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
+
+from msgspec.structs import replace
 
 from riverbend.node.store import Store
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
 from riverbend.owner.state.run_records import RunRecords
-from riverbend.protocol.ledger import DebitEntry, LedgerRecord, VerdictEntry
+from riverbend.protocol.ledger import CommitmentEntry, DebitEntry, LedgerRecord, VerdictEntry
 
 State = Literal["held", "settled", "reserved", "refunded"]
 Event = Literal["accepted", "not_accepted", "excluded", "never_sent"]
@@ -45,7 +48,7 @@ _MULTIPLES: dict[State, _Multiples] = {
     "reserved": _Multiples(reserved=1),
     "refunded": _Multiples(),
 }
-ANY_SENDER = b""
+ANY_SENDER, NO_SENDER = b"", b"none"
 
 
 @dataclass(slots=True)
@@ -54,6 +57,7 @@ class Debit:
 
     position: int
     held_at: int
+    # With the commitment of its CommitmentEntry, if it has one.
     entry: DebitEntry
     state: State
     partial: bytes = b""
@@ -61,6 +65,8 @@ class Debit:
     question: bytes = b""
     # Whether a later debit has taken over its draw and its charge.
     is_transferred: bool = False
+    # That of its CommitmentEntry, or 0.
+    commitment_position: int = 0
 
 
 class Debits:
@@ -78,6 +84,7 @@ class Debits:
         self.refused_senders: dict[int, bytes] = store.open_table("refused_envelopes", bytes)
         # The debits that await the hub's verdict, by position. Every held debit does.
         self.outbox: dict[int, Debit] = {}
+        self.outbox_by_run_id: dict[str, Debit] = {}
         for position, sender in store.execute("SELECT * FROM outbox ORDER BY 1").fetchall():
             self.add_to_outbox(self.read_debit(position)).sender = sender
 
@@ -86,10 +93,10 @@ class Debits:
         match entry := record.entry:
             case DebitEntry():
                 row = (entry.run_id, entry.dataset, entry.request_id, entry.researcher)
-                query = "INSERT INTO debits VALUES (?, ?, ?, ?, ?, 'held', 0, 0, 0)"
-                self._store.execute(query, (record.position, *row))
+                query = "INSERT INTO debits VALUES (?, ?, ?, ?, ?, 'held', 0, 0, 0, ?, 0)"
+                self._store.execute(query, (record.position, *row, entry.commitment))
                 debit = Debit(record.position, record.recorded_at, entry, "held")
-                self.outbox[record.position] = debit
+                self.outbox[record.position] = self.outbox_by_run_id[entry.run_id] = debit
                 self._governance.count_debit(entry)
                 self._budgets.count_debit(entry)
                 self._add_charge(debit, *_MULTIPLES["held"])
@@ -99,6 +106,8 @@ class Debits:
                     # In a history that repeats the debit, that run id may have another value.
                     if not record.is_recovered:
                         self._transfer_charge(source_id)
+            case CommitmentEntry():
+                self._set_commitment(entry, record.position)
             case VerdictEntry():
                 for run_id in entry.settled:
                     self._set_state(run_id, "settled", record.position)
@@ -107,6 +116,14 @@ class Debits:
                 for run_id in entry.refunded:
                     self._set_state(run_id, "refunded", record.position)
                     self.run_records.erase_values(run_id)
+
+    def _set_commitment(self, entry: CommitmentEntry, position: int) -> None:
+        debit = self.find_debit(entry.run_id)
+        assert debit and not debit.entry.commitment, f"run {entry.run_id} has no early debit"
+        debit.entry = replace(debit.entry, commitment=entry.commitment)
+        debit.commitment_position = position
+        query = "UPDATE debits SET commitment = ?, commitment_position = ? WHERE position = ?"
+        self._store.execute(query, (entry.commitment, position, debit.position))
 
     def _transfer_charge(self, run_id: str) -> None:
         """Take a reserved debit out of the totals. The new one has no sender, and so no refund."""
@@ -137,7 +154,7 @@ class Debits:
             " was_settled = was_settled OR ?1 = 'settled' WHERE position = ?3",
             (state, verdict_position, debit.position),
         )
-        self.outbox.pop(debit.position, None)
+        self.remove_from_outbox(debit)
         self.refused_senders.pop(debit.position, None)
         self.run_records.mark_incomplete(run_id, verdict_position)
 
@@ -146,9 +163,19 @@ class Debits:
         assert debit.state != "refunded"
         debit.partial = self.run_records.find_partial(debit.entry)
         debit.question = self.run_records.find_question(debit.entry)
-        self.outbox[debit.position] = debit
+        self.outbox[debit.position] = self.outbox_by_run_id[debit.entry.run_id] = debit
         self.refused_senders.pop(debit.position, None)
         return debit
+
+    def remove_from_outbox(self, debit: Debit) -> None:
+        """Undo add_to_outbox, if debit is in the outbox."""
+        if self.outbox.pop(debit.position, None):
+            del self.outbox_by_run_id[debit.entry.run_id]
+
+    def find_early_debit(self, run_id: str) -> Debit | None:
+        """Return the debit of a run if it is in the outbox and has no commitment yet."""
+        debit = self.outbox_by_run_id.get(run_id)
+        return debit if debit and not debit.entry.commitment else None
 
     def flush_outbox(self) -> None:
         """Store the outbox. Most debits leave it between two checkpoints, and cost no write."""
@@ -158,9 +185,8 @@ class Debits:
 
     def find_debit(self, run_id: str) -> Debit | None:
         """Return the debit of a run, if it has one."""
-        # Verdicts mostly come in the order of the outbox, so this saves them a query.
-        if (oldest := next(iter(self.outbox.values()), None)) and oldest.entry.run_id == run_id:
-            return oldest
+        if debit := self.outbox_by_run_id.get(run_id):
+            return debit
         position = self._store.fetch_value("SELECT position FROM debits WHERE run_id = ?", run_id)
         return self.read_debit(position) if position else None
 
@@ -170,7 +196,12 @@ class Debits:
             return debit
         record = self._ledger.read_record(position)
         assert isinstance(record.entry, DebitEntry)
-        query = "SELECT state, is_transferred FROM debits WHERE position = ?"
-        state, is_transferred = self._store.execute(query, (position,)).fetchone()
-        fields = (position, record.recorded_at, record.entry, state)
-        return Debit(*fields, is_transferred=bool(is_transferred))
+        state, is_transferred, commitment, commitment_position = self._store.execute(
+            "SELECT state, is_transferred, commitment, commitment_position FROM debits"
+            " WHERE position = ?",
+            (position,),
+        ).fetchone()
+        entry = replace(record.entry, commitment=commitment)
+        debit = Debit(position, record.recorded_at, entry, state)
+        debit.is_transferred, debit.commitment_position = bool(is_transferred), commitment_position
+        return debit

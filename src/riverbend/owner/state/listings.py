@@ -11,7 +11,7 @@ _PAGE_BYTES = 8 * 2**20
 # Nothing else reads a value for a user. One that the hub never accepted may yet be refunded.
 _PLAINTEXT = """(
     SELECT nullif(plaintext, x'') FROM partials WHERE partials.run_id = debits.run_id
-    AND was_settled AND instr(record, commitment)
+    AND was_settled AND partials.commitment = debits.commitment
 )"""
 
 
@@ -19,7 +19,7 @@ def iterate_debits(state: OwnerState, call: ListDebits) -> Iterator[tuple[DebitR
     """Yield the reply to ListDebits, each row with the position whose receipt confirms it."""
     rows = state.store.execute(
         f"SELECT position, {_PLAINTEXT}, iif(state = 'refunded', verdict_position, position)"
-        " FROM debits JOIN ledger USING (position) WHERE position < ?1 AND dataset = ?2"
+        " FROM debits WHERE position < ?1 AND dataset = ?2"
         " AND (?3 IS NULL OR researcher = ?3) AND (?4 IS NULL OR request_id = ?4)"
         " ORDER BY position DESC LIMIT ?5",
         (call.before_position or 2**62, call.dataset, call.researcher, call.request_id, call.limit),
@@ -37,11 +37,12 @@ def iterate_debits(state: OwnerState, call: ListDebits) -> Iterator[tuple[DebitR
 def iterate_ledger(
     state: OwnerState, first_position: int, last_position: int
 ) -> Iterator[tuple[bytes, bytes | None]]:
-    """Yield the reply to ReadLedger."""
+    """Yield the reply to ReadLedger. It has no value whose commitment follows last_position."""
     rows = state.store.execute(
-        f"SELECT record, ifnull(earlier_plaintexts.plaintext, {_PLAINTEXT}) FROM ledger"
+        "SELECT record, ifnull(earlier_plaintexts.plaintext,"
+        f" iif(commitment_position <= ?2, {_PLAINTEXT}, NULL)) FROM ledger"
         " LEFT JOIN debits USING (position) LEFT JOIN earlier_plaintexts USING (position)"
-        " WHERE ledger.position BETWEEN ? AND ? ORDER BY ledger.position LIMIT ?",
+        " WHERE ledger.position BETWEEN ?1 AND ?2 ORDER BY ledger.position LIMIT ?3",
         (first_position, last_position, MAX_PAGE_SIZE),
     )
     byte_count = 0

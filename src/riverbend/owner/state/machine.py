@@ -18,6 +18,7 @@ from riverbend.protocol.encoding import decode, decode_union, encode
 from riverbend.protocol.hub_calls import ReturnedRequest
 from riverbend.protocol.ledger import (
     ClockEntry,
+    CommitmentEntry,
     DayEntry,
     DebitEntry,
     LeaderEntry,
@@ -98,7 +99,7 @@ class OwnerState:
 
     def apply_record(self, record: LedgerRecord) -> None:
         """Update the tables for the next record, whether it is new or the hub's."""
-        if isinstance(record.entry, (DebitEntry, VerdictEntry)):
+        if isinstance(record.entry, (DebitEntry, CommitmentEntry, VerdictEntry)):
             self.debits.apply_record(record)
             return
         entry = record.get_content()

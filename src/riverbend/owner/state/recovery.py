@@ -199,10 +199,12 @@ class Recovery:
         """Remove the records that first replaces, and all that was derived from any record."""
         store, start_position = self._store, self._ledger.start_position
         position = min(first.position, start_position) if first.starts_chain() else first.position
-        tags = (encode(entries.DecisionEntry.__name__), encode(entries.DebitEntry.__name__))
+        entry_types = (entries.DecisionEntry, entries.DebitEntry, entries.CommitmentEntry)
+        tags = [encode(entry_type.__name__) for entry_type in entry_types]
         store.execute(
             "INSERT OR IGNORE INTO discarded_records SELECT record FROM ledger WHERE position >= ?"
-            " AND (instr(record, ?) OR instr(record, ?) AND ?) ORDER BY position",
+            " AND (instr(record, ?) OR (instr(record, ?) OR instr(record, ?)) AND ?)"
+            " ORDER BY position",
             (max(position, start_position), *tags, keeps_debits),
         )
         store.execute("DELETE FROM ledger WHERE position >= ?", (position,))
@@ -276,6 +278,11 @@ class Recovery:
         if isinstance(entry, entries.DebitEntry):
             has_budget = self._budgets.find_budget(entry.dataset, entry.year)
             return bool(has_budget) and not self._debits.find_debit(entry.run_id)
+        if isinstance(entry, entries.CommitmentEntry):
+            debit = self._debits.find_debit(entry.run_id)
+            if not debit or debit.entry.commitment or debit.state == "refunded":
+                return False
+            return debit.entry.options.inputs_id == entry.inputs_id
         block, requests = _read_block(entry), self._governance.requests
         if not block or self._governance.has_own_block(requests[block.request_id, block.dataset]):
             return False

@@ -6,12 +6,16 @@
     settle_debits     the hub's committed verdict settles the debit, or reserves or refunds it
     build_run_record  a partial that the hub has accepted goes back to a hub that lost it
 
+A run may call hold_debit twice: without a partial when its scan starts, so that the receipt of this
+early debit overlaps the scan, and then with it. An early debit pins all that fixes its value.
+
 Everything here reads or changes committed state alone. debits.py has the table of transitions,
 and reuse.py decides which stored values a partial may repeat.
 """
 
 import functools
 import hashlib
+import hmac
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from fractions import Fraction
@@ -20,7 +24,7 @@ from msgspec.structs import replace
 
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.commands import Candidate, Hold, Resume, RunTerms, Settle
-from riverbend.owner.state.debits import ANY_SENDER, TRANSITIONS, Debit, Debits, Event
+from riverbend.owner.state.debits import ANY_SENDER, NO_SENDER, TRANSITIONS, Debit, Debits, Event
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
 from riverbend.owner.state.reuse import ReuseRule
@@ -28,9 +32,9 @@ from riverbend.privacy import accountant, charges, pacing
 from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.closures import DELIVERED, RunRecord, decode_closure, matches_commitment
 from riverbend.protocol.documents import RequestDocument, RunDocument
-from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import RESTORED_REASON, Answer
-from riverbend.protocol.ledger import DebitEntry, DebitOptions, VerdictEntry
+from riverbend.protocol.ledger import CommitmentEntry, DebitEntry, DebitOptions, VerdictEntry
 from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import RevocationList
 
@@ -191,17 +195,26 @@ class ReleaseRule:
     def hold_debit(self, hold: Hold, revocations: RevocationList) -> str:
         """Debit a run and store its partial. A refused candidate is dropped unseen."""
         run, candidate = hold.terms, hold.candidate
-        if obstacle := self.find_obstacle(run):
+        early_debit = self._debits.find_early_debit(run.run_id) if candidate.commitment else None
+        if not early_debit and (obstacle := self.find_obstacle(run)):
             return obstacle
         if candidate.signer_serial_number in revocations.serial_numbers:
             return "invalid_run"
         if candidate.signer and revocations.is_revoked(candidate.signer):
             return "invalid_run"
+        return self._attach_partial(early_debit, hold) if early_debit else self._append_debit(hold)
+
+    def _append_debit(self, hold: Hold) -> str:
+        run, candidate = hold.terms, hold.candidate
         budget = self._budgets.get_budget(run.dataset)
         charge = self.compute_charge(budget, run)
         options = DebitOptions(is_paced=self.is_paced(budget, run))
+        sender = hold.sender
+        if not candidate.commitment:
+            options, sender = replace(options, inputs_id=self.compute_inputs_id(hold)), NO_SENDER
         if plan := run.plan:
-            if not self.may_reuse(hold, budget):
+            # An early debit reuses nothing, since a source could be revoked during its scan.
+            if not (candidate.commitment and self.may_reuse(hold, budget)):
                 return NOT_READY
             full_charge = self.compute_charge(budget, replace(run, plan=None)).epsilon
             saved_charge = full_charge - (0 if plan.reserved_run_id else charge.epsilon)
@@ -229,8 +242,7 @@ class ReleaseRule:
         )
         debit = self._debits.outbox[self._ledger.append_entry(entry)]
         # The value of a reserved debit may have left, so no sender can have its takeover refunded.
-        debit.sender = ANY_SENDER if options.reserved_run_id else hold.sender
-        debit.partial = candidate.partial
+        debit.sender = ANY_SENDER if options.reserved_run_id else sender
         self._store_candidate(debit, hold.run, candidate)
         return HELD
 
@@ -249,7 +261,10 @@ class ReleaseRule:
         if entry.epsilon:
             fields = (entry.parameters, entry.publication_id, candidate.engine_version)
             debit.question = self.reuse.compute_question(entry, *fields)
-        values = (candidate.partial, candidate.plaintext, debit.question)
+        debit.partial = candidate.partial
+        # Equal runs wait for the question of an early debit, but must not find a draw under it.
+        question = debit.question if candidate.commitment else b""
+        values = (candidate.partial, candidate.plaintext, question)
         self._debits.run_records.store_partial(entry, run, *values)
 
     def find_resumption_obstacle(self, debit: Debit, run: Signed) -> str | None:
@@ -264,30 +279,57 @@ class ReleaseRule:
 
     def needs_recomputation(self, debit: Debit) -> bool:
         """Without a run_digest, only the commitment shows that the run is the debited one."""
-        return not (debit.entry.run_digest and self._debits.run_records.has_partial(debit.entry))
+        entry, stored = debit.entry, self._debits.run_records
+        return not (entry.run_digest and entry.commitment and stored.has_partial(entry))
 
     def resume_debit(self, resume: Resume, revocations: RevocationList) -> str:
         """Put the debit of a run in the outbox again. It costs nothing, since it has one value."""
-        debit, candidate = self._debits.find_debit(resume.terms.run_id), resume.candidate
-        if debit is None:
+        if not (debit := self._debits.find_debit(resume.terms.run_id)):
             return NOT_READY
-        if obstacle := self.find_resumption_obstacle(debit, resume.run):
-            return obstacle
         if revocations.is_revoked(resume.signer):
             return "invalid_run"
+        return self._attach_partial(debit, resume)
+
+    def _attach_partial(self, debit: Debit, command: Hold | Resume) -> str:
+        if obstacle := self.find_resumption_obstacle(debit, command.run):
+            return obstacle
         if self.needs_recomputation(debit):
-            if not (candidate and self.is_debited_value(debit, candidate.commitment)):
-                return RESTORED_REASON
-            self._store_candidate(debit, resume.run, candidate)
-        if debit.sender != resume.sender:
-            # Two processes could then have sent the envelope, so neither can have it refunded.
-            debit.sender = ANY_SENDER
-        self._debits.add_to_outbox(debit)
+            entry, candidate = debit.entry, command.candidate
+            if not (candidate and candidate.commitment and self.is_debited_value(debit, command)):
+                return self._explain_other_value(debit, command)
+            if not entry.commitment:
+                fields = (entry.run_id, entry.options.inputs_id, candidate.commitment)
+                self._ledger.append_entry(CommitmentEntry(*fields))
+                debit = self._debits.read_debit(debit.position)
+            self._store_candidate(debit, command.run, candidate)
+        # If two processes could have sent the envelope, neither can have it refunded.
+        debit.sender = command.sender if debit.sender in (NO_SENDER, command.sender) else ANY_SENDER
+        if not (debit.partial and debit.position in self._debits.outbox):
+            self._debits.add_to_outbox(debit)
         return HELD
 
-    def is_debited_value(self, debit: Debit, commitment: bytes) -> bool:
-        """Other rows or software give another value, which would be a second partial."""
-        return commitment == debit.entry.commitment
+    def _explain_other_value(self, debit: Debit, command: Hold | Resume) -> str:
+        """A hold was prepared without knowing debit, so its run tries again."""
+        if isinstance(command, Hold):
+            return NOT_READY
+        return "failed" if debit.sender == NO_SENDER else RESTORED_REASON
+
+    def is_debited_value(self, debit: Debit, command: Hold | Resume) -> bool:
+        """Other rows or software give another value, which would be a second partial.
+
+        The value of an early debit may have left in a history whose CommitmentEntry is lost.
+        """
+        assert command.candidate
+        if debit.entry.commitment:
+            return command.candidate.commitment == debit.entry.commitment
+        return self.compute_inputs_id(command) == debit.entry.options.inputs_id
+
+    def compute_inputs_id(self, command: Hold | Resume) -> str:
+        """Hash what fixes a value. The random publication_id stands for the rows."""
+        assert command.candidate
+        inputs = (command.publication_id, command.candidate.engine_version, command.terms.plan)
+        message = encode(("riverbend/4/inputs", command.run.payload, *inputs))
+        return hmac.digest(self._governance.read_noise_secret(), message, "sha256")[:16].hex()
 
     def is_receipted(self, debit: Debit, receipted_position: int) -> bool:
         """Tell whether every history that the hospital can continue has debit, unrefunded.
@@ -322,12 +364,14 @@ class ReleaseRule:
             for debit in answered
         )
         for debit in answered:
-            debits.outbox.pop(debit.position, None)
+            debits.remove_from_outbox(debit)
             if not verdicts[debit.position] and debit.sender != ANY_SENDER:
                 debits.refused_senders[debit.position] = debit.sender
+        # No process has to answer for an early debit that never had an envelope.
+        unsent = {debit.position: NO_SENDER for debit in answered if debit.sender == NO_SENDER}
         self._record_events(
             (debits.read_debit(position), "never_sent")
-            for position, sender in dict(settle.unsent_envelopes).items()
+            for position, sender in (dict(settle.unsent_envelopes) | unsent).items()
             if self.is_only_sender(position, sender)
         )
         self._record_events(self._store_run_records(settle.run_records))

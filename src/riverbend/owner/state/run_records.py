@@ -15,8 +15,8 @@ from riverbend.protocol.ledger import DebitEntry
 
 _SELECT_DRAWS = (
     "SELECT run_id, position, request_id, dataset, epsilon, state, was_settled"
-    " FROM partials CROSS JOIN debits USING (run_id) CROSS JOIN ledger USING (position)"
-    " WHERE question = ? AND NOT is_transferred AND instr(record, commitment)"
+    " FROM partials CROSS JOIN debits USING (run_id, commitment)"
+    " WHERE question = ? AND NOT is_transferred"
 )
 
 
@@ -81,8 +81,8 @@ class RunRecords:
     def erase_values_without_debit(self) -> None:
         """Delete what is stored for the debits that an adoption has discarded."""
         self._store.execute(
-            "DELETE FROM partials WHERE NOT EXISTS (SELECT 1 FROM debits JOIN ledger"
-            " USING (position) WHERE debits.run_id = partials.run_id AND instr(record, commitment))"
+            "DELETE FROM partials WHERE NOT EXISTS (SELECT 1 FROM debits"
+            " WHERE (run_id, commitment) = (partials.run_id, partials.commitment))"
         )
 
     def _find_column(self, debit: DebitEntry, column: str) -> bytes:
@@ -109,9 +109,9 @@ class RunRecords:
         """Tell whether one of the runs has an unrefunded debit whose partial is not stored."""
         query = (
             "SELECT 1 FROM json_each(?) CROSS JOIN debits ON run_id = value"
-            " CROSS JOIN ledger USING (position) WHERE state != 'refunded' AND NOT EXISTS ("
+            " WHERE state != 'refunded' AND NOT EXISTS ("
             "SELECT 1 FROM partials WHERE run_id = debits.run_id AND length(partial)"
-            " AND instr(record, commitment))"
+            " AND commitment = debits.commitment)"
         )
         return bool(self._store.fetch_value(query, json.dumps(run_ids)))
 
