@@ -17,6 +17,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Noise intervals](intervals.md)
 - [The rows that count against a join limit](join-limit.md)
 - [A bound on a run's memory](memory-bound.md)
+- [Sealed memory and preferred replicas](sealed-memory.md)
+- [The fixed cost of a job](job-fixed-cost.md)
 - [Noise](noise.md)
 - [Gaussian noise and partials of several draws](gaussian-noise.md)
 - [Paying the least for a margin](accuracy-first.md)

@@ -17,8 +17,8 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from riverbend.model.schema import Schema
-from riverbend.model.tie_order import keep_tie_order
 from riverbend.storage.arrow_columns import Array
+from riverbend.storage.declarations import clear_declarations
 from riverbend.storage.identifiers import fingerprint_identifiers
 from riverbend.storage.sorting import mark_changes, sort_rows
 from riverbend.storage.values import EncodedRows
@@ -163,15 +163,3 @@ def _select_pairs(table: Schema, rows: EncodedRows, name: str) -> tuple[pa.Array
     if values.null_count:
         return values.drop_null(), patients.filter(values.is_valid())
     return values, patients
-
-
-def clear_declarations(schema: Schema, names: set[str]) -> Schema:
-    """Return schema without belongs_to_patient in the columns names."""
-    if schema.tables:
-        tables = (clear_declarations(table, names) for table in schema.tables)
-        return replace(schema, tables=tuple(tables))
-    columns = (
-        replace(column, belongs_to_patient=False) if column.name in names else column
-        for column in schema.columns
-    )
-    return keep_tie_order(replace(schema, columns=tuple(columns)), schema)

@@ -21,7 +21,7 @@ from riverbend.query.plan_files import load_plan
 from riverbend.query.release_equality import compile_approved_plan
 from riverbend.query.render.evaluation import get_memory_database
 from riverbend.storage.array_groups import ArrayGroup, select_array_groups
-from riverbend.storage.shared_identifiers import clear_declarations
+from riverbend.storage.declarations import clear_declarations
 from riverbend.storage.snapshot import Snapshot
 from riverbend.system.caches import LruCache
 from riverbend.system.errors import InvalidRequestError, NeedsImportError, NeedsRevisionError

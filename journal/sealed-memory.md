@@ -1,0 +1,47 @@
+# Sealed memory and preferred replicas
+
+## Problem
+
+Release 0.3 verified, after each scan, every byte that the scan might have read. On 29 million rows a scan took 5.7 ms and its
+verification 21 ms. A prototype that verified whole segments once cut the workers' CPU time of a quarter-size burst from 21 to 10 s.
+But it shared memory between replicas, which separate machines cannot do, and three copies of Burst's data are 122 GB.
+
+## Decisions
+
+**CRC-32 for loads.** Per GB from the page cache, copying into a memfd took 0.71 s, mapping it 0.24 s, SHA-256 0.57 s and CRC-32 0.08 s.
+A manifest has one SHA-256 per file, which cannot verify a column. The table of CRCs that a node computes while it checks those hashes
+can verify any range, in every released format.
+
+**One mapping per chunk.** Mapping chunks at their file offsets within one reserved range would have left the engine unchanged. But
+neighbouring arrays share pages, and a read of a missing array would have been a segmentation fault instead of an exception.
+
+**The node loads a job's chunks before the job starts, and the job pins nothing.** Three natural designs each leak a scan's unpadded time:
+
+- A worker that asks for the next segment when it has finished one changes the cache at a secret time.
+- A pin that ends with the scan decides which chunk a concurrent job evicts.
+- A request to map pages that queues behind a scan delays the next job by an amount that includes that scan. So mapping is a
+  scheduled task.
+
+**Parts are cut by segment number.** They were cut by row count, so one patient decided whether a part touched the next segment, and with
+it whether that segment was loaded.
+
+**Nominal sizes from the schema.** The examples' arrays count as 484 MB per segment, and its whole file has 287 MB. So a default node uses
+less of its memory than it could. Real sizes rounded to a grid would add a threshold that one patient can cross. Noised sizes would give
+new evidence with every import. Neither was built.
+
+**A secret threshold for late loads.** Noise on every load would accumulate evidence while a node streams data. With a threshold that
+rises after each late load, their number is logarithmic in the disk's slowness. A patient with 16,384 rows is 0.2% of a full segment, and the
+threshold is uniform over 40% of the padded time, so she decides a given late load with a probability of about 0.5%. That is an argument, not a
+measurement. It is weaker for a small segment on a disk that is slow enough to make its load late.
+
+**Eviction by the use of a group.** Scans are cyclic, so least-recently-used eviction would miss on every chunk once a range no longer fits.
+
+**Placement only when needed.** A divided scan costs a job on each replica and one that adds the parts. So a hospital divides its
+segments only if some node cannot hold all that is read.
+
+## What went wrong
+
+- At first, replicas could start any number of batches ahead of a slower one. Those batches miss later runs, and each reserves evidence.
+  They are now limited to two thirds of the worker count. The gain of that limit alone was not measured.
+- In the scheduler's model, the parts of a replica whose workers were all stuck never started, since only a started job is hedged.
+- A worker read a DuckDB copy of a snapshot if a benchmark had left one beside it. Nothing verifies that copy, so workers now ignore it.
