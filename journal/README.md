@@ -7,6 +7,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 
 - [One bound on timing evidence for each dataset](timing-evidence.md)
 - [What one patient's time includes](patient-time.md)
+- [Regression in noised rounds](model-fits.md)
 - [Catalogs and the library](catalog.md)
 - [Reuse, refinement and takeover](reuse.md)
 - [Pacing, and the committed day](pacing.md)
