@@ -6,6 +6,10 @@ import pytest
 from riverbend.engine import executor
 from riverbend.engine.operators import scans
 from riverbend.engine.operators.storage import get_storage
+from riverbend.engine.synthetic import generate_batches
+from riverbend.protocol.schema import load_default_schema
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.writer import write_snapshot
 from tests.engine.cases import write_synthetic_rows
 from tests.engine.test_engine_differential import assert_same_values
 from tests.engine.test_engine_operators import AGGREGATES, ORDER, assert_same_columns
@@ -159,3 +163,14 @@ def test_a_value_in_several_partitions_is_counted_once(argument, snapshot):
         "FROM visits WHERE left(diagnosis_code, 3) IN ('E11', 'I10', 'I50') GROUP BY patient_id"
     )
     assert_same_columns(snapshot, [f"count(DISTINCT {argument})"], clauses)
+
+
+@pytest.mark.parametrize("alternative", ["", "OR coalesce(procedure_code, '') = ''"])
+def test_a_set_is_tested_on_the_values_of_a_sparse_array(alternative, tmp_path):
+    codes = [None if index % 5 else str(index) for index in range(3000)]
+    (batch,) = generate_batches(load_default_schema(), len(codes), 3)
+    batch = batch.set_column(batch.column_names.index("procedure_code"), "procedure_code", codes)
+    snapshot = open_snapshot(tmp_path / write_snapshot([batch], load_default_schema(), tmp_path))
+    assert snapshot.manifest.segments[0].arrays["procedure_code#values"].bit_width == 16
+    sql = f"SELECT count(*) FROM visits WHERE procedure_code IN ('5', '710', '2995') {alternative}"
+    assert assert_same_values(compile_sql(sql, 100), snapshot, {}, sql).any()

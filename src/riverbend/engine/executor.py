@@ -39,8 +39,7 @@ TARGET_BLOCK_BYTES = 2 * min(max(kernels.get_l2_cache_bytes() or 1 << 20, 512 <<
 TARGET_CALL_COUNT, MAX_CALL_COUNT = 50, 100
 FIRST_BLOCK_ROW_COUNT = 1 << 18
 # Each block needs up to this many bytes per selected partition of an index, however few its rows.
-# Partitions count in groups, so that one patient's values rarely change the size of a block.
-_PARTITION_BYTES, _PARTITION_GROUP_SIZE = 256, 1024
+_PARTITION_BYTES = 256
 
 
 class _Scan(NamedTuple):
@@ -161,7 +160,7 @@ class PreparedStatistic:
     def _get_target_bytes(self) -> int:
         tables = self._storage.tables or [self._storage]
         count = sum(len(table.selected_partitions) for table in tables)
-        return TARGET_BLOCK_BYTES + (count - count % _PARTITION_GROUP_SIZE) * _PARTITION_BYTES
+        return TARGET_BLOCK_BYTES + count * _PARTITION_BYTES
 
     def _scan_ranges(
         self,

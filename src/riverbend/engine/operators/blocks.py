@@ -7,7 +7,7 @@ from functools import partial, reduce
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
-from riverbend.engine.operators.packed_arrays import NarrowArray, PackedArray
+from riverbend.engine.operators.packed_arrays import NarrowArray, PackedArray, SparseArray
 from riverbend.engine.operators.rows import ROW, GroupSubset, Rows, Subset, filter_rows, find_mask
 from riverbend.engine.operators.storage import ROW_NAME, SegmentVectors
 from riverbend.engine.scalars.operands import Operand, Predicate
@@ -113,6 +113,12 @@ class Block(Rows):
             return array.match_range(self.first_row, self.length, low, high, mask)
         self.stored_byte_count += self.length // 4
         return kernels.match_tree(*tree, self.first_row, self.length, low, high, mask)
+
+    def match_set(self, operand: Operand, members: Vector) -> Vector:
+        array = self.segment.packed_arrays.get(operand.stored_name)
+        if isinstance(array, SparseArray):
+            return array.match_set(self.first_row, self.length, members)
+        return super().match_set(operand, members)
 
     def read_patient_array(self, name: str, shift: int = 0) -> Vector:
         """Return the element at index + shift for each of the block's patients."""

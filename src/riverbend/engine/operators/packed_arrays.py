@@ -51,6 +51,14 @@ class SparseArray:
             bits = kernels.combine_bits(_OR_NOT, bits, present)
         return bits if isinstance(mask, int) else kernels.combine_bits(AND, bits, mask)
 
+    def match_set(self, first: int, length: int, members: Vector) -> Vector:
+        """Return the kernel match_set of `length` elements from index `first` on."""
+        present, values = self._slice_vectors(first, length)
+        bits = kernels.expand_vector(kernels.match_set(values, members), present, 0)
+        if kernels.count_bits(kernels.match_set(create_indexes([self._default]), members)):
+            return kernels.combine_bits(_OR_NOT, bits, present)
+        return bits
+
     def gather_values(self, indexes: Vector) -> Vector:
         """Return the element at each of indexes."""
         ranks = kernels.rank_bits(self._present, self._ranks, indexes)

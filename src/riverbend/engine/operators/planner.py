@@ -29,7 +29,7 @@ def bind_relation(binder: Binder, storage: Storage, relation: relations.Relation
     columns = relations.get_columns(relation)
     tables = storage.tables or [storage]
 
-    def bind_shared() -> tuple[Operator, list[Term], list[set[tuple[str, int]]]]:
+    def bind_shared() -> tuple[Operator, list[Term], list[set[tuple[str, object]]]]:
         earlier_partitions = [table.selected_partitions for table in tables]
         for table in tables:
             table.selected_partitions = set()
@@ -44,7 +44,7 @@ def bind_relation(binder: Binder, storage: Storage, relation: relations.Relation
     operator, terms, partitions = binder.reuse_binding(
         (id(relation), "shared"), binder.bind_terms(parameters), bind_shared, itemgetter(1)
     )
-    # A kept operator executes only for some rows, which must not decide what is verified.
+    # A kept operator is not bound again, but its partitions count towards the block size.
     for table, selected in zip(tables, partitions, strict=True):
         table.selected_partitions |= selected
     for column, term in zip(columns, terms, strict=True):

@@ -163,6 +163,10 @@ class Rows:
         """Return what match_range would for column, if an index of the snapshot is faster."""
         return None
 
+    def match_set(self, operand: Operand, members: Vector) -> Vector:
+        """Return the bit of `members` for each code of operand."""
+        return kernels.match_set(self.get_vector(operand), members)
+
     def is_stored(self, operand: Operand | None) -> bool:
         """Return whether operand is read directly from the snapshot."""
         return False

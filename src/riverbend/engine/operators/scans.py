@@ -2,7 +2,7 @@
 
 import math
 import weakref
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -60,6 +60,8 @@ class Access(NamedTuple):
     declaration: Index
     prefix: str
     partitions: Values
+    # The keys or prefixes that the predicate lists. Unlike the partitions, they are public.
+    keys: Collection[object]
     # Whether the partitions hold no other rows.
     is_exact: bool
     # Whether it is one partition with any dictionary.
@@ -104,17 +106,12 @@ class Scan(Operator):
                 if option and (access is None or option.cost < access.cost):
                     access, self._indexed_conjunct = option, conjunct
         self._access = access
-        self._record_access()
+        if access:
+            self._storage.selected_partitions.update((access.prefix, key) for key in access.keys)
         answered = self._indexed_conjunct if access and access.is_exact else None
         self._residual = [item for item in self._conjuncts if item is not answered]
         self.cost = access.share if access else float(NEVER not in self._conjuncts)
         self.selectivity = self.cost * _UNKNOWN_SELECTIVITY ** len(self._residual)
-
-    def _record_access(self) -> None:
-        if access := self._access:
-            self._storage.selected_partitions.update(
-                (access.prefix, n) for n in access.partitions.tolist()
-            )
 
     def _find_access(self, predicate: Predicate) -> Access | None:
         for column in self.columns:
@@ -265,7 +262,10 @@ def _find_tabulated_access(storage: Storage, predicate: Predicate) -> Access | N
     # NULL and the values that the index omits are in no partition.
     if empty in code_partitions or (not is_single and share > MAX_MERGED_SHARE):
         return None
-    return Access(share, index.declaration, index.prefix, np.array(partitions), is_exact, is_single)
+    listed = predicate.text_facts.prefixes if source.encoding.is_private else partitions
+    return Access(
+        share, index.declaration, index.prefix, np.array(partitions), listed, is_exact, is_single
+    )
 
 
 def _find_integer_access(
@@ -287,6 +287,7 @@ def _find_integer_access(
         index.declaration,
         index.prefix,
         np.array(partitions or [len(index.partitions)]),
+        values,
         True,
         is_single,
     )

@@ -206,8 +206,8 @@ class Storage:
         has_tie_order = self.order_column and dataset.manifest.importer_version
         self._sort_columns = list_sort_columns(snapshot.schema) if has_tie_order else []
         self.columns = snapshot.columns
-        # The (prefix, partition) pairs that the scans of the last execution may read.
-        self.selected_partitions: set[tuple[str, int]] = set()
+        # The (prefix, public key) pairs of the partitions that the last execution may read.
+        self.selected_partitions: set[tuple[str, object]] = set()
         texts = {item.name: item for item in snapshot.schema.columns if item.type == "text"}
         self.encodings = {
             name: _create_encoding(column, texts.get(name)) for name, column in self.columns.items()

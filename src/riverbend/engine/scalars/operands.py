@@ -44,6 +44,9 @@ class RowSource(Protocol):
     ) -> Vector | None:
         """Return what match_range would for column, if an index of the snapshot is faster."""
 
+    def match_set(self, operand: "Operand", members: Vector) -> Vector:
+        """Return the bit of `members` for each code of operand."""
+
 
 class Lookup(NamedTuple):
     """The codes table[min(max(code of source, low), high) - low]. A table of 0 is the identity."""

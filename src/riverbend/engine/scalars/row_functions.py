@@ -132,6 +132,9 @@ class _Selection:
     def is_shared(self, operand: Operand) -> bool:
         return False
 
+    def match_set(self, operand: Operand, members: Vector) -> Vector:
+        return kernels.match_set(self.get_vector(operand), members)
+
     def match_stored(self, column: Operand, low: int, high: int, mask: Vector | int) -> None:
         return None
 

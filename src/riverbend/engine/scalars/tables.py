@@ -381,9 +381,7 @@ def _create_match(source: Operand, truth_table: Values, edges: list[int]) -> Pre
 def _match_members(source: Operand, truth_table: Values) -> Predicate:
     if source.encoding.bit_width == 16:
         members = from_numpy(truth_table)
-        return create_predicate(
-            source.tokens, lambda rows: kernels.match_set(rows.get_vector(source), members)
-        )
+        return create_predicate(source.tokens, lambda rows: rows.match_set(source, members))
     flags = from_numpy(truth_table.view(np.uint8))
     return create_predicate(
         source.tokens,
