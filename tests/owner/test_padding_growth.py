@@ -2,10 +2,11 @@
 
 import math
 
+import numpy as np
 import pytest
 
 from riverbend.owner.compute.padding.batches import BatchPadding
-from riverbend.owner.compute.padding.estimates import PaddedStatistic
+from riverbend.owner.compute.padding.noise import NOISE_SHIFT, TimeNoise
 from riverbend.owner.compute.tasks import Computed
 from tests.simulation.hospital_model import (
     HospitalModel,
@@ -40,13 +41,14 @@ def test_padding_stays_usable_after_thousands_of_runs(margin_seconds, max_second
     assert statistic.get_padded_duration(1, 1) < max_seconds
 
 
-def sum_evidence(statistics):
+def sum_evidence(statistics, is_idle=False):
     """Return the evidence of one overrun of each of statistics, in turn."""
     evidence = 0.0
     for statistic in statistics:
-        padding = BatchPadding(statistic)
+        padding = BatchPadding(statistic, is_idle=is_idle)
         padding.reserve_level()
-        padding.charge_overrun()
+        padding.charge_overrun(padding.padded_duration)
+        padding.release_level()
         evidence += (statistic.patient_seconds / padding.noise_scale) ** 2
     return evidence
 
@@ -60,9 +62,26 @@ def test_evidence_of_all_overruns_of_a_statistic_is_bounded(patient_seconds):
     ("durations", "max_evidence"), [((0.0001, 0.001, 0.012), 0.75), ((0.013, 0.06, 5), 0.25)]
 )
 def test_evidence_of_all_statistics_of_a_dataset_is_bounded(durations, max_evidence):
-    account = create_unmeasured_statistic(durations[0]).account
-    statistics = [PaddedStatistic(seconds, 1, account) for seconds in durations * 30_000]
-    assert 0.9 * max_evidence < sum_evidence(statistics) < max_evidence
+    statistics = list(map(create_unmeasured_statistic, durations * 10_000))
+    for statistic in statistics:
+        statistic.dataset = statistics[0].dataset
+    evidence = sum_evidence(statistics) + sum_evidence(statistics, is_idle=True)
+    assert 0.9 * max_evidence < evidence < max_evidence
+
+
+@pytest.mark.parametrize("min_scale", [0.0005, 0.01, 0.09, 1])
+def test_expected_charge_covers_the_fisher_information_at_any_elapsed_time(min_scale):
+    noise, step = TimeNoise(12 * min_scale, min_scale), 0.01
+    for position in np.arange(-12, 70, 0.5):
+        seconds = noise.convert_to_seconds(position)
+        assert noise.convert_to_scales(seconds) == pytest.approx(position, abs=1e-9)
+        slope = (noise.convert_to_scales(seconds + 1e-6 * min_scale) - position) / 1e-6
+        outcomes = max(position, 0) + np.arange(step / 2, 20, step)
+        hazards = NOISE_SHIFT * np.exp(position - outcomes)
+        probabilities, hazard = hazards * np.exp(-hazards) * step, NOISE_SHIFT * math.exp(position)
+        information = probabilities @ (1 - hazards) ** 2 + hazard**2 * math.exp(-hazard)
+        charges = [noise.compute_charge_factor(noise.convert_to_seconds(n)) for n in outcomes]
+        assert information * slope**2 < probabilities @ charges < 2 * information * slope**2
 
 
 def test_concurrent_overruns_of_many_statistics_are_all_charged_within_the_bound():
@@ -71,10 +90,16 @@ def test_concurrent_overruns_of_many_statistics_are_all_charged_within_the_bound
         hospital.submit_run(create_unmeasured_statistic(0.001), 0.5, f"researcher-{index}")
     hospital.run_for(30)
     paddings = {attempt.job.batch.padding for attempt in hospital.attempts} - {None}
-    scales = [padding.noise_scale for padding in paddings if padding.has_overrun]
-    [account] = hospital.accounts.values()
-    assert len(scales) >= 100 and not account.reservations
-    assert sum((0.001 / scale) ** 2 for scale in scales) - 1e-9 < account.spent_evidence < 0.75
+    charges = dict.fromkeys((padding for padding in paddings if padding.has_overrun), 0.0)
+    for attempt in hospital.attempts:
+        padding = attempt.job.batch.padding
+        if padding and not attempt.is_hedge and attempt.padded_seconds > padding.padded_duration:
+            noise = TimeNoise(padding.padded_duration, padding.noise_scale)
+            factor = noise.compute_charge_factor(attempt.padded_seconds)
+            charges[padding] = max(charges[padding], factor * (0.001 / noise.min_scale) ** 2)
+    pools = list(map(hospital.evidence.get_pool, ("idle", "busy")))
+    assert len(charges) >= 100 and not any(pool.reservations for pool in pools)
+    assert sum(charges.values()) - 1e-9 < sum(pool.spent_evidence for pool in pools) < 0.75
 
 
 def test_hedge_that_times_out_first_does_not_prevent_the_overrun():

@@ -102,14 +102,16 @@ def test_new_leader_continues_from_the_evidence_that_another_statistic_has_spent
 
     async def overrun_padding():
         """Return the evidence that a new leader stores after the first overrun of a statistic."""
-        replies = [tasks.PlanLimits(0.001, 1), tasks.Computed([], b"", 0.1, 0.1)]
+        replies = [tasks.PlanLimits(0.03, 1), tasks.Computed([], b"", 1.3, 1.3)]
         _, call, commands = start_run("new", {"new"}, replies, state.slots)
         while not commands:
             assert not (await asyncio.wait([call], timeout=0.01))[0]
         call.cancel()
-        [command] = [item for item in commands if not item.code_digest.startswith(CODE_DIGEST)]
+        [command] = [item for item in commands if item.code_digest == b"evidence/long/"]
         state.slots.raise_slot(YEAR, command)
         return command.microseconds / 1e12
 
     first, second = (asyncio.run(overrun_padding()) for _ in range(2))
-    assert first == pytest.approx(1 / 36) and second == pytest.approx(2 / 36)
+    assert first == pytest.approx(1.03 / 3.5**2)
+    # The second overrun has wider noise.
+    assert first < second < 1.7 * first

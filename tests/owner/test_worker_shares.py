@@ -103,12 +103,7 @@ def test_draining_leader_starts_only_the_long_jobs_that_end_before_the_running_o
     assert [hospital.get_wait(work) < math.inf for work in works] == [True, False]
 
 
-LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each margin holds a worker")
-
-
-@pytest.mark.parametrize(
-    ("worker_count", "run_count"), [(1, 350), (2, 500), pytest.param(1, 500, marks=LATE)]
-)
+@pytest.mark.parametrize(("worker_count", "run_count"), [(1, 350), (2, 500), (1, 500)])
 def test_few_workers_finish_a_burst_of_an_example_on_an_average_dataset(worker_count, run_count):
     plan, _ = load_case(EXAMPLES_DIRECTORY / "patient_level/multimorbidity.toml")
     hospital, statistic = (

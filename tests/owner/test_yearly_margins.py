@@ -10,9 +10,6 @@ from tests.simulation.hospital_model import HospitalModel, create_unmeasured_sta
 
 # The patient_seconds of three kinds of plan.
 LINEAR_SECONDS, PAIR_SECONDS, SORTED_PAIR_SECONDS = 0.0007, 0.06, 0.28
-SPENDS_EVIDENCE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its overruns widen all margins for the year"
-)
 
 
 def measure_wait(hospital, statistic, seconds):
@@ -92,7 +89,6 @@ def test_burst_is_fast_after_two_months_of_new_statistics():
     assert measure_burst(hospital, statistics) < 8
 
 
-@SPENDS_EVIDENCE
 def test_sorted_pairs_meet_the_default_deadline_after_a_year_of_new_plans_over_pairs():
     hospital, generator = HospitalModel(0, 4), random.Random(0)
     for _ in range(328):
@@ -112,7 +108,6 @@ def test_first_run_on_an_unspent_account_takes_one_margin(patient_seconds, max_s
     assert measure_wait(HospitalModel(0, 4), statistic, 0.001) < max_seconds
 
 
-@SPENDS_EVIDENCE
 def test_burst_is_fast_after_a_minute_in_which_every_replica_was_overloaded():
     hospital, statistics = create_used_hospital(0)
     hospital.slowdowns = dict.fromkeys(hospital.workers, 30)
@@ -124,11 +119,12 @@ def test_burst_is_fast_after_a_minute_in_which_every_replica_was_overloaded():
     assert measure_burst(hospital, statistics) < 8
 
 
-@SPENDS_EVIDENCE
 def test_one_researcher_cannot_make_sorted_pairs_miss_the_default_deadline():
     hospital = HospitalModel(0, 4)
     for _ in range(5):
         statistic = create_unmeasured_statistic(0.013)
         for seconds in (1, 4, 16):
             measure_wait(hospital, statistic, seconds)
-    assert measure_wait(hospital, create_unmeasured_statistic(SORTED_PAIR_SECONDS), 1) < math.inf
+    work = hospital.submit_run(create_unmeasured_statistic(SORTED_PAIR_SECONDS), 1, "other")
+    hospital.run_for(31)
+    assert hospital.get_wait(work) < math.inf

@@ -87,7 +87,7 @@ def test_row_limit_shortens_the_padding_of_the_examples_and_changes_nothing_else
         )
         assert plan.aggregations == unlimited_plan.aggregations, path
         assert plan.release == unlimited_plan.release, path
-        assert _CLASS_SECONDS[plan.cost_class] <= plan.patient_seconds < 0.002, path
+        assert 0.00017 < plan.patient_seconds < 0.001, path
         assert plan.patient_seconds + 0.0003 < unlimited_plan.patient_seconds < 0.003, path
         assert not any(item.limits_stored_rows for item in plan.aggregations), path
 
@@ -116,7 +116,7 @@ def test_a_constant_table_is_costly_only_if_its_rows_overlap(condition):
     seconds = estimate_seconds((f"E{100 + i}", i, i) for i in range(40))
     # The largest patient's time is that of one sort, a block's method and her own codes.
     code_seconds = 40 * MAX_OWN_TEXT_COUNT * 0.6e-6 * any(n in condition for n in ("ILIKE", "left"))
-    assert 0.004 < seconds < 0.0047 + code_seconds
+    assert 0.0035 < seconds < 0.0042 + code_seconds
     assert estimate_seconds((f"E{i // 39}", 0, i) for i in range(40)) > 2 * seconds
 
 

@@ -9,7 +9,11 @@ from typing import NamedTuple
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.jobs import Attempt, Release, StoreOverrun, Work, WorkerId
 from riverbend.owner.compute.padding.estimates import PaddedStatistic
-from riverbend.owner.compute.padding.noise import EvidenceAccount, choose_account_name
+from riverbend.owner.compute.padding.evidence import (
+    MAX_STATISTIC_EVIDENCE,
+    DatasetEvidence,
+    EvidenceAccount,
+)
 from riverbend.owner.compute.padding.padder import Padder
 from riverbend.owner.compute.scheduler import Scheduler
 from riverbend.system.errors import PermissionDeniedError, UnavailableError
@@ -29,8 +33,8 @@ class RunCost(NamedTuple):
 
 
 def create_unmeasured_statistic(patient_seconds, max_run_count=tasks.MAX_BATCH_COUNT, **fields):
-    account = EvidenceAccount(choose_account_name(patient_seconds))
-    return PaddedStatistic(patient_seconds, max_run_count, account, **fields)
+    account = EvidenceAccount("statistic", MAX_STATISTIC_EVIDENCE)
+    return PaddedStatistic(patient_seconds, max_run_count, DatasetEvidence(), account, **fields)
 
 
 def create_statistic(margin_seconds=0.004, seconds=0.0):
@@ -63,8 +67,8 @@ class HospitalModel:
         self.padder = create_padder(random.Random(seed))
         self.scheduler = Scheduler(self.padder)
         self.schedule = self.scheduler.schedule
-        # By name. All statistics read one dataset, so they share these.
-        self.accounts = {}
+        # All statistics read one dataset.
+        self.evidence = DatasetEvidence()
         self.workers = [WorkerId(name, index) for name in "abc" for index in range(worker_count)]
         self.schedule.workers = dict.fromkeys(self.workers, frozenset([SNAPSHOT_ID]))
         self.compute_scan_seconds = compute_scan_seconds
@@ -96,7 +100,7 @@ class HospitalModel:
         patient_seconds=0.0,
         **options,
     ):
-        statistic.account = self.accounts.setdefault(statistic.account.name, statistic.account)
+        statistic.dataset = self.evidence
         run = RunCost(
             next(self._numbers), seconds, patient_seconds, options.get("is_invalid", False)
         )

@@ -17,7 +17,7 @@ import random
 from typing import NamedTuple
 
 from riverbend.model.schema import load_schema
-from riverbend.owner.compute.padding.noise import NOISE_SHIFT, EvidenceAccount
+from riverbend.owner.compute.padding.noise import NOISE_SHIFT
 from riverbend.owner.compute.padding.padder import Padder
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.cores import count_cores
@@ -82,28 +82,27 @@ class _RecordingPadder(Padder):
         super()._pad_attempt(attempt)
         self._end_times[attempt] = round(self._end_times[attempt], _CLOCK_DIGITS)
 
-    def _add_noise(self, attempt, wall_seconds, noise_scale):
+    def _add_noise(self, attempt, wall_seconds, noise):
         task, key = attempt.task, (round(attempt.start_time, 4), attempt.worker)
         if self._replayed_draws:
             return self._replayed_draws[key]
         min_seconds = attempt.job.batch.padding.padded_duration
-        seconds = max(super()._add_noise(attempt, wall_seconds, noise_scale), min_seconds)
+        seconds = max(super()._add_noise(attempt, wall_seconds, noise), min_seconds)
         self.draws[key] = seconds
         for has_patient, sign in ((True, 1), (False, -1)):
             cpu_seconds = min(compute_scan_seconds(task, has_patient), task.max_cpu_seconds)
             wall_seconds = min(cpu_seconds * self.slowdowns[attempt.worker], task.timeout_seconds)
-            self.log_ratio += sign * _compute_log_likelihood(
-                wall_seconds, seconds, min_seconds, noise_scale
-            )
+            self.log_ratio += sign * _compute_log_likelihood(wall_seconds, seconds, noise)
         return seconds
 
 
-def _compute_log_likelihood(wall_seconds, padded_seconds, min_seconds, noise_scale):
+def _compute_log_likelihood(wall_seconds, padded_seconds, noise):
     """Return Gumbel's log density for an overrun, and otherwise its log probability of none."""
     if padded_seconds < wall_seconds:
         return -math.inf
-    log_hazard = math.log(NOISE_SHIFT) + (wall_seconds - padded_seconds) / noise_scale
-    return log_hazard * (padded_seconds > min_seconds) - math.exp(log_hazard)
+    log_hazard = math.log(NOISE_SHIFT) + noise.convert_to_scales(wall_seconds)
+    log_hazard -= noise.convert_to_scales(padded_seconds)
+    return log_hazard * (padded_seconds > noise.padded_duration) - math.exp(log_hazard)
 
 
 @functools.cache
@@ -115,7 +114,11 @@ def _estimate_patient_seconds(case):
 def _run_round(hospital, case, strategy, statistic, probe_statistic):
     copy_count = {"queued": 6, "concurrent": 6, "queued hedge": 3}.get(strategy, 1)
     seconds, timeout_seconds = statistic.get_padded_duration(1, 1), 1e7
-    cost_seconds = seconds - 2 * statistic.get_level().scale_ratio * statistic.patient_seconds
+    # Researchers collude, so that no researcher's share of a pool limits the attack.
+    researcher = f"researcher-{len(hospital.releases)}"
+    level = statistic.get_level(researcher, is_idle=copy_count == 1)
+    seconds += level.margin_ratio * statistic.patient_seconds - statistic.get_margin_seconds(1)
+    cost_seconds = seconds - 2 * level.scale_ratio * statistic.patient_seconds
     if strategy == "overrun":
         cost_seconds = 0.5 + 3 * seconds
     elif strategy in ("concurrent", "split"):
@@ -127,7 +130,9 @@ def _run_round(hospital, case, strategy, statistic, probe_statistic):
     cost_seconds /= case.slowdown * case.replica_slowdown
     cost_seconds = 0.02 if strategy == "plain" else cost_seconds - case.patient_seconds / 2
     for _ in range(copy_count):
-        hospital.submit_run(statistic, cost_seconds, "rika", timeout_seconds, case.patient_seconds)
+        hospital.submit_run(
+            statistic, cost_seconds, researcher, timeout_seconds, case.patient_seconds
+        )
         if strategy == "concurrent":
             hospital.run_for(0.00013)
     for _ in range(3):
@@ -140,7 +145,7 @@ def _run_attack(case, strategy, seed, has_patient, spent_evidence, replayed_draw
     worker_count = 8 if strategy in ("concurrent", "split") else 1
     create_padder = functools.partial(_RecordingPadder, replayed_draws=replayed_draws)
     hospital = HospitalModel(seed, worker_count, has_patient, create_padder)
-    hospital.accounts = {name: EvidenceAccount(name, value) for name, value in spent_evidence}
+    hospital.evidence.read_evidence = lambda name: spent_evidence.get(name, 0.0)
     hospital.slowdowns = hospital.padder.slowdowns = {
         worker: case.slowdown * (case.replica_slowdown if worker.replica == "a" else 1)
         for worker in hospital.workers
@@ -171,7 +176,7 @@ def _check_equal_schedules(first, second):
 
 def _run_series(case, strategy, seeds, has_patient):
     """Return the log-likelihood ratio of the patient's presence from each statistic of a series."""
-    log_ratios, spent_evidence = [], []
+    log_ratios, spent_evidence = [], {}
     for seed in seeds:
         hospital = _run_attack(case, strategy, seed, has_patient, spent_evidence)
         log_ratios.append(hospital.padder.log_ratio)
@@ -179,7 +184,8 @@ def _run_series(case, strategy, seeds, has_patient):
         if math.isfinite(log_ratios[-1]):
             arguments = seed, not has_patient, spent_evidence, hospital.padder.draws
             _check_equal_schedules(hospital, _run_attack(case, strategy, *arguments))
-        spent_evidence = [(item.name, item.spent_evidence) for item in hospital.accounts.values()]
+        for name, account in hospital.evidence.accounts.items():
+            spent_evidence[name] = account.spent_evidence * name.endswith("/")
     return log_ratios
 
 

@@ -1,6 +1,5 @@
 """Decides which runs share a scan, into how many parts it is split, and which cannot be in time."""
 
-import math
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -35,23 +34,24 @@ class Batcher:
         seconds = statistic.get_padded_duration(1, schedule.count_workers(1))
         if statistic.allows_measurement(work.arrival_time):
             seconds = statistic.get_margin_seconds(1)
+        seconds += _compute_added_margin(work, statistic)
         if work.arrival_time + seconds - statistic.get_optional_seconds() <= work.deadline:
             return
         # An equal run's scan may end in time, and share its values.
         others = (other for job in schedule.jobs for other in job.works)
         if not any(o.statistic is statistic and o.parameters == work.parameters for o in others):
-            self._refuse_run(statistic, work.deadline - work.arrival_time)
+            self._refuse_run(work, statistic, work.deadline - work.arrival_time)
 
     def form_batch(self, batch: Batch, statistic: PaddedStatistic, idle_count: int) -> None:
         """Set the runs and padding of a batch that is about to start, or raise DeadlineError."""
-        seconds = batch.get_single_job_seconds()
+        seconds, researcher = batch.get_single_job_seconds(), batch.works[0].researcher
         is_very_long = seconds > VERY_LONG_JOB_SECONDS
         if statistic.needs_calibration():
-            padding = BatchPadding(statistic, "calibration")
+            padding = BatchPadding(statistic, "calibration", researcher=researcher)
         elif is_very_long and (
             split := self._limits.split_very_long_scan(batch.works[0], idle_count)
         ):
-            padding = BatchPadding(statistic, part_count=split[0], margin_reduction=split[1])
+            padding = BatchPadding(statistic, "scan", 1, *split, researcher=researcher)
             batch.is_parallel = True
         else:
             padding = self._split_batch(batch, statistic, idle_count)
@@ -89,8 +89,8 @@ class Batcher:
             if may_measure and remaining_seconds > max(
                 waited_seconds, statistic.get_margin_seconds(1)
             ):
-                return BatchPadding(statistic, "measurement")
-            self._refuse_run(statistic, remaining_seconds)
+                return BatchPadding(statistic, "measurement", researcher=work.researcher)
+            self._refuse_run(work, statistic, remaining_seconds)
         part_seconds = PART_SECONDS
         if schedule.is_contended():
             part_seconds, idle_count = _CONTENDED_PART_SECONDS, 1
@@ -98,28 +98,28 @@ class Batcher:
             may_measure and self._is_backlog_late(work, statistic)
         ):
             part_count, _ = statistic.split_scan(1, part_seconds, 1)
-            return BatchPadding(statistic, "measurement", part_count=part_count)
+            return BatchPadding(
+                statistic, "measurement", researcher=work.researcher, part_count=part_count
+            )
         run_count = 1
         if batch.accepts_runs and statistic.is_measured:
             max_count = min(_BATCH_FACTOR * part_seconds, remaining_seconds) / seconds
             max_count = min(max_count, part_seconds / statistic.get_margin_seconds(1))
             run_count = self._add_runs(batch, statistic, max_count)
         spare_count = (idle_count + 1) // (len(schedule.queue) + 1)
-        if run_count == 1 and spare_count > 1 and statistic.needs_first_estimate():
-            return self._pad_first_scan(statistic, spare_count)
         part_count, _ = statistic.split_scan(run_count, part_seconds, spare_count)
-        return BatchPadding(statistic, run_count=run_count, part_count=part_count)
+        is_idle = spare_count > max(1, len(schedule.workers) / 3)
+        if is_idle and seconds <= VERY_LONG_JOB_SECONDS:
+            part_count = max(part_count, statistic.count_idle_parts(spare_count))
+        return BatchPadding(
+            statistic, "scan", run_count, part_count, researcher=work.researcher, is_idle=is_idle
+        )
 
-    def _pad_first_scan(self, statistic: PaddedStatistic, spare_count: int) -> BatchPadding:
-        """Use up to spare_count idle workers to avoid an overrun, which would widen all margins."""
-        margin_seconds = statistic.get_margin_seconds(1)
-        # A long job's parts would wait for their share of the workers, and approach the deadline.
-        seconds = statistic.get_first_estimate() * (margin_seconds <= LONG_JOB_SECONDS)
-        part_count = min(spare_count, 1 + math.ceil(2 * seconds / margin_seconds))
-        return BatchPadding(statistic, part_count=part_count, first_estimate_seconds=seconds)
-
-    def _refuse_run(self, statistic: PaddedStatistic, remaining_seconds: float) -> NoReturn:
+    def _refuse_run(
+        self, work: Work, statistic: PaddedStatistic, remaining_seconds: float
+    ) -> NoReturn:
         seconds = self._limits.estimate_run_seconds(statistic)
+        seconds += _compute_added_margin(work, statistic)
         message = f"the run is padded to {seconds:.3f} s, and {remaining_seconds:.3f} s remain"
         raise deadlines.DeadlineError(message, seconds)
 
@@ -149,6 +149,11 @@ class Batcher:
                 batch.works += other.works
                 queue.remove(other)
         return len(parameters)
+
+
+def _compute_added_margin(work: Work, statistic: PaddedStatistic) -> float:
+    """Return by how many seconds its researcher's own overruns lengthen the margin of work."""
+    return statistic.get_margin_seconds(1, work.researcher) - statistic.get_margin_seconds(1)
 
 
 def build_task(batch: Batch, part_index: int) -> tasks.Task:

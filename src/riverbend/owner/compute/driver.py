@@ -28,7 +28,11 @@ from riverbend.owner.compute.jobs import (
 )
 from riverbend.owner.compute.memory_shares import describe_shortage
 from riverbend.owner.compute.padding.estimates import PaddedStatistic
-from riverbend.owner.compute.padding.noise import EvidenceAccount, choose_account_name
+from riverbend.owner.compute.padding.evidence import (
+    MAX_STATISTIC_EVIDENCE,
+    DatasetEvidence,
+    convert_overrun_count,
+)
 from riverbend.owner.compute.padding.padder import Padder
 from riverbend.owner.compute.scheduler import Scheduler
 from riverbend.owner.compute.supervisor import WorkerSupervisor
@@ -52,8 +56,8 @@ _PLANNED_REQUEST_COUNT = 256
 _PLANNING_INTERVAL_SECONDS, _PLANNING_TIMEOUT_SECONDS = 0.1, 2.0
 _MAPPING_TIMEOUT_SECONDS = 10.0
 # The log keeps a maximum and a count under each key. A statistic's keys are its code's digest with
-# these suffixes, and hold microseconds. The count under the first is that of its overruns.
-_SCAN_KEY_SUFFIX, _SETUP_KEY_SUFFIX = b"/3", b"/3/setup"
+# these suffixes, and hold microseconds. The last has the count of overruns before an upgrade.
+_SCAN_KEY_SUFFIX, _SETUP_KEY_SUFFIX, _COUNT_KEY_SUFFIX = b"/scan", b"/setup", b"/3"
 # An evidence account's key is its name after this prefix. It holds multiples of 1e-12, so the
 # state returns the evidence times this factor in place of seconds.
 _EVIDENCE_KEY_PREFIX, _EVIDENCE_FACTOR = b"evidence/", 1e6
@@ -98,8 +102,8 @@ class ComputeDriver:
         self._works_by_source: dict[_RunSource, set[Work]] = {}
         self._statistics: dict[_StatisticKey, PaddedStatistic] = {}
         self._statistic_keys: dict[PaddedStatistic, _StatisticKey] = {}
-        # By year, dataset and name.
-        self._accounts: dict[tuple[int, str, str], EvidenceAccount] = {}
+        # By year and dataset.
+        self._accounts: dict[tuple[int, str], DatasetEvidence] = {}
         self._planning_locks: dict[_StatisticKey, asyncio.Lock] = {}
         self._limits: dict[_StatisticKey, tasks.PlanLimits] = {}
         self._working_set = WorkingSet()
@@ -333,19 +337,25 @@ class ComputeDriver:
 
     def _read_statistic(self, key: _StatisticKey, limits: tasks.PlanLimits) -> PaddedStatistic:
         read_value = functools.partial(self._state.slots.get_slot, key.year, key.dataset)
-        name = choose_account_name(limits.patient_seconds)
-        evidence = read_value(_EVIDENCE_KEY_PREFIX + name.encode())[0] / _EVIDENCE_FACTOR
-        account_key = key.year, key.dataset, name
-        scan_seconds, overrun_count = read_value(key.code_digest + _SCAN_KEY_SUFFIX)
         byte_count = limits.segment_count * count_nominal_bytes(limits.array_groups.values())
+
+        def read_evidence(name: str) -> float:
+            return read_value(_EVIDENCE_KEY_PREFIX + name.encode())[0] / _EVIDENCE_FACTOR
+
+        dataset = self._accounts.setdefault((key.year, key.dataset), DatasetEvidence(read_evidence))
+        account = dataset.get_account(key.code_digest.hex(), MAX_STATISTIC_EVIDENCE)
+        _, overrun_count = read_value(key.code_digest + _COUNT_KEY_SUFFIX)
+        min_evidence = convert_overrun_count(overrun_count, limits.patient_seconds)
+        account.spent_evidence = max(account.spent_evidence, min_evidence)
+        scan_seconds, _ = read_value(key.code_digest + _SCAN_KEY_SUFFIX)
         return PaddedStatistic(
             limits.patient_seconds,
             limits.max_run_count,
-            self._accounts.setdefault(account_key, EvidenceAccount(name, evidence)),
+            dataset,
+            account,
             scan_seconds=scan_seconds,
             setup_seconds=read_value(key.code_digest + _SETUP_KEY_SUFFIX)[0],
-            overrun_count=overrun_count,
-            is_measured=overrun_count > 0,
+            is_measured=scan_seconds > 0,
             min_memory_bytes=limits.min_memory_bytes,
             # A replaced snapshot gets no placement, so its jobs load one segment each.
             min_part_count=max(limits.segment_count, 1),
@@ -406,14 +416,16 @@ class ComputeDriver:
             self._timer.schedule_at(math.ceil(wake_time * 1000) / 1000)
 
     def _store_padding(self, effect: StoreOverrun | StoreEvidence) -> None:
-        statistic, account = effect.statistic, effect.statistic.account
+        statistic = effect.statistic
         key = self._statistic_keys.get(statistic)
         # The log applies each value to the open year.
         if key is None or key.year != self._state.budgets.year:
             return
         if isinstance(effect, StoreEvidence):
-            value = account.spent_evidence * _EVIDENCE_FACTOR
-            values = {_EVIDENCE_KEY_PREFIX + account.name.encode(): value}
+            values = {
+                _EVIDENCE_KEY_PREFIX + item.name.encode(): item.spent_evidence * _EVIDENCE_FACTOR
+                for item in effect.accounts
+            }
         else:
             values = {key.code_digest + _SCAN_KEY_SUFFIX: statistic.scan_seconds}
             if effect.has_raised_setup:

@@ -68,8 +68,8 @@ class JobLimits:
             return not batch.parts and not self.may_compile(batch.works[0])
         schedule, seconds = self._schedule, batch.get_single_job_seconds()
         is_urgent = seconds > VERY_LONG_JOB_SECONDS and self._is_urgent(batch, statistic)
-        is_first_scan = batch.started_part_count > 0 and statistic.needs_first_estimate()
-        needs_first_run = not (statistic.is_measured or is_urgent or is_first_scan)
+        is_spread = batch.padding and batch.padding.is_idle and not statistic.scan_seconds
+        needs_first_run = not (statistic.is_measured or is_urgent or is_spread)
         if self._awaits_estimate(batch, needs_first_run):
             return True
         if seconds <= LONG_JOB_SECONDS:

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.padding.batches import BatchPadding
 from riverbend.owner.compute.padding.estimates import PaddedStatistic
+from riverbend.owner.compute.padding.evidence import EvidenceAccount
 
 # A scan that one patient prolongs also changes its worker's waits for a core before and after it.
 MIN_OVERHEAD_SHARE = 0.02
@@ -166,9 +167,10 @@ class StoreOverrun(NamedTuple):
 
 
 class StoreEvidence(NamedTuple):
-    """An effect: propose the spent evidence of the statistic's account in the same way."""
+    """An effect: propose the spent evidence of accounts in the same way."""
 
     statistic: PaddedStatistic
+    accounts: list[EvidenceAccount]
 
 
 Effect = Attempt | Release | StoreOverrun | StoreEvidence

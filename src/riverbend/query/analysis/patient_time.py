@@ -61,8 +61,11 @@ _CLASS_SECONDS: dict[CostClass, float] = {
 # She is read even if a row limit leaves her out.
 _READ_SECONDS, _DUCKDB_READ_SECONDS = 0.0004, 0.02
 # What a patient of any size adds by changing the method for her block: as the only one with a
-# NULL, with two values of a key, or over a bound. Only operators within patients have the second.
-_SINGLE_PASS_METHOD_SECONDS, _METHOD_SECONDS = 0.0003, 0.0006
+# NULL, with two values of a key, or over a bound. Each group, window, join and sample adds the
+# second value. benchmarks/patient_time.py measures these, and the next.
+_METHOD_SECONDS, _OPERATOR_METHOD_SECONDS = 0.00009, 0.00002
+# The binary searches of a join, for each of its left rows.
+_SEARCH_SECONDS = 16e-9
 # An idle hospital pads a run to this many times the estimate, and needs this much time besides.
 _MIN_PADDING_RATIO, _RUN_OVERHEAD_SECONDS = 43, 2
 # All times are in nanoseconds. These are per row.
@@ -154,9 +157,12 @@ def estimate_covered_seconds(
     times = [_PatientTime(aggregation, *arguments) for aggregation in aggregations]
     read_seconds = _READ_SECONDS * row_count / MAX_PATIENT_ROW_COUNT
     seconds = _DUCKDB_READ_SECONDS if uses_duckdb else read_seconds
-    seconds += _SINGLE_PASS_METHOD_SECONDS if cost_class == "single_pass" else _METHOD_SECONDS
+    seconds += _METHOD_SECONDS + sum(item.estimate_method_seconds() for item in times)
     seconds += sum(item.estimate_seconds() + item.estimate_own_text_seconds() for item in times)
-    share = limits.MAX_ENUMERATED_PAIRS / _ROW_COUNT**2 if cost_class.endswith("_pairs") else 1
+    share = float(cost_class == "duckdb")
+    if cost_class.endswith("_pairs"):
+        pair_count = max(item.count_listed_pairs() for item in times)
+        share = min(pair_count, limits.MAX_ENUMERATED_PAIRS) / _ROW_COUNT**2
     return max(seconds, _CLASS_SECONDS[cost_class] * share)
 
 
@@ -209,6 +215,21 @@ class _PatientTime:
         # Each lookup table has an entry for a code that only she has.
         time += sum(map(self._estimate_text_time, self._lengths))
         return (time + sum(map(self._estimate_operator_time, walk_relation(relation)))) / 1e9
+
+    def estimate_method_seconds(self) -> float:
+        """Return the time of her searches, and of the methods that she can change in her block."""
+        nodes = list(walk_relation(self._aggregation.input))
+        count = sum(isinstance(node, Group | Join | Window) for node in nodes)
+        seconds = (count + len(self._aggregation.samples)) * _OPERATOR_METHOD_SECONDS
+        for join in (node for node in nodes if isinstance(node, Join)):
+            if not isinstance(join.right, Values) and self._count_rows(join.right) > 1:
+                seconds += self._count_rows(join.left) * _SEARCH_SECONDS
+        return seconds
+
+    def count_listed_pairs(self) -> int:
+        """Return the most pairs of her rows that any join may list."""
+        joins = (node for node in walk_relation(self._aggregation.input) if isinstance(node, Join))
+        return max(map(self._count_pairs, joins), default=0)
 
     def estimate_own_text_seconds(self) -> float:
         """Return the time of the entries in lookup tables for the texts that only she has."""

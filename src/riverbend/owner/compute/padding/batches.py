@@ -4,6 +4,12 @@ from dataclasses import dataclass
 from typing import Literal
 
 from riverbend.owner.compute.padding.estimates import PaddedStatistic, weigh_runs
+from riverbend.owner.compute.padding.evidence import (
+    MAX_SHORT_PATIENT_SECONDS,
+    NoiseLevel,
+    choose_level,
+)
+from riverbend.owner.compute.padding.noise import MAX_CHARGE_FACTOR, TimeNoise
 
 # A scan is interrupted after this much CPU time plus this many times its expected duration.
 _CPU_LIMIT_SECONDS, _CPU_LIMIT_FACTOR = 0.5, 3
@@ -16,7 +22,7 @@ BatchKind = Literal["scan", "calibration", "measurement"]
 
 @dataclass(eq=False)
 class BatchPadding:
-    """A patient is in only one part, so a batch counts as at most one overrun."""
+    """A patient is in only one part, so a batch is charged for its costliest overrun alone."""
 
     statistic: PaddedStatistic
     kind: BatchKind = "scan"
@@ -28,8 +34,9 @@ class BatchPadding:
     # Whether it is one of several concurrent first runs, each of which awaits and uses the
     # estimate from an earlier one.
     awaits_estimate: bool = False
-    # Is added to the statistic's scan_seconds. See PaddedStatistic.get_first_estimate.
-    first_estimate_seconds: float = 0.0
+    # Its first run's researcher, and whether most workers were idle. These choose its accounts.
+    researcher: str = ""
+    is_idle: bool = False
 
     def __post_init__(self) -> None:
         statistic, weight = self.statistic, weigh_runs(self.run_count)
@@ -37,10 +44,11 @@ class BatchPadding:
             self.part_count = statistic.round_part_count(self.part_count)
         # Whether an overrun would be unexpected, and so may describe the worker.
         self.has_estimate = self.kind == "scan" and (statistic.is_measured or self.part_count > 1)
-        scan_seconds = statistic.scan_seconds + self.first_estimate_seconds
-        self._scan_seconds = scan_seconds * weight * (self.kind != "calibration")
+        self._scan_seconds = statistic.scan_seconds * weight * (self.kind != "calibration")
         self._setup_seconds = statistic.setup_seconds * weight
-        self._first_level = statistic.get_level()
+        self.accounts = statistic.list_accounts(self.researcher, self.is_idle)
+        self._first_level = statistic.get_level(self.researcher, self.is_idle)
+        self._charged_evidence = 0.0
         self._reduction_seconds = self.margin_reduction * statistic.get_optional_seconds()
         self._finished_part_count = 0
         # How much time the parts that overran seem to need beyond their padded duration.
@@ -65,32 +73,44 @@ class BatchPadding:
         statistic = self.statistic
         if self.awaits_estimate:
             self._scan_seconds = statistic.scan_seconds * weigh_runs(self.run_count)
-        level = statistic.get_due_level(self.awaits_estimate and statistic.due_batch_count > 0)
+        level = self.get_due_level()
         seconds = level.margin_ratio * statistic.patient_seconds * self.run_count
         seconds -= self._reduction_seconds * (level == self._first_level)
         return seconds + self._get_part_seconds() * (self.kind != "measurement")
 
+    def get_due_level(self) -> NoiseLevel:
+        """Return the level if the batch were due now. Each other due batch may still overrun."""
+        statistic = self.statistic
+        level = choose_level(statistic.patient_seconds, self.accounts, counts_reservations=True)
+        # Such a batch is then not due before the earlier one has ended.
+        factor = 2 if self.awaits_estimate and statistic.account.reservations else 1
+        return NoiseLevel(level.scale_ratio * factor, level.margin_ratio * factor)
+
     def reserve_level(self) -> None:
-        """Set noise_scale and padded_duration, and reserve the evidence of an overrun."""
-        statistic, scale_ratio = self.statistic, self.statistic.get_due_level().scale_ratio
+        """Set noise_scale and padded_duration, and reserve the most evidence of an overrun."""
+        scale_ratio = self.get_due_level().scale_ratio
         self.padded_duration = self.compute_due_seconds()
-        self.noise_scale = scale_ratio * statistic.patient_seconds * self.run_count
-        statistic.account.reservations[self] = scale_ratio**-2
-        statistic.due_batch_count += 1
+        self.noise_scale = scale_ratio * self.statistic.patient_seconds * self.run_count
+        for account in self.accounts:
+            account.reservations[self] = MAX_CHARGE_FACTOR / scale_ratio**2
 
-    def release_level(self) -> float:
-        """End the reservation, if there is one, and return its evidence."""
-        evidence = self.statistic.account.reservations.pop(self, 0.0)
-        self.statistic.due_batch_count -= evidence > 0
-        return evidence
+    def release_level(self) -> None:
+        """End the reservations, once no part can overrun any more."""
+        for account in self.accounts:
+            del account.reservations[self]
 
-    def charge_overrun(self) -> None:
-        """Spend the reserved evidence."""
-        evidence, statistic = self.release_level(), self.statistic
-        assert evidence, "a batch overran without a reservation"
-        statistic.account.spent_evidence += evidence
-        statistic.overrun_count += 1
+    def charge_overrun(self, padded_seconds: float) -> bool:
+        """Raise the batch's charge to the evidence of one part, and tell whether it rose."""
+        evidence = (self.statistic.patient_seconds * self.run_count / self.noise_scale) ** 2
+        evidence *= self._get_noise().compute_charge_factor(padded_seconds)
+        added_evidence = max(evidence - self._charged_evidence, 0.0)
+        self._charged_evidence += added_evidence
+        for account in self.accounts:
+            account.reservations[self] -= added_evidence
+            account.spent_evidence += added_evidence
+        self.statistic.overrun_count += not self.has_overrun
         self.has_overrun = True
+        return added_evidence > 0
 
     def record_part(self, padded_seconds: float, may_be_interrupted: bool) -> None:
         """Adjust the statistic's estimate to the noised time of one part."""
@@ -110,13 +130,17 @@ class BatchPadding:
             statistic.punctual_batch_count += 1
             statistic.punctual_batch_count *= not self.has_overrun
 
+    def _get_noise(self) -> TimeNoise:
+        return TimeNoise(self.padded_duration, self.noise_scale)
+
     def _get_part_seconds(self) -> float:
         return self._scan_seconds / self.part_count + self._setup_seconds
 
     def _raise_estimate(self, padded_seconds: float) -> None:
-        statistic, seconds = self.statistic, padded_seconds - self.padded_duration
+        statistic = self.statistic
+        seconds = self._get_noise().estimate_excess_seconds(padded_seconds)
         is_within_limit = padded_seconds <= self.max_cpu_seconds
-        if statistic.account.name == "short":
+        if statistic.patient_seconds <= MAX_SHORT_PATIENT_SECONDS:
             # A long overrun shows that real time has also used up the margin, so the next scan
             # would overrun too. A margin of seconds has to hold real time, to meet deadlines.
             seconds += min(2 * seconds, statistic.get_margin_seconds(self.run_count) / 2)

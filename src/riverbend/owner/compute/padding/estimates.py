@@ -4,7 +4,13 @@ import math
 from dataclasses import dataclass, field
 
 from riverbend.owner.compute.arrays.placement import Placement
-from riverbend.owner.compute.padding.noise import EvidenceAccount, NoiseLevel, choose_level
+from riverbend.owner.compute.padding.evidence import (
+    MAX_SHORT_PATIENT_SECONDS,
+    DatasetEvidence,
+    EvidenceAccount,
+    NoiseLevel,
+    choose_level,
+)
 
 # Runs of a batch share reads and average out their parameters, so n of them cost n to this power,
 # but at least this share of n.
@@ -22,11 +28,8 @@ _MIN_CALIBRATED_SECONDS, _MIN_CALIBRATED_MARGINS, _CALIBRATION_FACTOR = 0.4, 8, 
 _MIN_REMEASURED_MARGINS, _REMEASUREMENT_BATCH_COUNT = 4, 16
 # After such a measurement, no deadline causes another for this long, which grows by this factor.
 _BACKOFF_SECONDS, _BACKOFF_FACTOR = 600.0, 16
-# A statistic that has never overrun has a first estimate for this many batches.
-_FIRST_BATCH_COUNT = 16
-# That estimate is 0 until only this share of the account remains, which takes about 15 overruns.
-# It then grows by this many seconds whenever the remaining share halves.
-_FIRST_ESTIMATE_SHARE, _FIRST_ESTIMATE_SECONDS = 0.7, 1.0
+# A scan on an idle hospital gets one more part for each such share that its pool has spent.
+_SPENT_SHARE_PER_PART = 1 / 30
 
 
 def weigh_runs(run_count: int) -> float:
@@ -41,15 +44,14 @@ class PaddedStatistic:
     # The CPU time that one patient can add to a run. It follows from the plan and the schema.
     patient_seconds: float
     max_run_count: int
+    dataset: DatasetEvidence
     account: EvidenceAccount
     # The estimated time of one run that its parts divide among them.
     scan_seconds: float = 0.0
     # The estimated time that each part of a run takes however few its rows, as for lookup tables.
     setup_seconds: float = 0.0
-    # The batches that have overrun in this budget year.
+    # The batches that have overrun under this leader.
     overrun_count: int = 0
-    # The batches that have a noise scale and may still overrun.
-    due_batch_count: int = 0
     # False until a scan has finished within its CPU limit.
     is_measured: bool = False
     # Counts the scans that may have been interrupted, by their padded time. Every worker then
@@ -75,20 +77,21 @@ class PaddedStatistic:
     # No deadline causes a measurement before this time.
     min_measurement_time: float = -math.inf
 
-    def get_level(self) -> NoiseLevel:
+    def list_accounts(self, researcher: str = "", is_idle: bool = False) -> list[EvidenceAccount]:
+        """Return the accounts of a batch, with its pool first."""
+        name = "idle" if is_idle else "busy"
+        name = "long" if self.patient_seconds > MAX_SHORT_PATIENT_SECONDS else name
+        accounts = [self.dataset.get_pool(name), self.account]
+        return [*accounts, self.dataset.get_pool(name, researcher)] if researcher else accounts
+
+    def get_level(self, researcher: str = "", is_idle: bool = False) -> NoiseLevel:
         """Return the level of the next batch, if none of the due batches overruns."""
-        share = self.account.get_remaining_share(counts_reservations=False)
-        return choose_level(self.patient_seconds, self.overrun_count, share)
+        accounts = self.list_accounts(researcher, is_idle)
+        return choose_level(self.patient_seconds, accounts, counts_reservations=False)
 
-    def get_due_level(self, skipped_level_count: int = 0) -> NoiseLevel:
-        """Return the level of a batch that is due now. Each other due batch may still overrun."""
-        overrun_count = self.overrun_count + self.due_batch_count + skipped_level_count
-        share = self.account.get_remaining_share(counts_reservations=True)
-        return choose_level(self.patient_seconds, overrun_count, share)
-
-    def get_margin_seconds(self, run_count: int) -> float:
+    def get_margin_seconds(self, run_count: int, researcher: str = "") -> float:
         """Return the margin of each part of a batch. One part holds all of a patient's rows."""
-        return self.get_level().margin_ratio * self.patient_seconds * run_count
+        return self.get_level(researcher).margin_ratio * self.patient_seconds * run_count
 
     def get_optional_seconds(self) -> float:
         """Return the most by which a deadline may reduce the margin of one run."""
@@ -116,18 +119,13 @@ class PaddedStatistic:
         step = self.placement.count_ranges() if self.placement else 1
         return step * max(part_count // step, -(-self.min_part_count // step))
 
-    def needs_first_estimate(self) -> bool:
-        """Tell whether the statistic has run too rarely to justify an overrun."""
-        return (
-            not self.overrun_count
-            and self.punctual_batch_count < _FIRST_BATCH_COUNT
-            and not self.scan_seconds
-        )
-
-    def get_first_estimate(self) -> float:
-        """Return the scan_seconds to assume, from how often the dataset's scans have overrun."""
-        share = self.account.get_remaining_share(counts_reservations=False)
-        return _FIRST_ESTIMATE_SECONDS * max(math.log2(_FIRST_ESTIMATE_SHARE / share), 0.0)
+    def count_idle_parts(self, spare_count: int) -> int:
+        """Return over how many of spare_count workers to spread a scan, to fit its margin."""
+        if self.patient_seconds > MAX_SHORT_PATIENT_SECONDS:
+            # Its first overrun would already spend a third of the pool.
+            return spare_count if spare_count > 2 else 1
+        spent_share = 1 - self.dataset.get_pool("idle").get_remaining_share()
+        return min(1 + int(spent_share / _SPENT_SHARE_PER_PART), spare_count)
 
     def needs_calibration(self) -> bool:
         """Tell whether scan_seconds may consist of setup time, which more parts would multiply."""

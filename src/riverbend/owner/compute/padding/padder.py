@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.jobs import Attempt, Batch, Effect, StoreEvidence, StoreOverrun
-from riverbend.owner.compute.padding.noise import draw_noise_seconds
+from riverbend.owner.compute.padding.noise import TimeNoise
 
 # A hedge counts as no overrun of its statistic, so its noise is this many times wider.
 HEDGE_NOISE_FACTOR = 8
@@ -32,11 +32,11 @@ class Padder:
         self._end_times[attempt] = math.inf
         if attempt.is_hedge and (padding := attempt.job.batch.padding):
             statistic = padding.statistic
-            scale_ratio = HEDGE_NOISE_FACTOR * statistic.get_due_level().scale_ratio
+            scale_ratio = HEDGE_NOISE_FACTOR * padding.get_due_level().scale_ratio
             patient_seconds = statistic.patient_seconds * padding.run_count
             self._hedge_noise_scales[attempt] = scale_ratio * patient_seconds
-            statistic.account.spent_evidence += scale_ratio**-2
-            self.effects.append(StoreEvidence(statistic))
+            padding.accounts[0].spent_evidence += scale_ratio**-2
+            self.effects.append(StoreEvidence(statistic, padding.accounts[:1]))
 
     def add_reply(self, attempt: Attempt, outcome: object, now: float) -> None:
         """Take a worker's reply or error. Only that of a scan is withheld."""
@@ -105,12 +105,13 @@ class Padder:
         padding = attempt.job.batch.padding
         if padding and padding.noise_scale and isinstance(outcome, tasks.Computed):
             noise_scale = self._hedge_noise_scales.get(attempt, padding.noise_scale)
-            seconds = self._add_noise(attempt, outcome.counted_seconds, noise_scale)
+            noise = TimeNoise(padding.padded_duration, noise_scale)
+            seconds = self._add_noise(attempt, outcome.counted_seconds, noise)
             attempt.padded_seconds = max(padding.padded_duration, seconds)
             self._end_times[attempt] = base_time + attempt.padded_seconds
 
-    def _add_noise(self, attempt: Attempt, seconds: float, noise_scale: float) -> float:
-        return seconds + draw_noise_seconds(noise_scale, self._generator)
+    def _add_noise(self, attempt: Attempt, seconds: float, noise: TimeNoise) -> float:
+        return noise.add_noise(seconds, self._generator)
 
     def _end_attempt(self, attempt: Attempt) -> object:
         """Account for the noised time of attempt, and return its outcome."""
@@ -125,10 +126,11 @@ class Padder:
             statistic.plan_generation = max(statistic.plan_generation, generation)
         if attempt.is_hedge:
             return outcome
-        if attempt.padded_seconds > padding.padded_duration and not padding.has_overrun:
-            padding.charge_overrun()
-            self.effects.append(StoreEvidence(statistic))
-            self.effects.append(StoreOverrun(statistic, padding.kind == "calibration"))
+        if attempt.padded_seconds > padding.padded_duration:
+            if not padding.has_overrun:
+                self.effects.append(StoreOverrun(statistic, padding.kind == "calibration"))
+            if padding.charge_overrun(attempt.padded_seconds):
+                self.effects.append(StoreEvidence(statistic, padding.accounts))
         # If a hedge has overtaken the attempt, its time describes the worker, not the statistic.
         if not attempt.job.has_result:
             padding.record_part(attempt.padded_seconds, may_be_interrupted)
