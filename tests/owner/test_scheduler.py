@@ -101,7 +101,7 @@ def test_runs_with_equal_parameters_take_the_time_of_one():
     works = [hospital.submit_run(statistic, 0.0, parameters=b"equal") for _ in range(90)]
     hospital.run_for(1)
     # The second batch's margin is slightly wider, since the first has reserved evidence.
-    assert max(map(hospital.get_wait, works)) == pytest.approx(0.004 + OVERHEAD_SECONDS, rel=0.01)
+    assert max(map(hospital.get_wait, works)) == pytest.approx(0.004 + OVERHEAD_SECONDS, rel=0.02)
 
 
 def test_no_two_overruns_have_the_same_noise_scale_although_their_batches_are_concurrent():

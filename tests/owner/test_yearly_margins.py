@@ -70,13 +70,13 @@ def test_slow_replica_is_used_when_it_is_the_only_one():
 def test_replica_is_slow_only_while_it_overruns_more_than_the_others():
     detector = SlowReplicaDetector()
     for replica in "abc" * 100:
-        detector.record_scan(replica, has_overrun=True, now=0)
+        detector.record_scan(replica, padded_ratio=2, now=0)
         assert detector.slow_replica is None
     for _ in range(1000):
-        detector.record_scan("b", has_overrun=True, now=0)
+        detector.record_scan("b", padded_ratio=2, now=0)
     assert detector.slow_replica == "b"
     for _ in range(128):
-        detector.record_scan("b", has_overrun=False, now=0)
+        detector.record_scan("b", padded_ratio=1, now=0)
     assert detector.slow_replica is None
 
 

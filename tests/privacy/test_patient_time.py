@@ -11,7 +11,6 @@ from riverbend.model.schema import load_schema
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import PlanCache
 from riverbend.protocol.encoding import encode
-from riverbend.query.analysis.patient_time import _CLASS_SECONDS
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.functions import SIGNATURES
 from riverbend.query.limits import MAX_OWN_TEXT_COUNT

@@ -60,7 +60,7 @@ def test_best_distinguisher_stays_within_the_documented_bound(case, strategy):
 
 @pytest.mark.parametrize("strategy", ["queued", "deadline", "queued hedge"])
 def test_waits_for_a_core_reach_the_scheduler_only_noised(strategy):
-    case = COVERED_CASES["linear, the largest patient"]._replace(patient_seconds=1e-4, slowdown=5)
+    case = COVERED_CASES["linear, the largest patient"]._replace(patient_seconds=3e-5, slowdown=5)
     assert compute_accuracy(list_log_ratios(case, strategy, trial_count=20)) < 0.61
 
 

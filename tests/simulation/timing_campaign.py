@@ -46,16 +46,16 @@ _PAIRS = """(SELECT {}(abs(a.age - b.age)) AS m
     FROM visits a JOIN visits b USING (patient_id) GROUP BY patient_id)"""
 # A larger patient than these is left out of a plan over pairs, and costs what a linear plan does.
 COVERED_CASES = {
-    "linear, the largest patient": Case(_LINEAR, 0.0005),
+    "linear, the largest patient": Case(_LINEAR, 0.00015),
     "mean over pairs, 1,500 rows": Case(_PAIRS.format("avg"), 0.06),
     "median over pairs, 1,500 rows": Case(_PAIRS.format("median"), 0.276),
 }
 CASES = COVERED_CASES | {
     "mean over pairs, left out": Case(_PAIRS.format("avg"), 0.006),
-    "linear, cores 2 times slower": Case(_LINEAR, 0.0005, slowdown=2),
-    "linear, a replica 2 times slower": Case(_LINEAR, 0.0005, replica_slowdown=2),
-    "linear, 4 times the cost": Case(_LINEAR, 0.002),
-    "linear, 24 times the cost": Case(_LINEAR, 0.012),
+    "linear, cores 2 times slower": Case(_LINEAR, 0.00015, slowdown=2),
+    "linear, a replica 2 times slower": Case(_LINEAR, 0.00015, replica_slowdown=2),
+    "linear, 4 times the cost": Case(_LINEAR, 0.0006),
+    "linear, 24 times the cost": Case(_LINEAR, 0.0036),
 }
 # "plain" repeats a scan of 20 ms. The others choose parameters that set the scan's cost to a
 # threshold: that of an overrun, of the CPU limit, of the deadline or of the hedge.

@@ -112,6 +112,18 @@ class Aggregation(msgspec.Struct, frozen=True):
         """The max_norm of all components but the patient counts."""
         return max(component.max_norm for component in self.table.components)
 
+    # Whether a row's keys can be outside the declared values.
+    may_lack_cells: bool = True
+
+    def reads_only_kept_rows(self) -> bool:
+        """Tell whether a patient's rows beyond `max_rows` matter only by their number."""
+        return (
+            not (self.may_lack_cells or self.max_norm)
+            and all(item.kind != "patient_count" for item in self.table.components)
+            and all(sample.condition is None for sample in self.samples)
+            and all(test.cause == "rows" for item in self.samples for test in item.cutoff_tests)
+        )
+
     def resolve_row_limits(self) -> Iterator[tuple[list[Relation], int]]:
         """Yield each row limit's relations, without constant tables, and their largest product."""
         nodes = list(walk_relation(self.input))

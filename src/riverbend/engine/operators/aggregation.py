@@ -7,6 +7,7 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.cells import KeyIndex, bind_cells
 from riverbend.engine.operators.clipping import ClippedSample
+from riverbend.engine.operators.matching import PatientPairs
 from riverbend.engine.operators.planner import bind_relation
 from riverbend.engine.operators.row_limits import RowLimits
 from riverbend.engine.operators.rows import (
@@ -24,6 +25,7 @@ from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import draw_serial_number, list_conjuncts
 from riverbend.engine.vectors import AND_NOT
 from riverbend.query import plan
+from riverbend.query.analysis.join_search import find_bounded_join
 
 
 class Aggregation:
@@ -46,7 +48,9 @@ class Aggregation:
             partial(bind_cells, binder, aggregation.keys, key_indexes),
         )
         cell_source = source.add_filter(cells.conjuncts)
-        self.source = source if aggregation.counts_without_cell else cell_source
+        self._bounds_pairs = find_bounded_join(aggregation) is not None
+        has_all_rows = aggregation.counts_without_cell or self._bounds_pairs
+        self.source = source if has_all_rows else cell_source
         self._cell_conjuncts = list_conjuncts(cells.conjuncts)
         sample_class = ClippedSample if aggregation.max_norm else Sample
         self._samples = [
@@ -60,17 +64,26 @@ class Aggregation:
             )
         self._aggregation = aggregation
         self._without_cell_count = self._left_out_count = 0
+        # The patients who lost pairs before the samples saw them.
+        self._excess_count = 0
 
     def add_block(self, block: Block) -> None:
         """Add the contributions of the patients in block, or raise an error and add nothing."""
         patients = self._row_limits.find_admitted_patients(block) if self._row_limits else None
         rows, without_cell_count = self.source.execute(block, patients), 0
-        if self._aggregation.counts_without_cell and self._cell_conjuncts:
+        excess_count = 0
+        if self._bounds_pairs:
+            if isinstance(rows, PatientPairs):
+                seeds, limit = block.read_patient_array("seeds"), self._aggregation.max_rows
+                rows, excess_count = rows.matches.list_kept_pairs(seeds, limit) or (rows, 0)
+            rows = filter_rows(rows, self._cell_conjuncts)
+        elif self._aggregation.counts_without_cell and self._cell_conjuncts:
             rows, without_cell_count = self._select_rows_with_cell(rows)
         # Evaluation is lazy and can fail, so nothing is added until all vectors exist.
         outcomes = [sample.evaluate_block(block, rows) for sample in self._samples]
         for sample, outcome in zip(self._samples, outcomes, strict=True):
             sample.add_block(*outcome)
+        self._excess_count += excess_count
         self._without_cell_count += without_cell_count
         if patients is not None:
             self._left_out_count += block.patient_count - kernels.count_bits(patients)
@@ -94,7 +107,9 @@ class Aggregation:
 
     def collect_cutoff_counts(self) -> list[int]:
         """Return the cut-off counts, in the order of the release."""
-        counts = [count for sample in self._samples for count in sample.cutoff_counts]
+        counts = [
+            count + self._excess_count for sample in self._samples for count in sample.cutoff_counts
+        ]
         if self._aggregation.counts_without_cell:
             counts.append(self._without_cell_count)
         return [*counts, self._left_out_count] if self._aggregation.counts_left_out else counts

@@ -156,18 +156,18 @@ class SingleLeftMatches(Matches):
 class PatientPairs(Rows):
     """The pairs of the matched rows `left`. Finding which patients have any does not list them."""
 
-    def __init__(self, matches: Matches, left: Rows) -> None:
+    def __init__(self, matches: "RangeMatches", left: Rows) -> None:
         super().__init__()
-        self._matches = matches
+        self.matches = matches
         self._left = left
 
     @cached_property
     def length(self) -> int:
-        return self._matches.by_left_row.length
+        return self.matches.by_left_row.length
 
     @cached_property
     def starts(self) -> Vector:
-        return kernels.expand_vector(self._left.starts, self._matches.by_left_row.starts, 0)
+        return kernels.expand_vector(self._left.starts, self.matches.by_left_row.starts, 0)
 
     @cached_property
     def groups(self) -> Vector:
@@ -177,10 +177,10 @@ class PatientPairs(Rows):
         return self._left.count_spans()
 
     def compute_vector(self, operand: Operand) -> Vector:
-        return self._matches.by_left_row.get_vector(operand)
+        return self.matches.by_left_row.get_vector(operand)
 
     def load_selected(self, column: Operand, mask: Vector) -> Vector:
-        return self._matches.by_left_row.load_selected(column, mask)
+        return self.matches.by_left_row.load_selected(column, mask)
 
 
 class RangeMatches(Matches):
@@ -201,8 +201,9 @@ class RangeMatches(Matches):
 
     @cached_property
     def matched(self) -> Vector:
-        if self._search.lists_pairs and self._search.pair_conjuncts:
-            pairs = self.ranges.list_pairs(self._search.pair_conjuncts)
+        search = self._search
+        if search.lists_pairs and search.pair_conjuncts and not search.excludes_subrange:
+            pairs = self.ranges.list_pairs(search.pair_conjuncts)
             return kernels.expand_vector(pairs.groups, self._candidates, 0)
         return self.compute_result(EXISTS)
 
@@ -214,6 +215,16 @@ class RangeMatches(Matches):
     @cached_property
     def by_left_row(self) -> Rows:
         return Regrouped(self.ranges.list_pairs(self._search.pair_conjuncts), None, self.matched)
+
+    def list_kept_pairs(self, seeds: Vector, limit: int) -> tuple[Rows, int] | None:
+        """See Ranges.list_kept_pairs. It returns None if each pair has to be tested."""
+        search, excluded = self._search, None
+        if search.pair_conjuncts:
+            if not search.excludes_subrange:
+                return None
+            excluded = self._excluded_ranges
+        seeds = kernels.compress_vector(seeds, self._candidate_rows.groups)
+        return self.ranges.list_kept_pairs(excluded, seeds, limit)
 
     def compute_result(self, reduction: Reduction) -> Vector:
         search, ranges = self._search, self.ranges
@@ -257,9 +268,13 @@ class RangeSearch:
             item for item in pair_conjuncts if tests.get(item) not in (*equalities, *orderings)
         )
         self.exclusion, self.extreme_limit = None, None
+        # Whether the rows that `exclusion` finds are adjacent in the order of `method`.
+        self.excludes_subrange = False
         if len(self.pair_conjuncts) == 1 and (test := tests.get(self.pair_conjuncts[0])):
             if test.kind == "not_equal":
                 self.exclusion = SearchMethod(right, [*equalities, test], orderings)
+                key = test.key.increasing_source or test.key
+                self.excludes_subrange = self.method.keeps_order and right.is_sorted(key)
             elif len(test.limits) == 1:
                 self.extreme_limit = test.limits[0]
 

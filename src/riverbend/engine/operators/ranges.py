@@ -158,6 +158,43 @@ class Ranges:
             )
         return self._create_pairs(*map(concatenate_vectors, zip(*parts, strict=True)))
 
+    def list_kept_pairs(
+        self, excluded: "Ranges | None", seeds: Vector, limit: int
+    ) -> tuple[Rows, int]:
+        """Return what bound_rows would for the pairs outside `excluded`, without listing them all.
+
+        Each range of `excluded` is within this one's. seeds has an element for each left span.
+        """
+        lengths = to_numpy(self._lengths).astype(np.int64)
+        if excluded:
+            lengths -= to_numpy(excluded._lengths)
+        offsets = np.append(0, lengths.cumsum())
+        boundaries = offsets[to_numpy(self._left.boundaries)]
+        counts = np.diff(boundaries)
+        kept_counts = np.minimum(counts, limit)
+        spans = np.repeat(np.arange(len(counts)), kept_counts)
+        if len(spans) > MAX_LISTED_PAIRS and len(counts) > 1:
+            raise BlockTooLargeError
+        ranks = np.arange(len(spans)) - (kept_counts.cumsum() - kept_counts)[spans]
+        starts = from_numpy(ranks == 0)
+        # The part of a cyclic window that wraps around comes first in row order.
+        first_ranks = to_numpy(seeds) * counts >> 16
+        wrapped_counts = np.maximum(first_ranks + kept_counts - counts, 0)
+        ranks += (ranks >= wrapped_counts[spans]) * (first_ranks - wrapped_counts)[spans]
+        ranks += boundaries[spans]
+        left_indexes = offsets.searchsorted(ranks, "right") - 1
+        indexes = to_numpy(self.lows)[left_indexes] + ranks - offsets[left_indexes]
+        if excluded:
+            is_after = indexes >= to_numpy(excluded.lows)[left_indexes]
+            indexes += is_after * to_numpy(excluded._lengths)[left_indexes]
+        pairs = self._create_pairs(
+            from_numpy(np.bincount(left_indexes, minlength=len(lengths)) > 0),
+            from_numpy(np.diff(left_indexes, prepend=-1) > 0),
+            from_numpy(indexes.astype(np.uint32)),
+        )
+        groups = kernels.expand_vector(from_numpy(counts > 0), self._left.groups, 0)
+        return Regrouped(pairs, starts, groups), int(np.count_nonzero(counts > limit))
+
     def reduce_pairs(self, reduction: Reduction, conjuncts: tuple[Predicate, ...]) -> Vector:
         """Return reduction over each left row's pairs that satisfy conjuncts."""
         parts = (ranges._filter_pairs(conjuncts) for ranges in self._split_ranges())

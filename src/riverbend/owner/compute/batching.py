@@ -34,7 +34,7 @@ class Batcher:
         seconds = statistic.get_padded_duration(1, schedule.count_workers(1))
         if statistic.allows_measurement(work.arrival_time):
             seconds = statistic.get_margin_seconds(1)
-        seconds += _compute_added_margin(work, statistic)
+        seconds += statistic.get_researcher_seconds(work.researcher)
         if work.arrival_time + seconds - statistic.get_optional_seconds() <= work.deadline:
             return
         # An equal run's scan may end in time, and share its values.
@@ -44,14 +44,14 @@ class Batcher:
 
     def form_batch(self, batch: Batch, statistic: PaddedStatistic, idle_count: int) -> None:
         """Set the runs and padding of a batch that is about to start, or raise DeadlineError."""
-        seconds, researcher = batch.get_single_job_seconds(), batch.works[0].researcher
+        seconds, work = batch.get_single_job_seconds(), batch.works[0]
         is_very_long = seconds > VERY_LONG_JOB_SECONDS
-        if statistic.needs_calibration():
-            padding = BatchPadding(statistic, "calibration", researcher=researcher)
+        if statistic.needs_calibration() and not statistic.needs_measurement(work.arrival_time):
+            padding = BatchPadding(statistic, "calibration", researcher=work.researcher)
         elif is_very_long and (
             split := self._limits.split_very_long_scan(batch.works[0], idle_count)
         ):
-            padding = BatchPadding(statistic, "scan", 1, *split, researcher=researcher)
+            padding = BatchPadding(statistic, "scan", 1, *split, researcher=work.researcher)
             batch.is_parallel = True
         else:
             padding = self._split_batch(batch, statistic, idle_count)
@@ -62,6 +62,7 @@ class Batcher:
         if batch.is_parallel or padding.kind != "scan":
             remaining_seconds = batch.works[0].deadline - self._schedule.now
             seconds = min(padding.get_expected_seconds(), remaining_seconds)
+        statistic.last_start_time = self._schedule.now
         batch.padding, batch.single_job_seconds = padding, seconds
         batch.is_long = seconds > LONG_JOB_SECONDS
 
@@ -94,9 +95,11 @@ class Batcher:
         part_seconds = PART_SECONDS
         if schedule.is_contended():
             part_seconds, idle_count = _CONTENDED_PART_SECONDS, 1
-        if statistic.needs_measurement() or (
+        if statistic.needs_measurement(work.arrival_time) or (
             may_measure and self._is_backlog_late(work, statistic)
         ):
+            # After a jump the estimate is probably too high, and each part repeats the margin.
+            part_seconds = LONG_JOB_SECONDS if statistic.has_jumped else part_seconds
             part_count, _ = statistic.split_scan(1, part_seconds, 1)
             return BatchPadding(
                 statistic, "measurement", researcher=work.researcher, part_count=part_count
@@ -108,9 +111,12 @@ class Batcher:
             run_count = self._add_runs(batch, statistic, max_count)
         spare_count = (idle_count + 1) // (len(schedule.queue) + 1)
         part_count, _ = statistic.split_scan(run_count, part_seconds, spare_count)
-        is_idle = spare_count > max(1, len(schedule.workers) / 3)
+        load_count = len(schedule.idle_times) + len(schedule.queue)
+        is_idle = spare_count > 1 and load_count <= len(schedule.workers) / 3
         if is_idle and seconds <= VERY_LONG_JOB_SECONDS:
-            part_count = max(part_count, statistic.count_idle_parts(spare_count))
+            part_count = max(
+                part_count, statistic.count_idle_parts(idle_count // len(schedule.queue))
+            )
         return BatchPadding(
             statistic, "scan", run_count, part_count, researcher=work.researcher, is_idle=is_idle
         )
@@ -119,7 +125,7 @@ class Batcher:
         self, work: Work, statistic: PaddedStatistic, remaining_seconds: float
     ) -> NoReturn:
         seconds = self._limits.estimate_run_seconds(statistic)
-        seconds += _compute_added_margin(work, statistic)
+        seconds += statistic.get_researcher_seconds(work.researcher)
         message = f"the run is padded to {seconds:.3f} s, and {remaining_seconds:.3f} s remain"
         raise deadlines.DeadlineError(message, seconds)
 
@@ -149,11 +155,6 @@ class Batcher:
                 batch.works += other.works
                 queue.remove(other)
         return len(parameters)
-
-
-def _compute_added_margin(work: Work, statistic: PaddedStatistic) -> float:
-    """Return by how many seconds its researcher's own overruns lengthen the margin of work."""
-    return statistic.get_margin_seconds(1, work.researcher) - statistic.get_margin_seconds(1)
 
 
 def build_task(batch: Batch, part_index: int) -> tasks.Task:

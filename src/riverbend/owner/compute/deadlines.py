@@ -38,6 +38,7 @@ def count_late_runs(
         statistic = work.statistic
         assert statistic
         part_count, seconds = statistic.split_scan(1, PART_SECONDS, 1)
+        seconds += statistic.get_researcher_seconds(work.researcher)
         optional_seconds = statistic.get_optional_seconds() * (not statistic.scan_seconds)
         seconds = add_overhead(seconds - reduction * optional_seconds)
         new_times, round_count = times.copy(), math.ceil(part_count / worker_count)
@@ -69,6 +70,7 @@ def find_parallel_split(work: Work, now: float, max_part_count: int) -> tuple[in
     for reduction in _REDUCTIONS[: 1 if is_risky else None]:
         for part_count in range(max(min(min_count, max_part_count), 1), max_part_count + 1):
             seconds = statistic.get_padded_duration(1, part_count)
+            seconds += statistic.get_researcher_seconds(work.researcher)
             seconds -= reduction * statistic.get_optional_seconds()
             if now + add_overhead(seconds) <= work.deadline:
                 return part_count, reduction

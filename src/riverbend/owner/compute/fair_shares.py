@@ -15,9 +15,11 @@ class FairShares:
         self._virtual_clocks: dict[str, float] = {}
 
     def get_virtual_start_time(self, batch: Batch) -> float:
-        """A batch with several distinct runs is short, so it keeps its position once started."""
+        """A short batch keeps its position once started, since it holds reserved evidence."""
         work, adds_own_parts = batch.works[0], batch.parts and not batch.is_shared
-        if batch.distinct_run_count > 1 or (adds_own_parts and not batch.statistic):
+        is_short = not batch.is_long or (batch.padding and batch.padding.kind == "measurement")
+        is_short = is_short and 1 < batch.part_count <= len(self._schedule.workers)
+        if is_short or batch.distinct_run_count > 1 or (adds_own_parts and not batch.statistic):
             return work.arrival_time
         return max(work.arrival_time, self._virtual_clocks.get(work.researcher, 0.0))
 

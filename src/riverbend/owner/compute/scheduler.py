@@ -168,8 +168,8 @@ class Scheduler:
         schedule.compiling_workers.pop(attempt.worker, None)
         padding = job.batch.padding
         if padding and padding.has_estimate and attempt.padded_seconds and not attempt.is_hedge:
-            has_overrun = attempt.padded_seconds > padding.padded_duration
-            schedule.slowness.record_scan(attempt.worker.replica, has_overrun, schedule.now)
+            padded_ratio = attempt.padded_seconds / padding.padded_duration
+            schedule.slowness.record_scan(attempt.worker.replica, padded_ratio, schedule.now)
         # The time outside the scan, as for compiling, noise and sealing, can be most of the job.
         other_seconds = schedule.now - attempt.start_time - attempt.padded_seconds
         if isinstance(outcome, RiverbendError):

@@ -4,6 +4,8 @@ It sorts the right rows by the keys of all equalities and by one more key, so th
 matches are a range. engine/operators/matching.py can do at least what this file promises.
 """
 
+from collections.abc import Callable
+
 from riverbend.model.expressions import (
     DATE,
     Constant,
@@ -12,8 +14,9 @@ from riverbend.model.expressions import (
     get_column_names,
     is_shifted_date,
 )
-from riverbend.model.relations import Join, get_output_names
+from riverbend.model.relations import Join, Project, Values, get_output_names
 from riverbend.query.builders import make_and, split_connective
+from riverbend.query.plan import Aggregation
 from riverbend.query.rewriting import list_expressions
 
 _COMPARISONS = ("equal", "not_equal", "less", "less_equal", "greater", "greater_equal")
@@ -31,6 +34,34 @@ def is_searched(join: Join) -> bool:
         and get_column_names(item.argument, *list_expressions(item.order_by)) <= names
         for item in join.aggregates
     )
+
+
+def find_bounded_join(aggregation: Aggregation) -> Join | None:
+    """Return the join of whose pairs aggregation reads only max_rows for each patient, if any."""
+    node = aggregation.input
+    while isinstance(node, Project):
+        node = node.input
+    if isinstance(node, Join) and node.kind == "inner" and not isinstance(node.right, Values):
+        return node if aggregation.reads_only_kept_rows() else None
+    return None
+
+
+def has_ranked_pairs(join: Join, is_sorted: Callable[[Expression], bool]) -> bool:
+    """Return whether searches find the pair of any rank. is_sorted tests a right key."""
+    names, excluded_count = get_output_names(join.right), 0
+    for part in split_connective("and", join.condition):
+        part_names = get_column_names(part)
+        if part_names <= names or part_names.isdisjoint(names):
+            continue
+        if not isinstance(part, Operation) or not (key := _find_key(part, names)):
+            return False
+        if part.operator != "equal" and not is_sorted(key):
+            return False
+        if part.operator == "not_equal":
+            excluded_count += 1
+            if key not in part.arguments:
+                return False
+    return excluded_count <= 1
 
 
 def _is_answered(condition: Expression | None, names: set[str], function: str) -> bool:

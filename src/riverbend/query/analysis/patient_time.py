@@ -38,7 +38,7 @@ from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis,
 from riverbend.query.analysis.constant_matches import count_constant_matches
 from riverbend.query.analysis.costs import sorts_rows
 from riverbend.query.analysis.inference import DomainInference
-from riverbend.query.analysis.join_search import is_searched
+from riverbend.query.analysis.join_search import find_bounded_join, has_ranked_pairs, is_searched
 from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.analysis.pattern_checks import estimate_compilation_time, measure_regexp
 from riverbend.query.analysis.sort_costs import MERGE_TIME, SortCosts, find_first_row_markers
@@ -154,7 +154,9 @@ def estimate_covered_seconds(
     """
     row_count = max(table.get_patient_row_limit() for table in schema.list_tables())
     arguments = row_count, uses_duckdb, cardinalities, inference, texts, schema
-    times = [_PatientTime(aggregation, *arguments) for aggregation in aggregations]
+    times = [
+        _PatientTime(aggregation, *arguments, ranks_pairs=True) for aggregation in aggregations
+    ]
     read_seconds = _READ_SECONDS * row_count / MAX_PATIENT_ROW_COUNT
     seconds = _DUCKDB_READ_SECONDS if uses_duckdb else read_seconds
     seconds += _METHOD_SECONDS + sum(item.estimate_method_seconds() for item in times)
@@ -183,6 +185,7 @@ class _PatientTime:
         inference: DomainInference,
         texts: TextLengthCheck,
         schema: Schema,
+        ranks_pairs: bool = False,
     ) -> None:
         self._aggregation = aggregation
         self._row_count = row_count
@@ -194,6 +197,11 @@ class _PatientTime:
         self._inference = inference
         self._texts = texts
         self._row_counts: dict[int, int] = {}
+        # The join of which the kernels list only the pairs that the bound keeps.
+        self._ranked_join = None
+        join = find_bounded_join(aggregation) if ranks_pairs and not uses_duckdb else None
+        if join and has_ranked_pairs(join, lambda key: self._sorts.is_sorted(key, join.right)):
+            self._ranked_join = join
         nodes = list(walk_relation(aggregation.input))
         # The ids of the relations whose row counts have a product of at most max_row_product.
         self._limited_ids = {tuple(id(nodes[i]) for i in item) for item in aggregation.row_limits}
@@ -229,7 +237,10 @@ class _PatientTime:
     def count_listed_pairs(self) -> int:
         """Return the most pairs of her rows that any join may list."""
         joins = (node for node in walk_relation(self._aggregation.input) if isinstance(node, Join))
-        return max(map(self._count_pairs, joins), default=0)
+        counts = (
+            self._count_pairs(item) for item in joins if self._uses_duckdb or not is_searched(item)
+        )
+        return max(counts, default=0)
 
     def estimate_own_text_seconds(self) -> float:
         """Return the time of the entries in lookup tables for the texts that only she has."""
@@ -370,6 +381,9 @@ class _PatientTime:
         return min(count, self._aggregation.max_row_product) if is_limited else count
 
     def _count_pairs(self, join: Join) -> int:
+        if join is self._ranked_join:
+            count = max(self._aggregation.max_rows, *map(self._count_rows, get_inputs(join)))
+            return min(count, self._count_unlimited_pairs(join))
         return self._apply_limit(self._count_unlimited_pairs(join), *get_inputs(join))
 
     def _count_unlimited_pairs(self, join: Join) -> int:

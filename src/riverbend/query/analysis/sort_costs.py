@@ -80,6 +80,10 @@ class SortCosts:
                 time += 0 if item.function == "count_distinct" and is_small else sort_time
         return time
 
+    def is_sorted(self, value: Expression, relation: Relation) -> bool:
+        """Tell whether each patient's rows of relation ascend in value."""
+        return self._find_role(value, relation) == "order"
+
     def _is_rank(self, value: Expression, source: Relation) -> bool:
         """Tell whether value is the only ranked identifier, whose codes are few."""
         columns = (column for table in self._schema.list_tables() for column in table.columns)

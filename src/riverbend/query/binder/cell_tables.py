@@ -447,6 +447,7 @@ class CellTableBuilder:
             max_rows=self._max_rows,
             max_cells=self._max_cells,
             counts_without_cell=self._may_lack_cells,
+            may_lack_cells=self._may_lack_cells,
             samples=tuple(self._samples),
         )
         aggregations = self._compilation.aggregations

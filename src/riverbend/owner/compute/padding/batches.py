@@ -43,12 +43,15 @@ class BatchPadding:
         if self.kind != "calibration":
             self.part_count = statistic.round_part_count(self.part_count)
         # Whether an overrun would be unexpected, and so may describe the worker.
-        self.has_estimate = self.kind == "scan" and (statistic.is_measured or self.part_count > 1)
+        self.has_estimate = self.kind == "scan" and (
+            statistic.is_measured or statistic.scan_seconds > 0
+        )
         self._scan_seconds = statistic.scan_seconds * weight * (self.kind != "calibration")
         self._setup_seconds = statistic.setup_seconds * weight
         self.accounts = statistic.list_accounts(self.researcher, self.is_idle)
         self._first_level = statistic.get_level(self.researcher, self.is_idle)
         self._charged_evidence = 0.0
+        self._was_measured = statistic.is_measured
         self._reduction_seconds = self.margin_reduction * statistic.get_optional_seconds()
         self._finished_part_count = 0
         # How much time the parts that overran seem to need beyond their padded duration.
@@ -154,4 +157,5 @@ class BatchPadding:
             seconds = min(seconds, self.padded_duration * self.part_count) / 2
         if self.kind == "scan":
             seconds = (self._scan_seconds + seconds) / weigh_runs(self.run_count)
+            statistic.has_jumped |= self._was_measured and seconds > 2 * statistic.scan_seconds
             statistic.raise_scan_seconds(seconds, self.part_count)

@@ -74,6 +74,10 @@ class PaddedStatistic:
     punctual_batch_count: int = 0
     # The consecutive measurements that confirmed the estimate, each at the cost of an overrun.
     confirmation_count: int = 0
+    # Whether one batch has doubled a measured estimate, as during an overload.
+    has_jumped: bool = False
+    # When its last batch started.
+    last_start_time: float = -math.inf
     # No deadline causes a measurement before this time.
     min_measurement_time: float = -math.inf
 
@@ -92,6 +96,10 @@ class PaddedStatistic:
     def get_margin_seconds(self, run_count: int, researcher: str = "") -> float:
         """Return the margin of each part of a batch. One part holds all of a patient's rows."""
         return self.get_level(researcher).margin_ratio * self.patient_seconds * run_count
+
+    def get_researcher_seconds(self, researcher: str) -> float:
+        """Return by how much her own overruns lengthen the margin of a researcher's run."""
+        return self.get_margin_seconds(1, researcher) - self.get_margin_seconds(1)
 
     def get_optional_seconds(self) -> float:
         """Return the most by which a deadline may reduce the margin of one run."""
@@ -123,7 +131,7 @@ class PaddedStatistic:
         """Return over how many of spare_count workers to spread a scan, to fit its margin."""
         if self.patient_seconds > MAX_SHORT_PATIENT_SECONDS:
             # Its first overrun would already spend a third of the pool.
-            return spare_count if spare_count > 2 else 1
+            return max(spare_count // 2, 1)
         spent_share = 1 - self.dataset.get_pool("idle").get_remaining_share()
         return min(1 + int(spent_share / _SPENT_SHARE_PER_PART), spare_count)
 
@@ -148,11 +156,12 @@ class PaddedStatistic:
         self.setup_seconds += added_seconds
         self.scan_seconds = max(self.scan_seconds - added_seconds * self.raised_part_count, 0.0)
 
-    def needs_measurement(self) -> bool:
-        """Tell whether the estimate has gone without an overrun for so long that it may be high."""
+    def needs_measurement(self, arrival_time: float) -> bool:
+        """Tell whether the estimate may be too high for a run that arrived at arrival_time."""
         min_count: int = _REMEASUREMENT_BATCH_COUNT ** (self.confirmation_count + 1)
         is_stable = self.punctual_batch_count >= min_count
-        return is_stable and self._count_margins() > _MIN_REMEASURED_MARGINS
+        is_suspect = self.has_jumped and arrival_time > self.last_start_time
+        return (is_stable or is_suspect) and self._count_margins() > _MIN_REMEASURED_MARGINS
 
     def allows_measurement(self, now: float) -> bool:
         """Tell whether runs that would be late may risk an overrun to lower the estimate."""
@@ -163,6 +172,7 @@ class PaddedStatistic:
         backoff_seconds = _BACKOFF_SECONDS * _BACKOFF_FACTOR**self.confirmation_count
         self.min_measurement_time, self.punctual_batch_count = now + backoff_seconds, 0
         self.confirmation_count += 1
+        self.has_jumped = False
 
     def finish_measurement(self, measured_share: float) -> None:
         """Lower the estimate to measured_share of itself, unless that is within its variation."""

@@ -19,9 +19,11 @@ _RESEARCHER_SHARE = 0.5
 # The sum of all margins is least if scale_ratio is proportional to patient_seconds**(-1/3). With
 # unspent accounts it is 1 at this patient_seconds, but never below the minimum.
 _UNIT_RATIO_SECONDS, _MIN_SCALE_RATIO = 0.15, 3.5
-# With a margin of m scales, noise alone causes an overrun with probability 16 * exp(-m). m starts
-# at the first value, or at the second for a costly plan, and is the third for an empty account.
-_FIRST_MARGIN_SCALES, _FIRST_COSTLY_MARGIN_SCALES, _LAST_MARGIN_SCALES = 9, 12, 13
+# It grows by this factor times the ratio of spent to remaining evidence.
+_WIDENING_FACTOR = 0.45
+# With a margin of m scales, noise alone causes an overrun with probability 16 * exp(-m). m moves
+# through one of these ranges while an account empties.
+_CHEAP_MARGIN_SCALES, _COSTLY_MARGIN_SCALES = (9, 13), (12, 15)
 _MAX_CHEAP_PATIENT_SECONDS = 0.002
 
 
@@ -74,13 +76,13 @@ def choose_level(
     """Return the narrowest level that all of accounts allow."""
     share = min([item.get_remaining_share(counts_reservations) for item in accounts])
     assert share > 0, "an evidence account is overdrawn"
-    # scale_ratio**-2 is at most share / _MIN_SCALE_RATIO**2, which is under 70% of what
+    # scale_ratio**-2 is at most 1.02 * share / _MIN_SCALE_RATIO**2, which is under 70% of what
     # remains of the smallest account. So no account is ever empty.
     scale_ratio = max(math.cbrt(_UNIT_RATIO_SECONDS / patient_seconds), _MIN_SCALE_RATIO)
-    scale_ratio *= (1 + 1 / share) / 2
+    scale_ratio *= 1 + _WIDENING_FACTOR * (1 / share - 1)
     is_costly = patient_seconds > _MAX_CHEAP_PATIENT_SECONDS
-    first_scales = _FIRST_COSTLY_MARGIN_SCALES if is_costly else _FIRST_MARGIN_SCALES
-    margin_scales = first_scales * share + _LAST_MARGIN_SCALES * (1 - share)
+    first_scales, last_scales = _COSTLY_MARGIN_SCALES if is_costly else _CHEAP_MARGIN_SCALES
+    margin_scales = first_scales * share + last_scales * (1 - share)
     return NoiseLevel(scale_ratio, scale_ratio * margin_scales)
 
 

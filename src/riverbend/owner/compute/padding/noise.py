@@ -53,6 +53,8 @@ class TimeNoise(NamedTuple):
 
     def compute_charge_factor(self, padded_seconds: float) -> float:
         """Return an overrun's evidence, in units of (the patient's time / min_scale)**2."""
+        if self.min_scale >= _MAX_WIDENED_SECONDS:
+            return 1
         scale = self.get_scale(self._shift_seconds(padded_seconds, -_CHARGED_NOISE_SCALES))
         return MAX_CHARGE_FACTOR * (self.min_scale / scale) ** 2
 
