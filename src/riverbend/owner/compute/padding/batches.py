@@ -110,7 +110,7 @@ class BatchPadding:
         self._charged_evidence += added_evidence
         for account in self.accounts:
             account.reservations[self] -= added_evidence
-            account.spent_evidence += added_evidence
+        self.statistic.dataset.charge_accounts(self.accounts, added_evidence)
         self.statistic.overrun_count += not self.has_overrun
         self.has_overrun = True
         return added_evidence > 0

@@ -80,6 +80,9 @@ class PaddedStatistic:
     last_start_time: float = -math.inf
     # No deadline causes a measurement before this time.
     min_measurement_time: float = -math.inf
+    # The results of get_level, and the state of the accounts for which they hold.
+    _levels: dict[tuple[str, bool], NoiseLevel] = field(default_factory=dict)
+    _level_version: tuple[int, int] = (0, 0)
 
     def list_accounts(self, researcher: str = "", is_idle: bool = False) -> list[EvidenceAccount]:
         """Return the accounts of a batch, with its pool first."""
@@ -90,8 +93,11 @@ class PaddedStatistic:
 
     def get_level(self, researcher: str = "", is_idle: bool = False) -> NoiseLevel:
         """Return the level of the next batch, if none of the due batches overruns."""
-        accounts = self.list_accounts(researcher, is_idle)
-        return choose_level(self.patient_seconds, accounts, counts_reservations=False)
+        if self._level_version != (version := (id(self.dataset), self.dataset.charge_count)):
+            self._levels, self._level_version = {}, version
+        if (key := (researcher, is_idle)) not in self._levels:
+            self._levels[key] = choose_level(self.patient_seconds, self.list_accounts(*key), False)
+        return self._levels[key]
 
     def get_margin_seconds(self, run_count: int, researcher: str = "") -> float:
         """Return the margin of each part of a batch. One part holds all of a patient's rows."""

@@ -57,6 +57,14 @@ class DatasetEvidence:
     # Returns the evidence that the log has for an account's name.
     read_evidence: Callable[[str], float] = lambda _: 0.0
     accounts: dict[str, EvidenceAccount] = field(default_factory=dict)
+    # Rises with each charge, which outdates the levels that statistics have cached.
+    charge_count: int = 0
+
+    def charge_accounts(self, accounts: Iterable[EvidenceAccount], evidence: float) -> None:
+        """Spend evidence from each of accounts."""
+        self.charge_count += 1
+        for account in accounts:
+            account.spent_evidence += evidence
 
     def get_account(self, name: str, max_evidence: float) -> EvidenceAccount:
         """Return the account called name, which is read from the log at its first use."""

@@ -35,7 +35,7 @@ class Padder:
             scale_ratio = HEDGE_NOISE_FACTOR * padding.get_due_level().scale_ratio
             patient_seconds = statistic.patient_seconds * padding.run_count
             self._hedge_noise_scales[attempt] = scale_ratio * patient_seconds
-            padding.accounts[0].spent_evidence += scale_ratio**-2
+            statistic.dataset.charge_accounts(padding.accounts[:1], scale_ratio**-2)
             self.effects.append(StoreEvidence(statistic, padding.accounts[:1]))
 
     def add_reply(self, attempt: Attempt, outcome: object, now: float) -> None:
