@@ -81,7 +81,8 @@ def test_expected_charge_covers_the_fisher_information_at_any_elapsed_time(min_s
         probabilities, hazard = hazards * np.exp(-hazards) * step, NOISE_SHIFT * math.exp(position)
         information = probabilities @ (1 - hazards) ** 2 + hazard**2 * math.exp(-hazard)
         charges = [noise.compute_charge_factor(noise.convert_to_seconds(n)) for n in outcomes]
-        assert information * slope**2 < probabilities @ charges < 2 * information * slope**2
+        # The two are equal if the noise does not widen, apart from the error of this sum.
+        assert 0.9999 < probabilities @ charges / (information * slope**2) < 2
 
 
 def test_concurrent_overruns_of_many_statistics_are_all_charged_within_the_bound():

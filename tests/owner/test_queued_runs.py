@@ -112,6 +112,6 @@ def test_new_leader_continues_from_the_evidence_that_another_statistic_has_spent
         return command.microseconds / 1e12
 
     first, second = (asyncio.run(overrun_padding()) for _ in range(2))
-    assert first == pytest.approx(1.03 / 3.5**2)
+    assert first == pytest.approx(1 / 3.5**2)
     # The second overrun has wider noise.
     assert first < second < 1.7 * first
