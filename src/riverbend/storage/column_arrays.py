@@ -61,7 +61,9 @@ def _build_narrow_arrays(column: StoredColumn, codes: Array) -> dict[str, Array]
     sample, step = np.sort(_sample_codes(codes)), range_size // 2
     middle_code = int(sample[int(len(sample) * factor / 2)])
     middle_base = min(max((middle_code - step // 2) // step * step, 0), max_base)
-    for base in np.array([*dict.fromkeys((0, max_base, middle_base))], codes.dtype):
+    # NULL has the highest code.
+    bases = max_base * column.has_nulls, 0, max_base, middle_base
+    for base in np.array([*dict.fromkeys(bases)], codes.dtype):
         if np.mean(sample - base >= range_size) > 4 * _MAX_OUTLIER_SHARE:
             continue
         differences = codes - base

@@ -26,6 +26,7 @@ from riverbend.model.relations import (
     Join,
     Relation,
     Scan,
+    UnionAll,
     Values,
     Window,
     get_inputs,
@@ -61,10 +62,10 @@ _CLASS_SECONDS: dict[CostClass, float] = {
 # She is read even if a row limit leaves her out.
 _READ_SECONDS, _DUCKDB_READ_SECONDS = 0.0004, 0.02
 # What a patient of any size adds by changing the method for her block: as the only one with a
-# NULL, with two values of a key, or over a bound. Each group, window, join and sample adds the
-# second value. benchmarks/patient_time.py measures these, and the next.
+# NULL, with two values of a key, or over a bound. Each group, window, join, union, sample and
+# stored number adds the second value. benchmarks/patient_time.py measures these, and the next.
 _METHOD_SECONDS, _OPERATOR_METHOD_SECONDS = 0.00009, 0.00002
-# The binary searches of a join, for each of its left rows.
+# The binary searches of a join, for each of its left rows. A union's merge takes half of this.
 _SEARCH_SECONDS = 16e-9
 # An idle hospital pads a run to this many times the estimate, and needs this much time besides.
 _MIN_PADDING_RATIO, _RUN_OVERHEAD_SECONDS = 43, 2
@@ -227,12 +228,23 @@ class _PatientTime:
     def estimate_method_seconds(self) -> float:
         """Return the time of her searches, and of the methods that she can change in her block."""
         nodes = list(walk_relation(self._aggregation.input))
-        count = sum(isinstance(node, Group | Join | Window) for node in nodes)
+        count = sum(isinstance(node, Group | Join | UnionAll | Window) for node in nodes)
+        # A block that has an outlier of a narrow array decodes that array.
+        scans = (node for node in nodes if isinstance(node, Scan))
+        count += len(
+            {
+                name
+                for scan in scans
+                for name, column in zip(scan.sources, scan.columns, strict=True)
+                if column.type != TEXT
+            }
+        )
         seconds = (count + len(self._aggregation.samples)) * _OPERATOR_METHOD_SECONDS
         for join in (node for node in nodes if isinstance(node, Join)):
             if not isinstance(join.right, Values) and self._count_rows(join.right) > 1:
                 seconds += self._count_rows(join.left) * _SEARCH_SECONDS
-        return seconds
+        unions = (node for node in nodes if isinstance(node, UnionAll))
+        return seconds + sum(map(self._count_rows, unions)) * _SEARCH_SECONDS / 2
 
     def count_listed_pairs(self) -> int:
         """Return the most pairs of her rows that any join may list."""

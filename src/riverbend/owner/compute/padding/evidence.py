@@ -9,13 +9,13 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-# The pools' limits add up to about (4.4, 1e-5)-DP. Lone runs spend "idle", so that a year of them
+# The pools' limits add up to under (4.4, 1e-5)-DP. Lone runs spend "idle", so that a year of them
 # leaves a burst its margins. Plans that are padded for seconds spend "long".
-MAX_POOL_EVIDENCE = {"idle": 0.25, "busy": 0.5, "long": 0.25}
+MAX_POOL_EVIDENCE = {"idle": 0.25, "busy": 0.5, "long": 0.22}
 MAX_STATISTIC_EVIDENCE = 0.126
 MAX_SHORT_PATIENT_SECONDS = 0.012
-# With this share of a pool, one researcher widens the others' noise by at most a half.
-_RESEARCHER_SHARE = 0.5
+# With this share of a pool, one researcher widens the others' noise by at most 60%.
+_RESEARCHER_SHARE = 0.57
 # The sum of all margins is least if scale_ratio is proportional to patient_seconds**(-1/3). With
 # unspent accounts it is 1 at this patient_seconds, but never below the minimum.
 _UNIT_RATIO_SECONDS, _MIN_SCALE_RATIO = 0.15, 3.5
