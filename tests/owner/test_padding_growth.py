@@ -59,7 +59,7 @@ def test_evidence_of_all_overruns_of_a_statistic_is_bounded(patient_seconds):
 
 
 @pytest.mark.parametrize(
-    ("durations", "max_evidence"), [((0.0001, 0.001, 0.012), 0.75), ((0.013, 0.06, 5), 0.25)]
+    ("durations", "max_evidence"), [((0.0001, 0.001, 0.012), 0.75), ((0.013, 0.06, 5), 0.22)]
 )
 def test_evidence_of_all_statistics_of_a_dataset_is_bounded(durations, max_evidence):
     statistics = list(map(create_unmeasured_statistic, durations * 10_000))
