@@ -119,7 +119,7 @@ RULE_BUGS = {
         ),
         "keeping no closure at a hospital": (
             _LOST_RESULT,
-            replace_result(RunRecords, "store_closure"),
+            replace_result(RunRecords, "store_closures"),
         ),
         "ignoring the partials that hospitals return": (
             _LOST_RESULT,

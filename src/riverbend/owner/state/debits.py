@@ -5,6 +5,7 @@ its envelope, so that process alone can tell whether the envelope has left. An e
 sender until it has a partial.
 """
 
+import json
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
@@ -15,6 +16,7 @@ from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
 from riverbend.owner.state.run_records import RunRecords
+from riverbend.protocol.encoding import decode
 from riverbend.protocol.ledger import CommitmentEntry, DebitEntry, LedgerRecord, VerdictEntry
 
 State = Literal["held", "settled", "reserved", "refunded"]
@@ -69,6 +71,17 @@ class Debit:
     commitment_position: int = 0
 
 
+def _decode_debit(
+    encoded: bytes, state: State, is_transferred: int, commitment: bytes, commitment_position: int
+) -> Debit:
+    record = decode(encoded, LedgerRecord)
+    assert isinstance(record.entry, DebitEntry)
+    entry = replace(record.entry, commitment=commitment)
+    debit = Debit(record.position, record.recorded_at, entry, state)
+    debit.is_transferred, debit.commitment_position = bool(is_transferred), commitment_position
+    return debit
+
+
 class Debits:
     """Every debit ever made. A run id is never forgotten, so no run is noised twice."""
 
@@ -109,12 +122,10 @@ class Debits:
             case CommitmentEntry():
                 self._set_commitment(entry, record.position)
             case VerdictEntry():
-                for run_id in entry.settled:
-                    self._set_state(run_id, "settled", record.position)
-                for run_id in entry.reserved:
-                    self._set_state(run_id, "reserved", record.position)
+                self._set_states(entry.settled, "settled", record.position)
+                self._set_states(entry.reserved, "reserved", record.position)
+                self._set_states(entry.refunded, "refunded", record.position)
                 for run_id in entry.refunded:
-                    self._set_state(run_id, "refunded", record.position)
                     self.run_records.erase_values(run_id)
 
     def _set_commitment(self, entry: CommitmentEntry, position: int) -> None:
@@ -141,22 +152,25 @@ class Debits:
         if self._governance.requests[entry.request_id, entry.dataset].is_library:
             self._budgets.add_library_charge(entry, spent, reserved)
 
-    def _set_state(self, run_id: str, state: State, verdict_position: int) -> None:
-        debit = self.find_debit(run_id)
-        assert debit and debit.state != "refunded", f"run {run_id} has no debit to make {state}"
-        old, new = _MULTIPLES[debit.state], _MULTIPLES[state]
-        changes = (new.spent - old.spent, new.held - old.held, new.reserved - old.reserved)
-        self._add_charge(debit, *changes)
-        if (new.spent, new.reserved) != (old.spent, old.reserved):
-            self._budgets.mark_changed(debit.entry.dataset, verdict_position)
+    def _set_states(self, run_ids: list[str], state: State, verdict_position: int) -> None:
+        if not run_ids:
+            return
+        for run_id in dict.fromkeys(run_ids):
+            debit = self.find_debit(run_id)
+            assert debit and debit.state != "refunded", f"run {run_id} has no debit to make {state}"
+            old, new = _MULTIPLES[debit.state], _MULTIPLES[state]
+            changes = (new.spent - old.spent, new.held - old.held, new.reserved - old.reserved)
+            self._add_charge(debit, *changes)
+            if (new.spent, new.reserved) != (old.spent, old.reserved):
+                self._budgets.mark_changed(debit.entry.dataset, verdict_position)
+            self.remove_from_outbox(debit)
+            self.refused_senders.pop(debit.position, None)
         self._store.execute(
-            "UPDATE debits SET state = ?1, verdict_position = ?2,"
-            " was_settled = was_settled OR ?1 = 'settled' WHERE position = ?3",
-            (state, verdict_position, debit.position),
+            "UPDATE debits SET state = ?1, verdict_position = ?2, was_settled = was_settled"
+            " OR ?1 = 'settled' WHERE run_id IN (SELECT value FROM json_each(?3))",
+            (state, verdict_position, json.dumps(run_ids)),
         )
-        self.remove_from_outbox(debit)
-        self.refused_senders.pop(debit.position, None)
-        self.run_records.mark_incomplete(run_id, verdict_position)
+        self.run_records.mark_incomplete(run_ids, verdict_position)
 
     def add_to_outbox(self, debit: Debit) -> Debit:
         """Load the partial of debit, let it await a verdict, and return it."""
@@ -187,21 +201,21 @@ class Debits:
         """Return the debit of a run, if it has one."""
         if debit := self.outbox_by_run_id.get(run_id):
             return debit
-        position = self._store.fetch_value("SELECT position FROM debits WHERE run_id = ?", run_id)
-        return self.read_debit(position) if position else None
+        return next(iter(self._select_debits("run_id = ?", run_id)), None)
+
+    def find_debits(self, run_ids: list[str]) -> list[Debit]:
+        """Return the debits that the runs have, by position."""
+        condition = "run_id IN (SELECT value FROM json_each(?)) ORDER BY +position"
+        return self._select_debits(condition, json.dumps(run_ids))
 
     def read_debit(self, position: int) -> Debit:
         """Return the debit at position."""
-        if debit := self.outbox.get(position):
-            return debit
-        record = self._ledger.read_record(position)
-        assert isinstance(record.entry, DebitEntry)
-        state, is_transferred, commitment, commitment_position = self._store.execute(
-            "SELECT state, is_transferred, commitment, commitment_position FROM debits"
-            " WHERE position = ?",
-            (position,),
-        ).fetchone()
-        entry = replace(record.entry, commitment=commitment)
-        debit = Debit(position, record.recorded_at, entry, state)
-        debit.is_transferred, debit.commitment_position = bool(is_transferred), commitment_position
-        return debit
+        return self.outbox.get(position) or self._select_debits("position = ?", position)[0]
+
+    def _select_debits(self, condition: str, parameter: str | int) -> list[Debit]:
+        rows = self._store.execute(
+            "SELECT position, record, state, is_transferred, commitment, commitment_position"
+            f" FROM debits CROSS JOIN ledger USING (position) WHERE {condition}",
+            (parameter,),
+        )
+        return [self.outbox.get(position) or _decode_debit(*row) for position, *row in rows]

@@ -374,10 +374,9 @@ class ReleaseRule:
             for position, sender in (dict(settle.unsent_envelopes) | unsent).items()
             if self.is_only_sender(position, sender)
         )
-        self._record_events(self._store_run_records(settle.run_records))
-        for run_id, record in settle.run_records.items():
-            if record.closure:
-                debits.run_records.mark_complete(run_id)
+        if records := settle.run_records:
+            self._record_events(self._store_run_records(records))
+            debits.run_records.mark_complete([key for key in records if records[key].closure])
 
     def is_only_sender(self, position: int, sender: bytes) -> bool:
         """Tell whether no process but sender could ever send a refused envelope."""
@@ -386,24 +385,25 @@ class ReleaseRule:
     def _store_run_records(self, records: dict[str, RunRecord]) -> Iterator[tuple[Debit, Event]]:
         """Store what the hospital lacks, and yield what each run's closure says."""
         stored = self._debits.run_records
-        for run_id, record in sorted(records.items()):
-            if not (debit := self._debits.find_debit(run_id)):
-                continue
-            entry = debit.entry
+        summaries, new_closures = stored.summarize_runs(list(records)), {}
+        for debit in self._debits.find_debits(list(records)):
+            entry, record = debit.entry, records[debit.entry.run_id]
+            is_stored, stored_closure = summaries[entry.run_id]
             # The closure of another question says nothing about the debited one.
             if entry.run_digest and not is_debited_run(entry, record.run):
                 continue
-            if not (stored.has_partial(entry) and stored.has_run(entry)):
+            if not is_stored:
                 partials = record.partials if debit.state != "refunded" else []
                 partial = stored.find_partial(entry) or next(iter(partials), b"")
                 stored.store_partial(entry, record.run, partial, stored.find_plaintext(entry))
             # Of two closures, one that lists the partial decides, since a result has used it.
-            closures = filter(None, (stored.find_closure(run_id), record.closure))
+            closures = filter(None, (stored_closure, record.closure))
             events = {item: find_closure_event(entry, record.run, item) for item in closures}
             closure = min(events, key=lambda item: events[item] != "accepted", default=None)
             if closure and (event := events[closure]):
-                stored.store_closure(run_id, closure, self._ledger.position)
+                new_closures[entry.run_id] = closure
                 yield debit, event
+        stored.store_closures(new_closures, self._ledger.position)
 
     def _record_events(self, events: Iterable[tuple[Debit, Event]]) -> None:
         entry = VerdictEntry([], [], [])

@@ -97,9 +97,18 @@ class RunRecords:
         """Return the question under which the draw of debit is stored, or no bytes."""
         return self._find_column(debit, "question")
 
-    def has_run(self, debit: DebitEntry) -> bool:
-        """Tell whether the signed run of debit is stored."""
-        return bool(self._find_column(debit, "length(run)"))
+    def summarize_runs(self, run_ids: list[str]) -> dict[str, tuple[bool, Signed | None]]:
+        """Return for each debited run whether its run and partial are stored, and its closure."""
+        rows = self._store.execute(
+            "SELECT run_id, length(run) AND length(partial), closure FROM json_each(?)"
+            " CROSS JOIN debits ON run_id = value LEFT JOIN partials USING (run_id, commitment)"
+            " LEFT JOIN closures USING (run_id)",
+            (json.dumps(run_ids),),
+        )
+        return {
+            run_id: (bool(is_stored), closure and decode(closure, Signed))
+            for run_id, is_stored, closure in rows
+        }
 
     def has_partial(self, debit: DebitEntry) -> bool:
         """Tell whether the partial of debit is stored, without reading it."""
@@ -119,10 +128,10 @@ class RunRecords:
         """Return the salt and values of debit, or no bytes."""
         return self._find_column(debit, "plaintext")
 
-    def store_closure(self, run_id: str, closure: Signed, ledger_position: int) -> None:
-        """Replace the closure of a run."""
-        row = (run_id, ledger_position, encode(closure))
-        self._store.execute("REPLACE INTO closures VALUES (?, ?, ?)", row)
+    def store_closures(self, closures: dict[str, Signed], ledger_position: int) -> None:
+        """Replace the closures of some runs, by run id."""
+        rows = [(run_id, ledger_position, encode(item)) for run_id, item in closures.items()]
+        self._store.execute_many("REPLACE INTO closures VALUES (?, ?, ?)", rows)
 
     def find_closure(self, run_id: str) -> Signed | None:
         """Return the stored closure of a run."""
@@ -146,15 +155,15 @@ class RunRecords:
         )
         return list(rows)
 
-    def mark_incomplete(self, run_id: str, verdict_position: int) -> None:
-        """Note that the hub's record of a run is to be fetched."""
-        self._store.execute(
-            "REPLACE INTO incomplete_runs VALUES (?, ?)", (run_id, verdict_position)
-        )
+    def mark_incomplete(self, run_ids: list[str], verdict_position: int) -> None:
+        """Note that the hub's records of some runs are to be fetched."""
+        rows = [(run_id, verdict_position) for run_id in run_ids]
+        self._store.execute_many("REPLACE INTO incomplete_runs VALUES (?, ?)", rows)
 
-    def mark_complete(self, run_id: str) -> None:
+    def mark_complete(self, run_ids: list[str]) -> None:
         """Undo mark_incomplete."""
-        self._store.execute("DELETE FROM incomplete_runs WHERE run_id = ?", (run_id,))
+        query = "DELETE FROM incomplete_runs WHERE run_id IN (SELECT value FROM json_each(?))"
+        self._store.execute(query, (json.dumps(run_ids),))
 
     def list_incomplete_ids(self, after_position: int) -> list[str]:
         """Return the incomplete runs whose verdict follows a position."""
