@@ -17,7 +17,9 @@ REQUESTS = {
 }
 _COUNTS_PER_SECOND = 20
 # Counts are submitted for this long before the first large run, and for this long after it.
-_ALONE_SECONDS, _SHARED_SECONDS = 2, 5
+_ALONE_SECONDS, _SHARED_SECONDS = 4, 5
+# The first counts also wait for their client's libraries to load.
+_WARM_UP_SECONDS = 2
 
 
 class SessionGenerator(LoadGenerator):
@@ -50,6 +52,7 @@ def plan_runs(
             epsilon=Decimal("0.01"),
             deadline_seconds=traffic.deadline_seconds,
             is_ordinary=category == count.category,
+            keeps_result=category == LARGE_RESULT,
         )
 
     interval_seconds = traffic.window_seconds / traffic.run_count
@@ -59,6 +62,8 @@ def plan_runs(
     ]
     for index in range((_ALONE_SECONDS + _SHARED_SECONDS) * _COUNTS_PER_SECOND):
         seconds = index / _COUNTS_PER_SECOND
-        is_alone = seconds < _ALONE_SECONDS * 0.75
-        runs.append(plan_run(count, "counts alone" if is_alone else count.category, seconds))
+        category = "counts alone" if seconds >= _WARM_UP_SECONDS else "warm-up"
+        runs.append(
+            plan_run(count, category if seconds < _ALONE_SECONDS else count.category, seconds)
+        )
     return sorted(runs, key=lambda run: run.offset_seconds)

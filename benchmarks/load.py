@@ -17,6 +17,7 @@ import uvloop
 import riverbend
 from benchmarks.workload import PlannedRun
 from riverbend.client.asynchronous import AsyncClient
+from riverbend.client.result import Result
 
 # The client imports these on first use. A researcher's session has loaded them before the run.
 _PRELOADED_MODULES = ("riverbend.aggregator.output_plan", "riverbend.query.render.evaluation")
@@ -43,8 +44,16 @@ class Outcome(msgspec.Struct, kw_only=True):
     excluded: dict[str, str] = {}
 
 
-async def execute_run(client: AsyncClient, run: PlannedRun, scheduled_at: float) -> Outcome:
-    """Submit a run at the Unix time scheduled_at, and wait for its combined answer."""
+async def execute_run(
+    client: AsyncClient,
+    run: PlannedRun,
+    scheduled_at: float,
+    kept_results: list[tuple[Outcome, Result]] | None = None,
+) -> Outcome:
+    """Submit a run at the Unix time scheduled_at, and wait for its combined answer.
+
+    The result is added to kept_results, or else its rows are read.
+    """
     # Timers have a resolution of 1 ms and may fire early.
     while (delay_seconds := scheduled_at - time.time()) > 0:
         await asyncio.sleep(max(delay_seconds, 0.001))
@@ -57,8 +66,11 @@ async def execute_run(client: AsyncClient, run: PlannedRun, scheduled_at: float)
         timeout_seconds = run.deadline_seconds + _RESULT_GRACE_SECONDS
         result = await client.wait_for_result(admitted.id, timeout_seconds)
         outcome.state, outcome.excluded = result.state, result.excluded
-        # Rows are built on first use, which is part of the wait.
-        outcome.partials, outcome.row_count = result.partials, len(result.rows)
+        if kept_results is None:
+            # Rows are built on first use, which is part of the wait.
+            outcome.partials, outcome.row_count = result.partials, len(result.rows)
+        else:
+            kept_results.append((outcome, result))
     except riverbend.RiverbendError as error:
         is_refused = isinstance(error, riverbend.OverloadedError) and not outcome.run_id
         outcome.state, outcome.error = "refused" if is_refused else "error", repr(error)
@@ -73,11 +85,13 @@ async def _serve_burst(
         return riverbend.connect_async(profile_directory / f"{researcher}.toml")
 
     async def execute_and_close(client: AsyncClient, run: PlannedRun) -> Outcome:
-        outcome = await execute_run(client, run, start_time + run.offset_seconds)
+        results = kept_results if run.keeps_result else None
+        outcome = await execute_run(client, run, start_time + run.offset_seconds, results)
         if not shares_connections:
             await client.close()
         return outcome
 
+    kept_results: list[tuple[Outcome, Result]] = []
     shared_clients = {}
     if shares_connections:
         for researcher, request_id in {(run.researcher, run.request_id) for run in runs}:
@@ -94,6 +108,8 @@ async def _serve_burst(
     pipe.send_bytes(msgspec.json.encode(time.process_time() - cpu_seconds))
     # Encoding the outcomes would take CPU from the other processes' runs.
     pipe.recv_bytes()
+    for outcome, result in kept_results:
+        outcome.partials = result.partials
     pipe.send_bytes(msgspec.json.encode(outcomes))
     for client in shared_clients.values():
         await client.close()

@@ -69,6 +69,8 @@ class PlannedRun(msgspec.Struct, frozen=True, kw_only=True):
     deadline_seconds: float
     # False for a run whose wait is reported separately.
     is_ordinary: bool = True
+    # True if the client keeps the result until the burst ends, and does not build its rows.
+    keeps_result: bool = False
 
 
 class Shard(msgspec.Struct, frozen=True):

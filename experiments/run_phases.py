@@ -17,6 +17,7 @@ from unittest import mock
 
 from riverbend.hub import messages, pacing
 from riverbend.hub.blobs import maintenance
+from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.leader.runs import RunServer
 from riverbend.protocol import hub_calls
@@ -123,6 +124,7 @@ def simulate_runs(arguments):
         mock.patch.object(messages, "MAX_PULL_BYTES", messages.MAX_PULL_BYTES),
         mock.patch.object(pacing, "_PERIOD_SECONDS_PER_RUN", pacing._PERIOD_SECONDS_PER_RUN),
         mock.patch("riverbend.hub.node.UtilizationMeter", lambda: meter),
+        mock.patch.object(HubLink, "is_narrow", lambda _: False),
         # This check takes quadratic time.
         mock.patch.object(LedgerChecker, "check_continuation", lambda *_: None),
         mock.patch.object(SimulatedConnection, "_transmit", transmit_frame),
@@ -141,6 +143,8 @@ def simulate_runs(arguments):
             lambda debit, outcome: [debit.entry.run_id] * (outcome == hub_calls.Outcome.ACCEPTED),
         ),
     ]
+    if arguments.no_early_debits:
+        patches.append(mock.patch.object(RunServer, "_is_latency_bound", lambda _: False))
     with contextlib.ExitStack() as stack:
         for patch in patches:
             stack.enter_context(patch)
@@ -171,6 +175,7 @@ def main():
     parser.add_argument("--owner-sync", type=float, default=0.005, help="seconds per fsync")
     parser.add_argument("--utilization", type=float, default=0.7, help="sets the hub's period")
     parser.add_argument("--fault", choices=FAULTS)
+    parser.add_argument("--no-early-debits", action="store_true")
     parser.add_argument("--seeds", type=int, default=2)
     arguments, runs, reserves = parser.parse_args(), [], []
     for seed in range(arguments.seeds):

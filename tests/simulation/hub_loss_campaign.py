@@ -17,6 +17,7 @@ from tests.simulation.fakes import install_fakes
 from tests.simulation.network_campaign import (
     FAULT_DURATION_SECONDS,
     check_convergence,
+    choose_early_debits,
     run_task,
     wait_for_recovery,
     wait_until,
@@ -318,6 +319,7 @@ def run_seed(seed, create_workload=NetworkWorkload):
     with (
         report_seed(seed),
         install_fakes(simulation),
+        choose_early_debits(seed),
         contextlib.closing(Deployment(simulation)) as deployment,
     ):
         workload = create_workload(deployment)

@@ -4,7 +4,9 @@ Usage: python -m tests.simulation.network_campaign --first-seed 0 --seed-count 1
 """
 
 import contextlib
+from unittest import mock
 
+from riverbend.owner.leader.runs import RunServer
 from tests.simulation.blob_checker import check_references
 from tests.simulation.campaign import run_campaign
 from tests.simulation.consensus_campaign import report_seed
@@ -177,12 +179,18 @@ def check_convergence(deployment, workload):
     wait_until(simulation, checker.has_no_refused_envelope, "the erasure of refused envelopes")
 
 
+def choose_early_debits(seed):
+    """Let the hospitals of odd seeds make early debits, however near the hub is."""
+    return mock.patch.object(RunServer, "_is_latency_bound", lambda _: bool(seed % 2))
+
+
 def run_seed(seed, create_workload=NetworkWorkload):
     """Run one simulation, and return its path counts."""
     simulation = Simulation(seed)
     with (
         report_seed(seed),
         install_fakes(simulation),
+        choose_early_debits(seed),
         contextlib.closing(Deployment(simulation)) as deployment,
     ):
         workload = create_workload(deployment)

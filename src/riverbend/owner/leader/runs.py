@@ -228,12 +228,16 @@ class RunServer:
             return await self._prepare_hold(offer._replace(terms=replace(terms, plan=None)))
         return Hold(get_unix_milliseconds(), *fields, candidate, self._queue.sender.id)
 
+    def _is_latency_bound(self) -> bool:
+        is_distant = self._link.estimator.round_trip_seconds >= _MIN_EARLY_ROUND_TRIP_SECONDS
+        return is_distant and not self._link.is_narrow()
+
     def _should_debit_early(self, offer: _Offer) -> bool:
         """Every input is public or padded, so the choice shows nothing of a patient."""
         link, compute, terms = self._link, self._compute, offer.terms
         return (
-            link.estimator.round_trip_seconds >= _MIN_EARLY_ROUND_TRIP_SECONDS
-            and not (terms.plan or link.is_narrow())
+            self._is_latency_bound()
+            and not terms.plan
             # A run that has waited this long may be late, or find an equal run's draw.
             and offer.deadline - link.get_time() > offer.run.deadline_milliseconds / 2000
             # During an upgrade, a worker's value could have other inputs than the pinned ones.
