@@ -65,6 +65,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Consensus: the core, recovery and failure detection](consensus.md)
 - [Deleting deferred applies and the private TLS handles](deferred-applies-and-tls-handles.md)
 - [Failover from a silent machine](failover.md)
+- [Timeouts that follow the link](measured-timeouts.md)
 - [The cost of a wake-up in a replica](keepalives.md)
 - [One handshake per new client](one-handshake.md)
 - [Revocation at clients](revocation-list.md)
@@ -78,6 +79,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The hub's batch period](hub-batching.md)
 - [The hub's followers, verification and admissions](hub-followers.md)
 - [Scaling the hub out](hub-scale-out.md)
+- [Provisional results](provisional-results.md)
 - [Refusing runs under overload](overload.md)
 - [Scale: one hub, with gateways](scale.md)
 

@@ -39,6 +39,32 @@ are among the last.
 
 No other group had an election. Nor had any of 13 groups on 3 saturated cores, during three bursts of 10 to 15 s each.
 
+## A leader that has lost only the hub
+
+It used to compare its link with its peers' once a second, four times, and p99 was 4.5 s. Now the first overdue attempt at a call starts
+the comparison, so it costs nothing while the hub answers. Each probe passes a read barrier. The leader tries once more after a peer has
+succeeded, and for longer after an outage of the hub, when a follower may only have reconnected sooner.
+
+With 500 equal runs in 1 s on 3 hospitals of 3,000 rows and dropped packets, p99 was 0.63, 0.62 and 0.69 s, against 0.24 and 0.31 s without a fault.
+A leader that was cut off from everyone gave 0.97, 1.50 and 2.77 s in a hospital, and 0.93, 2.06 and 4.06 s in the hub. Both miss the target of 0.5 s more.
+
+## Small data on a busy machine
+
+`python -m benchmarks.burst --rows 40000 --hospitals 4 --researchers 20 --runs 100 --statistics 'count_*' --bursts 3 --traffic-seed 11 11
+--load-processes 1 --fault-duration 2 --fault KIND` ran on 8 shared cores at a load average of 57 to 75. Every answer was checked.
+
+| Fault | p99 of three bursts, s |
+|---|---|
+| None, before and between the others | 0.61, 0.56, 0.49; 1.20, 0.57, 0.71 |
+| A hospital's leader killed; paused | 0.71, 0.66, 0.87; 2.08, 1.55, 1.53 |
+| The hub's leader killed; paused | 0.49, 0.42, 1.39; 0.86, 2.72, 3.48 |
+| A hub machine silently gone | 0.91, 0.51, 1.65 |
+| A worker paused; a replica ten times slower | 0.84, 0.85, 0.76; 0.46, 0.49, 0.84 |
+
+Paused leaders miss their target, and the other medians are within 0.35 s of no fault. The likely cause is the extension of the election
+timeouts, which follows the worst recent delay and takes many seconds to decay. We did not confirm that or try to shorten it,
+since it prevents elections on an oversubscribed machine, and this noise would hide the result.
+
 ## Costs and mistakes
 
 With 12 hospitals and 400 runs on 5 saturated cores, gateways and clients used 10.4 CPU s per burst, 8.7 without pings, and 6.0

@@ -29,5 +29,17 @@ A replica has at most 128 unapplied admissions, since the others cannot see them
 changed nothing in the hub's benchmark (4.4 CPU s either way). Checking the limit in the state machine would be exact,
 but a command can be applied twice, so a refused run could still be admitted.
 
+**Queue times from the hospitals.** A measured speed shows a slowdown only when runs are already late, and cannot tell a slow hospital
+from a busy hub. So each report now has the padded time of the hospital's queue. These are single trials of 5,000 distinct runs in 1 s, with
+retries, on 3 hospitals of 3 workers. Other load on the cores differed between them, and was highest in the first.
+
+| Rule | Admitted runs that missed the deadline |
+|---|---|
+| The measured speed alone | 2,483 |
+| Also refuse once the reported time passes 40% of the deadline | Some; stopped early. Throughput fell from 80 to 20 runs/s as the reported padding grew. |
+| 15% while refused runs are due to return | 0. The slowest took 19 s, at 70 runs/s. |
+
+A long queue adds no throughput while refused runs wait outside, so it can then be short. A burst without refusals keeps the larger share.
+
 **Deadlines.** With a hospital paused, the last run ended 31.04 s and 30.94 s after its submission, of which admission
 was about 0.9 s. A deadline now counts from the call of `submit_run`, up to a tenth of its length.
