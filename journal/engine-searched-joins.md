@@ -33,3 +33,12 @@ arithmetic over both sides.
 
 The differential tests found two bugs: an aggregate's own condition was not applied to a range's extreme, and a constant table
 could be swapped to the left side.
+
+## Pairs that the bound keeps
+
+An aggregate across patients keeps only `max_rows_per_patient` of a patient's pairs, by rank. Searches give each left row's number of pairs, so the engine finds the kept ranks without listing the
+others. A rewrite to counts for each left row was the alternative, but it keeps other pairs, and so changes approved answers. The limit on pairs stays for the same reason.
+
+For `vascular_events_after_infection`, p fell from 60 to 0.66 ms, and the margin from 2.5 s to 36 ms. A patient of 16,384 rows added 0.23 to 0.29 ms.
+
+Sums over pairs within a patient still list them. `regr_slope` over a self-join has p = 0.5 s, and a patient of 1,500 rows took 0.05 to 0.08 s. Expanding its polynomials into range sums was not tried.

@@ -22,12 +22,22 @@ A limit on all her distinct codes would depend on her rows alone, but would refu
 With the shipped schema, p fell from 0.43 to 0.37 ms for a single pass, and from 2.1 to 3.8 ms to 0.9 to 1.4 ms for a sort. For other plans it went from
 0.43 to 1.1 ms to 0.7 to 1 ms. The row limits of costly SQL are part of a release, so they still follow the old estimate.
 
+## A smaller term for methods
+
+`python -m benchmarks.patient_time` adds one patient to four populations of 500,000 rows. On an idle Zen 5, a patient of 60 rows added at most 0.073 ms to every statistic but one. That was a union, with 0.31 ms. The likely cause was
+that a group by a small key skipped each code without rows, which it no longer does. The other choices are cheap and make scans faster, so p counts them: 0.09 ms, and 0.02 ms for each operator and stored number.
+The old 0.6 ms had also hidden the time of a join's searches and a union's merge, which now have their own terms.
+
+The median p of the examples and `benchmarks/unseen` is now 0.24 ms for a single pass and 0.36 ms otherwise. With a patient of 16,384 rows, on a machine with a load of about twice its cores, the highest share of p
+was 1.29 and the next 0.91. The statistics at the top differed between runs, so that is probably noise, but it was not repeated on an idle machine.
+
+## Stored forms
+
+One outlier used to double the width of her segment's column. Widths from the schema alone would add about 2 bytes per row, by calculation. So a narrow array lists its outliers, and only a block that has one decodes the array.
+The remaining thresholds, for outliers, sparse arrays and the number of segments, are multiplied by a secret factor from 1 to 1.25. A declared row count was the alternative for segments, but operators would copy it from the data.
+
 ## What remains
 
-- Removing a block's choices, in place of counting them, would take p to about 0.1 ms. They are spread over most operators, and it was not tried.
-- A union whose filters matched no other patient's rows took 1.5 ms more, which is 2 p. The cause was not found.
-- One outlier can double the width at which her segment stores a column. That added 0.06 ms to a scan of 4 million rows, without its verification. It has an expected failure in
-  `tests/privacy/test_uncovered_channels.py`. Widths from the schema alone would remove it, and take more space.
 - Recovery from an engine error runs DuckDB, whose p is 20 ms. Hiding it would pad every run for a second, for an error that no known SQL causes. Skipping the
   recovery would leave her out, and still show the bisection.
 

@@ -93,10 +93,33 @@ are needed to notice the replica, so the test of one statistic allows 2, where i
 failovers, and says how often the dataset's scans have outlasted their margins. An estimate that follows it is 0 on a fresh dataset. Unlike a margin, it is divided among parts, and
 is left out when workers are busy, so it costs a burst nothing. A lone run after 300 new statistics takes 103 ms, against 89.
 
-Three cases remain open, each with an expected failure:
+Three cases stayed open: a year of plans over pairs, an overload of every replica, and one researcher's costly runs.
 
-- Plans over pairs have no time to add. Over 20 seeds of a year with 328 such statistics, some runs miss the default deadline in 19. Splitting their first scans over idle workers
-  lowered that to 10, but was removed: the job that adds the parts has no padded overhead, so the test that waits outside a long scan stay hidden failed. Splitting only after
-  the account's first overrun changed nothing, since the margin is then over 4 s.
-- When every replica is overloaded, none stands out. The hospital would have to stop scanning until a probe is fast, which was not built.
-- One researcher can spend the account of plans with p over 12 ms by costly parameters. A cap on her share would have to refuse her runs, and be stored in the log.
+## Cheap long overruns, and pools
+
+Learning N durations to within w still costs N × (p / w)², so no design keeps every margin short for ever. But most of the account went to overruns that
+needed no narrow noise, or to runs that had idle workers. The figures are from the same model, with one seed.
+
+| Change | Why |
+|---|---|
+| The noise widens by an eighth of the excess, up to 0.1 s | It is Gumbel noise on a warped time axis, so the Fisher information is still P(overrun) / w² at the local w. The charge can read only the noised time. It uses w five scales earlier, times 1.03, and a test integrates both sides. Rejecting this option above was a wrong guess: with a smaller p, most overruns are over 10 w. |
+| Lone runs have their own pool, and are spread over more workers as it empties | It replaces the first estimate, which began only after 30% of the account was gone. |
+| A researcher has 57% of a pool | It refuses nothing. Only her own noise widens. |
+| One curve for all accounts, 1 + 0.45 × spent / remaining | It replaces two series and a power law, and accepts charges of any size. With 0.5, sorted pairs missed their deadline after one overrun. |
+| An estimate that one batch doubles is measured at the next run | After an overload, stale estimates made a burst late although the margins were short. |
+| A started batch keeps its position in the queue | Otherwise 82 measurements each waited for their second part while they held a reservation, and margins passed 0.4 s. |
+| The pool for long plans is 0.22, not 0.25 | The new curve gets nearer its limit, and 40 statistics then reached 61.3%. |
+
+| Burst of 500 runs of 30 ms, after | Before, p = 0.7 ms | Now, p = 0.7 ms | Now, p = 0.22 ms |
+|---|--:|--:|--:|
+| Nothing | 5.0 s | 3.4 s | 2.0 s |
+| 365 days of 90 new statistics | 9.2 s | 3.5 s | 2.0 s |
+| A minute with every worker 30 times slower | Over 8 s | 5.9 s | 3.3 s |
+| Twelve bursts of 20 new statistics | Not measured | 5.7 s | 3.9 s |
+
+The first column is from the section above, whose scenarios differ slightly. The others had a researcher's share of 50%. Apart from p, the changes were not measured one by one.
+
+**The cost:** after that year, a new statistic's lone run takes 0.2 s, or 0.4 s at the old p. Bursts of new statistics still spend their pool. Two ideas were not built. Evidence that unlocks day by day would
+make a fresh dataset as slow as an old one. One noised end for all jobs of a burst would cost far less evidence, but needs another scheduler.
+
+A restore still forgets evidence. Only the ledger survives one, and the hub stores the ledger, so no entry may follow from a patient, even through noised times.
