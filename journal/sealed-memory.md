@@ -44,4 +44,8 @@ segments only if some node cannot hold all that is read.
 - At first, replicas could start any number of batches ahead of a slower one. Those batches miss later runs, and each reserves evidence.
   They are now limited to two thirds of the worker count. The gain of that limit alone was not measured.
 - In the scheduler's model, the parts of a replica whose workers were all stuck never started, since only a started job is hedged.
+- An idle worker released evicted chunks once its reply had arrived. How many were left for the next job could show when a long scan
+  had ended. It now waits until the scan must have ended.
+- A new leader knew no plans, so its first statistics seemed to fit every node and could displace the chunks of the others. It now starts from
+  the previous leader's selection.
 - A worker read a DuckDB copy of a snapshot if a benchmark had left one beside it. Nothing verifies that copy, so workers now ignore it.

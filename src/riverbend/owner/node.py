@@ -156,7 +156,7 @@ class OwnerNode(Node):
         self._api.has_applied.set()
         self.debit_queue.needs_report.set()
         self.debit_queue.check_refusals()
-        self.compute.cancel_obsolete_work()
+        self.compute.follow_state()
         now = asyncio.get_running_loop().time()
         self._uptime_clock.read_milliseconds(self.state.budgets.elapsed_until, now)
         if self._list_missing_snapshots():

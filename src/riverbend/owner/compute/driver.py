@@ -106,7 +106,8 @@ class ComputeDriver:
         self._accounts: dict[tuple[int, str], DatasetEvidence] = {}
         self._planning_locks: dict[_StatisticKey, asyncio.Lock] = {}
         self._limits: dict[_StatisticKey, tasks.PlanLimits] = {}
-        self._working_set = WorkingSet()
+        self._working_set = WorkingSet(workers.arrays.get_selected_groups)
+        self._published_ids: list[str] = []
         self._preloader = Preloader(self._working_set, self._select_arrays, self._map_on_workers)
         self._last_run_time = -math.inf
         # Set when a worker may lack a plan.
@@ -178,6 +179,14 @@ class ComputeDriver:
             self.cancel_obsolete_work()
             self.needs_planning.set()
             self._timer.schedule_soon()
+
+    def follow_state(self) -> None:
+        """Cancel obsolete work, and plan for a newly published snapshot."""
+        self.cancel_obsolete_work()
+        snapshot_ids = [entry.snapshot_id for entry in self._state.governance.datasets.values()]
+        if snapshot_ids != self._published_ids:
+            self._published_ids = snapshot_ids
+            self.needs_planning.set()
 
     def cancel_obsolete_work(self) -> None:
         """Fail the work of revoked requests and of deleted snapshots with UnavailableError."""

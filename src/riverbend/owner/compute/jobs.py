@@ -99,7 +99,7 @@ class Batch:
     def find_replica(self, part_index: int) -> str | None:
         """Return the replica that has a part's segments in memory, or None if every one has."""
         placement = self.statistic.placement if self.statistic else None
-        if placement is None or self.part_count < len(placement.members):
+        if placement is None or self.part_count < len(placement.replicas):
             return None
         return placement.find_replica(part_index, self.part_count)
 

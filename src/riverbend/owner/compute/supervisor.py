@@ -31,8 +31,8 @@ _PLANNING_SECONDS = 5.0
 _MEASUREMENT_SECONDS = 0.1
 # A task unmaps this many evicted chunks beyond twice those that it maps, since that delays it.
 _MAX_REMOVED_COUNT = 16
-# A worker that has had no task for this long gets one that unmaps, at this interval.
-_IDLE_SECONDS, _RELEASE_INTERVAL_SECONDS = 2.0, 0.25
+# An idle worker gets a task that only unmaps at this interval.
+_RELEASE_INTERVAL_SECONDS = 0.25
 
 
 @dataclass(slots=True)
@@ -41,7 +41,8 @@ class _WorkerProcess:
     # The chunks that it has mapped, and those of them that the node has evicted.
     mapped_keys: set[tasks.ChunkKey] = field(default_factory=set)
     evicted_keys: set[tasks.ChunkKey] = field(default_factory=set)
-    task_time: float = -math.inf
+    # When its last scan has certainly ended. The real end is private.
+    scan_end_time: float = -math.inf
     last_reply: "asyncio.Future[bytes] | None" = None
 
 
@@ -127,8 +128,8 @@ class WorkerSupervisor:
         loop = asyncio.get_running_loop()
         timer = loop.call_later(timeout_seconds, self._kill_worker, connection, timeout_seconds)
         reply = process.last_reply = connection.call(encode(assignment))
-        if not isinstance(task, tasks.MapArrays):
-            process.task_time = loop.time()
+        if isinstance(task, tasks.ComputePartials):
+            process.scan_end_time = loop.time() + timeout_seconds
         reply.add_done_callback(functools.partial(self._finish_task, task, timer))
         return reply
 
@@ -171,7 +172,7 @@ class WorkerSupervisor:
             if key := next(iter(process.evicted_keys), None):
                 self._release_timer.schedule_after(_RELEASE_INTERVAL_SECONDS)
                 is_idle = process.last_reply is None or process.last_reply.done()
-                if is_idle and now >= process.task_time + _IDLE_SECONDS:
+                if is_idle and now >= process.scan_end_time:
                     with contextlib.suppress(UnavailableError):
                         self.call_worker(index, tasks.MapArrays(key[0], [], ()))
 

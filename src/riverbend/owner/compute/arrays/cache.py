@@ -74,6 +74,14 @@ class ArrayCache:
         """Return what the leader needs to know to place segments."""
         return tasks.ArrayCapacity(self._max_bytes, self._max_count, bool(self._selections))
 
+    def get_selected_groups(self, snapshot_id: str) -> dict[int, ArrayGroup]:
+        """Return the groups of a snapshot that the last leader selected, by number."""
+        if snapshot_id not in self._selections or not self._snapshots.has_snapshot(snapshot_id):
+            return {}
+        groups = list_array_groups(self._snapshots.get_manifest(snapshot_id).schema)
+        numbers = self._selections[snapshot_id].array_groups
+        return {number: group for number, group in enumerate(groups) if number in numbers}
+
     def is_cached(self, key: ChunkKey, load: Load) -> bool:
         """Tell whether load, a result of request_chunks, has not been evicted."""
         return self._loads.get(key) is load

@@ -10,40 +10,31 @@ _STREAMED_SHARE = 1 / 4
 
 
 class Placement(NamedTuple):
-    """Each member prefers an equal, contiguous range of a snapshot's segments.
-
-    The live replicas divide the range of one that is down, and keep their own.
-    """
+    """Each live replica prefers an equal, contiguous range of a snapshot's segments."""
 
     # In an order on which all leaders agree.
-    members: tuple[str, ...]
-    live_replicas: tuple[str, ...]
+    replicas: tuple[str, ...]
 
     def count_ranges(self) -> int:
         """Return the least part count with which each part has one preferred replica."""
-        is_complete = len(self.live_replicas) == len(self.members)
-        return len(self.members) * (1 if is_complete else len(self.live_replicas))
+        return len(self.replicas)
 
     def find_replica(self, part_index: int, part_count: int) -> str:
         """Return the preferred replica of the middle of a part."""
-        live_count = len(self.live_replicas)
-        position = (2 * part_index + 1) * len(self.members) * live_count // (2 * part_count)
-        member = self.members[position // live_count]
-        return member if member in self.live_replicas else self.live_replicas[position % live_count]
+        return self.replicas[(2 * part_index + 1) * len(self.replicas) // (2 * part_count)]
 
     def list_segments(self, replica: str, segment_count: int) -> list[int]:
         """Return the segments that replica prefers. Two replicas prefer one at a range's end."""
-        count = self.count_ranges()
-        parts = (index for index in range(count) if self.find_replica(index, count) == replica)
-        return sorted({i for part in parts for i in list_part_segments(segment_count, part, count)})
+        index = self.replicas.index(replica)
+        return list(list_part_segments(segment_count, index, len(self.replicas)))
 
     def list_other_segments(self, replica: str, segment_count: int) -> list[int]:
         """Return the remaining segments, first those that replica gets if another one fails."""
         indexes = []
-        for failed in self.live_replicas:
+        for failed in self.replicas:
             if failed != replica:
-                survivors = tuple(item for item in self.live_replicas if item != failed)
-                indexes += Placement(self.members, survivors).list_segments(replica, segment_count)
+                survivors = tuple(item for item in self.replicas if item != failed)
+                indexes += Placement(survivors).list_segments(replica, segment_count)
         preferred = set(self.list_segments(replica, segment_count))
         return [i for i in dict.fromkeys([*indexes, *range(segment_count)]) if i not in preferred]
 

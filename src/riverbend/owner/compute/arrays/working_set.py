@@ -1,6 +1,6 @@
 """The leader's view of which arrays its statistics read, and of how its replicas divide them."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from riverbend.owner.compute import tasks
@@ -22,9 +22,14 @@ class _Arrays(NamedTuple):
 
 
 class WorkingSet:
-    """A snapshot has a Placement only if some replica cannot hold all arrays that are read."""
+    """A snapshot has a Placement only if some replica cannot hold all arrays that are read.
 
-    def __init__(self) -> None:
+    get_selected_groups gives a new leader the groups of the plans that it has not seen yet. Without
+    them, its first plans would seem to fit every replica, and would displace the others' chunks.
+    """
+
+    def __init__(self, get_selected_groups: Callable[[str], dict[int, ArrayGroup]]) -> None:
+        self._get_selected_groups = get_selected_groups
         # Of all members, in an order on which all leaders agree.
         self.replicas: Mapping[str, ReplicaResources] = {}
         self.placements: dict[str, Placement] = {}
@@ -40,12 +45,14 @@ class WorkingSet:
             if limits.segment_count:
                 arrays = snapshots.setdefault(snapshot_id, _Arrays(limits.segment_count, {}))
                 arrays.groups.update(limits.array_groups)
+        for snapshot_id, arrays in snapshots.items():
+            arrays.groups.update(self._get_selected_groups(snapshot_id))
         live = {name: item for name, item in self.replicas.items() if item.worker_count}
         fits = all(_compute_ratio(snapshots.values(), item) <= 1 for item in live.values())
         self.placements, self.selections, self._excess_ratios = {}, {}, {}
         for snapshot_id, (segment_count, numbers) in snapshots.items():
             holders = tuple(name for name, item in live.items() if snapshot_id in item.snapshot_ids)
-            placement = Placement(tuple(self.replicas), holders)
+            placement = Placement(holders)
             is_divided = not fits and len(holders) > 1 and segment_count >= len(self.replicas)
             if is_divided:
                 self.placements[snapshot_id] = placement
