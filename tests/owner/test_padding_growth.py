@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from riverbend.owner.compute.padding.batches import BatchPadding
+from riverbend.owner.compute.padding.evidence import convert_overrun_count
 from riverbend.owner.compute.padding.noise import NOISE_SHIFT, TimeNoise
 from riverbend.owner.compute.tasks import Computed
 from tests.simulation.hospital_model import (
@@ -83,6 +84,20 @@ def test_expected_charge_covers_the_fisher_information_at_any_elapsed_time(min_s
         charges = [noise.compute_charge_factor(noise.convert_to_seconds(n)) for n in outcomes]
         # The two are equal if the noise does not widen, apart from the error of this sum.
         assert 0.9999 < probabilities @ charges / (information * slope**2) < 2
+
+
+@pytest.mark.parametrize("patient_seconds", [0.0002, 0.0005, 0.06])
+def test_statistic_continues_from_the_evidence_of_its_overruns_before_an_upgrade(patient_seconds):
+    series = [[1.5 * (index + 4) for index in range(1000)]]
+    if patient_seconds > 0.0003:
+        series.append([3.5, 6.5, *(5 * index + 2.5 for index in range(2, 1000))])
+    for ratios in series:
+        for count, evidence in enumerate(np.cumsum(np.power(ratios, -2.0)), 1):
+            assert (
+                evidence
+                < 1.002 * convert_overrun_count(count, patient_seconds)
+                < 1.001 * MAX_EVIDENCE
+            )
 
 
 def test_concurrent_overruns_of_many_statistics_are_all_charged_within_the_bound():
