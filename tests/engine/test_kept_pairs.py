@@ -46,7 +46,7 @@ def test_short_padding_is_given_exactly_to_plans_that_list_no_other_pairs(
             WHERE {condition} GROUP BY ALL"""
         plan = compile_statistic(make_statistic(sql, max_rows_per_patient=max_rows), SCHEMA)
         assert_same_values(plan, snapshot, {})
-        assert (plan.patient_seconds < 0.006) == is_ranked, sql
+        assert (plan.patient_seconds < 0.012) == is_ranked, sql
 
 
 def test_self_controlled_count_is_padded_like_a_linear_plan(tmp_path, monkeypatch):

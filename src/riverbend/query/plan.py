@@ -10,7 +10,7 @@ from typing import Literal, get_args
 import msgspec
 
 from riverbend.model.expressions import Expression
-from riverbend.model.relations import Relation, Values, walk_relation
+from riverbend.model.relations import Join, Project, Relation, Values, walk_relation
 from riverbend.model.release import CellTable, CutoffCause, ReleaseSpec
 from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS, MAX_PATIENT_ROW_COUNT
 
@@ -115,7 +115,16 @@ class Aggregation(msgspec.Struct, frozen=True):
     # Whether a row's keys can be outside the declared values.
     may_lack_cells: bool = True
 
-    def reads_only_kept_rows(self) -> bool:
+    def find_bounded_join(self) -> Join | None:
+        """Return the join of whose pairs it reads only `max_rows` for each patient, if any."""
+        node = self.input
+        while isinstance(node, Project):
+            node = node.input
+        if isinstance(node, Join) and node.kind == "inner" and not isinstance(node.right, Values):
+            return node if self._reads_only_kept_rows() else None
+        return None
+
+    def _reads_only_kept_rows(self) -> bool:
         """Tell whether a patient's rows beyond `max_rows` matter only by their number."""
         return (
             not (self.may_lack_cells or self.max_norm)

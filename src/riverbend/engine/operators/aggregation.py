@@ -25,7 +25,6 @@ from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.operands import draw_serial_number, list_conjuncts
 from riverbend.engine.vectors import AND_NOT
 from riverbend.query import plan
-from riverbend.query.analysis.join_search import find_bounded_join
 
 
 class Aggregation:
@@ -48,7 +47,7 @@ class Aggregation:
             partial(bind_cells, binder, aggregation.keys, key_indexes),
         )
         cell_source = source.add_filter(cells.conjuncts)
-        self._bounds_pairs = find_bounded_join(aggregation) is not None
+        self._bounds_pairs = aggregation.find_bounded_join() is not None
         has_all_rows = aggregation.counts_without_cell or self._bounds_pairs
         self.source = source if has_all_rows else cell_source
         self._cell_conjuncts = list_conjuncts(cells.conjuncts)

@@ -14,9 +14,8 @@ from riverbend.model.expressions import (
     get_column_names,
     is_shifted_date,
 )
-from riverbend.model.relations import Join, Project, Values, get_output_names
+from riverbend.model.relations import Join, get_output_names
 from riverbend.query.builders import make_and, split_connective
-from riverbend.query.plan import Aggregation
 from riverbend.query.rewriting import list_expressions
 
 _COMPARISONS = ("equal", "not_equal", "less", "less_equal", "greater", "greater_equal")
@@ -36,14 +35,16 @@ def is_searched(join: Join) -> bool:
     )
 
 
-def find_bounded_join(aggregation: Aggregation) -> Join | None:
-    """Return the join of whose pairs aggregation reads only max_rows for each patient, if any."""
-    node = aggregation.input
-    while isinstance(node, Project):
-        node = node.input
-    if isinstance(node, Join) and node.kind == "inner" and not isinstance(node.right, Values):
-        return node if aggregation.reads_only_kept_rows() else None
-    return None
+def list_search_keys(join: Join) -> list[Expression]:
+    """Return the expressions of the right rows by which a search may have to sort them."""
+    names, parts = get_output_names(join.right), split_connective("and", join.condition)
+    keys = (
+        _find_key(part, names)
+        for part in parts
+        if isinstance(part, Operation) and get_column_names(part) & names
+        if not get_column_names(part) <= names
+    )
+    return list(dict.fromkeys(filter(None, keys)))
 
 
 def has_ranked_pairs(join: Join, is_sorted: Callable[[Expression], bool]) -> bool:

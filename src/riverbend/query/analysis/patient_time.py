@@ -39,7 +39,7 @@ from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis,
 from riverbend.query.analysis.constant_matches import count_constant_matches
 from riverbend.query.analysis.costs import sorts_rows
 from riverbend.query.analysis.inference import DomainInference
-from riverbend.query.analysis.join_search import find_bounded_join, has_ranked_pairs, is_searched
+from riverbend.query.analysis.join_search import has_ranked_pairs, is_searched, list_search_keys
 from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.analysis.pattern_checks import estimate_compilation_time, measure_regexp
 from riverbend.query.analysis.sort_costs import MERGE_TIME, SortCosts, find_first_row_markers
@@ -200,7 +200,7 @@ class _PatientTime:
         self._row_counts: dict[int, int] = {}
         # The join of which the kernels list only the pairs that the bound keeps.
         self._ranked_join = None
-        join = find_bounded_join(aggregation) if ranks_pairs and not uses_duckdb else None
+        join = aggregation.find_bounded_join() if ranks_pairs and not uses_duckdb else None
         if join and has_ranked_pairs(join, lambda key: self._sorts.is_sorted(key, join.right)):
             self._ranked_join = join
         nodes = list(walk_relation(aggregation.input))
@@ -243,6 +243,9 @@ class _PatientTime:
         for join in (node for node in nodes if isinstance(node, Join)):
             if not isinstance(join.right, Values) and self._count_rows(join.right) > 1:
                 seconds += self._count_rows(join.left) * _SEARCH_SECONDS
+                if self._count_rows(join.left) > 1:
+                    sort_time = self._sorts.estimate_search_time(list_search_keys(join), join.right)
+                    seconds += _weigh_rows(self._count_rows(join.right)) * sort_time / 1e9
         unions = (node for node in nodes if isinstance(node, UnionAll))
         return seconds + sum(map(self._count_rows, unions)) * _SEARCH_SECONDS / 2
 
