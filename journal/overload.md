@@ -38,6 +38,7 @@ retries, on 3 hospitals of 3 workers. Other load on the cores differed between t
 | The measured speed alone | 2,483 |
 | Also refuse once the reported time passes 40% of the deadline | Some; stopped early. Throughput fell from 80 to 20 runs/s as the reported padding grew. |
 | 15% while refused runs are due to return | 0. The slowest took 19 s, at 70 runs/s. |
+| The same at every owner of such a run | 0. Throughput fell from 67 to 43 runs/s, and the last run ended after 111 s. |
 
 A long queue adds no throughput while refused runs wait outside, so it can then be short. A burst without refusals keeps the larger share.
 
