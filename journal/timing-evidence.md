@@ -123,3 +123,12 @@ The first column is from the section above, whose scenarios differ slightly. The
 make a fresh dataset as slow as an old one. One noised end for all jobs of a burst would cost far less evidence, but needs another scheduler.
 
 A restore still forgets evidence. Only the ledger survives one, and the hub stores the ledger, so no entry may follow from a patient, even through noised times.
+
+With 40 trials, the timing campaign's worst strategy now gives 59%, 64% and 65% for 1, 10 and 40 statistics. Its strategies do not tune to a scan that is spread over idle workers.
+`python -m benchmarks.answer_time --rows 5e5` gave these AUCs on a loaded machine, one for each start. All of a start's probes use one statistic, so they are not independent, and stray both ways.
+
+| Plan; her rows | Wait, now | Wait, 0.3 | Probe, now | Probe, 0.3 |
+|---|---|---|---|---|
+| Linear; 16,384 | 0.51, 0.52, 0.40 | 0.55 | 0.89, 0.48, 0.14 | 0.38 |
+| Linear; 1, as a control | 0.50 | | 0.51 | |
+| Mean over pairs; 1,500 | 0.59 | 0.59 | 0.62 | 0.67 |
