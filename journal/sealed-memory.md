@@ -49,3 +49,25 @@ segments only if some node cannot hold all that is read.
 - A new leader knew no plans, so its first statistics seemed to fit every node and could displace the chunks of the others. It now starts from
   the previous leader's selection.
 - A worker read a DuckDB copy of a snapshot if a benchmark had left one beside it. Nothing verifies that copy, so workers now ignore it.
+
+## Large hospital
+
+`python -m benchmarks.large_hospital --rows 72e6 --workers 4` ran on 8 cores of a machine with a load average near 60, so only
+large differences count. The two memory sizes alternated twice. The figures are p99 in seconds, and every run completed.
+
+| Burst | All in memory | 40% on each node |
+|---|---|---|
+| Healthy, three bursts | 1.03, 1.10, 0.96; 0.62, 0.69, 0.66 | 1.37, 1.28, 2.48; 1.22, 1.01, 0.91 |
+| The leader is killed during it | 0.79; 0.70 | 7.1; 7.8 |
+| A node has been down for 30 s | 0.74; 0.55 | 8.4; 8.8 |
+
+The healthy bursts take about 1.4 times as long at the median, against a target of 1.3. At this size a scan takes only about 13 ms,
+so the margin and the messages of each further part weigh more than they would with a billion rows.
+
+The killed node misses its target of twice the healthy time by far. Two nodes hold 80% of the arrays, so loading the rest once would
+take 0.5 CPU s. The nodes used about 7 s more than when healthy, which suggests that each batch loads its missing chunks again.
+
+- At first the survivors kept their ranges and halved that of the dead node, which moves the least data. Every scan then had at least six parts, and the
+  two bursts took 14.2 and 12.9 s. Dividing the segments anew gives two parts. The padding changed between those measurements too, so the gain is not
+  that change's alone. In the earlier measurement all 1,500 partials were checked against the engine.
+- Not tried: order a replica's jobs by segment, so that all queued batches use a loaded chunk before it is evicted. That is the way to the roofline.
