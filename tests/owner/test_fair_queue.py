@@ -35,6 +35,16 @@ def test_a_stream_of_small_items_does_not_starve_a_large_one():
     assert "large" in served_items[1:]
 
 
+def test_batches_are_small_only_beside_small_items_and_while_no_large_one_is_overdue():
+    queue = FairQueue()
+    queue.demands["large"] = Demand(0, "busy", 800_000)
+    assert queue.choose_batch_bytes(0, 2**20) == 2**20
+    for submitted_at, now, is_small in [(1, 1.5, True), (1, 4, False), (9, 9.5, False)]:
+        queue.demands["count"] = Demand(submitted_at, "rika", 700)
+        assert serve_first_item(queue) == "count"
+        assert (queue.choose_batch_bytes(now, 2**20) < 2**20) == is_small
+
+
 def test_the_window_passes_half_of_the_allowance_only_while_the_hub_accepts_as_much():
     owner, now = OwnerHarness(), 0
     owner.integrate()

@@ -69,6 +69,8 @@ class DebitQueue:
         self._holds = FairQueue[_QueuedHold]()
         # By run id, oldest first: the holds without a partial, whose scans are running.
         self._early_holds: dict[str, Hold] = {}
+        # The result of _sum_held_charges, if the current batch has needed it.
+        self._held_charges: collections.Counter[str] | None = None
         self._receipted_position = self._last_refused_position = 0
         self._settlement_time = math.inf
         self._get_time = asyncio.get_running_loop().time
@@ -169,9 +171,9 @@ class DebitQueue:
             self._timer.cancel()
             holds, early_holds = [], []
             if self._has_holds() and self.can_report():
-                held_charges = self._sum_held_charges()
-                holds = self._take_holds(held_charges)
-                early_holds = self._take_early_holds(held_charges)
+                added_charges, self._held_charges = collections.Counter[str](), None
+                holds = self._take_holds(added_charges)
+                early_holds = self._take_early_holds(added_charges)
             is_settlement_due = self._get_time() + TIMER_RESOLUTION_SECONDS >= self._settlement_time
             if holds or early_holds or is_settlement_due:
                 self._propose_deferred_commands()
@@ -181,9 +183,10 @@ class DebitQueue:
                 self.resume_work()
             self._timer.schedule_at(self._settlement_time)
 
-    def _take_holds(self, held_charges: collections.Counter[str]) -> list[_QueuedHold]:
+    def _take_holds(self, added_charges: collections.Counter[str]) -> list[_QueuedHold]:
         """Remove and return the holds that fit in the escrow window, or need not."""
         taken, full_datasets, byte_count = [], set[str](), 0
+        max_byte_count = self._holds.choose_batch_bytes(self._get_time(), _MAX_BATCH_BYTES)
         for queued in self._list_holds():
             terms = queued.hold.terms
             # Only a new draw adds to what one fault can reserve.
@@ -191,22 +194,22 @@ class DebitQueue:
             if is_new and not self._state.debits.find_early_debit(terms.run_id):
                 if terms.dataset in full_datasets:
                     continue
-                fits = self._add_held_charge(terms, held_charges)
+                fits = self._add_held_charge(terms, added_charges)
                 if not (fits or self._state.release.find_obstacle(terms)):
                     # Later, smaller charges would keep the window from ever having room for it.
                     full_datasets.add(terms.dataset)
                     continue
             taken.append(queued)
-            if (byte_count := byte_count + self._holds.serve_item(queued)) >= _MAX_BATCH_BYTES:
+            if (byte_count := byte_count + self._holds.serve_item(queued)) >= max_byte_count:
                 break
         return taken
 
-    def _take_early_holds(self, held_charges: collections.Counter[str]) -> list[Hold]:
+    def _take_early_holds(self, added_charges: collections.Counter[str]) -> list[Hold]:
         """Remove and return the early holds that fit in what the others leave of the window."""
         taken, byte_count = [], 0
         for hold in () if self._holds.demands else self._early_holds.values():
             if byte_count >= _MAX_BATCH_BYTES or not self._add_held_charge(
-                hold.terms, held_charges
+                hold.terms, added_charges
             ):
                 break
             taken.append(hold)
@@ -215,12 +218,18 @@ class DebitQueue:
             del self._early_holds[hold.terms.run_id]
         return taken
 
-    def _add_held_charge(self, terms: RunTerms, held_charges: collections.Counter[str]) -> bool:
-        """Add the charge of a run to held_charges if it fits, and return whether it does."""
-        budget = self._state.budgets.get_budget(terms.dataset)
+    def _add_held_charge(self, terms: RunTerms, added_charges: collections.Counter[str]) -> bool:
+        """Add the charge of a run to those of its batch if it fits, and return whether it does."""
+        dataset, budget = terms.dataset, self._state.budgets.get_budget(terms.dataset)
         charge = self._state.release.compute_charge(budget, terms).epsilon
-        fits = self.window.may_hold(terms.dataset, held_charges[terms.dataset], charge)
-        held_charges[terms.dataset] += charge * fits
+        # budget.held is an upper bound, so the outbox is read only when the window seems full.
+        fits = self.window.may_hold(dataset, budget.held + added_charges[dataset], charge)
+        if not fits:
+            if self._held_charges is None:
+                self._held_charges = self._sum_held_charges()
+            held_charge = self._held_charges[dataset] + added_charges[dataset]
+            fits = self.window.may_hold(dataset, held_charge, charge)
+        added_charges[dataset] += charge * fits
         return fits
 
     def _list_holds(self) -> list[_QueuedHold]:

@@ -1,6 +1,7 @@
 """The order in which researchers share a hospital's log and link. See journal/fair-holds.md."""
 
 import collections
+import math
 import operator
 from collections.abc import Hashable
 from typing import Generic, NamedTuple, TypeVar
@@ -8,6 +9,10 @@ from typing import Generic, NamedTuple, TypeVar
 # An item is ranked as if it had been submitted later, by the time that its researcher's earlier
 # items and itself would take at this rate. So a large item yields to small ones, but never starves.
 _RANKING_BYTES_PER_SECOND = 2**14
+# A small item also waits for the batch in progress. So batches stay small for a while after one,
+# unless that has left a large item waiting for long.
+_SMALL_ITEM_BYTES, _SMALL_BATCH_BYTES = 2**13, 2**17
+_SMALL_BATCH_SECONDS, _MAX_YIELD_SECONDS = 2.0, 8.0
 _Item = TypeVar("_Item", bound=Hashable)
 
 
@@ -26,6 +31,14 @@ class FairQueue(Generic[_Item]):
         self.demands: dict[_Item, Demand] = {}
         # What each researcher was served since her backlog began.
         self._served_byte_counts = collections.Counter[str]()
+        self._small_item_time = -math.inf
+
+    def choose_batch_bytes(self, now: float, max_byte_count: int) -> int:
+        """Return the size at which to end the next batch. now is on the clock of submitted_at."""
+        if now > self._small_item_time + _SMALL_BATCH_SECONDS or not self.demands:
+            return max_byte_count
+        is_overdue = now > min(self.demands.values()).submitted_at + _MAX_YIELD_SECONDS
+        return max_byte_count if is_overdue else _SMALL_BATCH_BYTES
 
     def list_items(self) -> list[_Item]:
         """Return the keys of demands, in the order in which to serve them."""
@@ -43,4 +56,6 @@ class FairQueue(Generic[_Item]):
         """Remove item, charge it to its researcher, and return its byte_count."""
         demand = self.demands.pop(item)
         self._served_byte_counts[demand.researcher] += demand.byte_count
+        if demand.byte_count <= _SMALL_ITEM_BYTES:
+            self._small_item_time = max(self._small_item_time, demand.submitted_at)
         return demand.byte_count

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.fair_queue import Demand, FairQueue
 from riverbend.owner.leader.hub_link import CALL_TIMEOUT_SECONDS, HubLink
@@ -194,7 +195,7 @@ class ReportStream:
                 demands[position] = Demand(*fields)
             elif now >= self._query_times.get(position, now):
                 claims[position] = claim
-        charges = self._add_envelopes(claims)
+        charges = self._add_envelopes(claims) if demands else collections.Counter()
         for position in claims:
             self._query_times.pop(position, None)
         self._claimed_positions.update(claims)
@@ -209,6 +210,8 @@ class ReportStream:
         """Move the envelopes that may leave now into claims, and return their charges."""
         window, charges = self._queue.window, collections.Counter[str]()
         full_datasets, byte_count = set[str](), 0
+        unix_time = get_unix_milliseconds() / 1000
+        max_byte_count = self._envelopes.choose_batch_bytes(unix_time, _MAX_PARTIAL_BYTES)
         for position in self._envelopes.list_items():
             debit = self._state.debits.outbox[position]
             dataset, charge = debit.entry.dataset, debit.entry.charge * self._risks_reserve(debit)
@@ -227,7 +230,7 @@ class ReportStream:
                 charges[dataset] += charge
             claims[position] = claim
             self._envelopes.serve_item(position)
-            if (byte_count := byte_count + len(claim.partial)) >= _MAX_PARTIAL_BYTES:
+            if (byte_count := byte_count + len(claim.partial)) >= max_byte_count:
                 break
         self._estimator.outstanding_byte_count += byte_count
         return charges
@@ -274,8 +277,6 @@ class ReportStream:
             window.record_acceptance(dataset, sent_charges[dataset])
         if report.is_complete:
             self.is_complete.set()
-        # A committed receipted_position beyond the hub's copy shows that the hub has lost history.
-        is_urgent |= max(claims, default=0) > self.receipted_position
         self.receipted_position = max(self.receipted_position, last_position)
         self._claimed_positions.difference_update(claims)
         verdicts: dict[int, bool] = {}
