@@ -17,6 +17,7 @@ from unittest import mock
 
 from riverbend.hub import messages, pacing
 from riverbend.hub.blobs import maintenance
+from riverbend.owner.leader import debit_queue
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.leader.runs import RunServer
@@ -88,7 +89,7 @@ async def submit_runs(deployment, workload, arguments, times, lost_senders):
 
 
 def simulate_runs(arguments):
-    """Return the time at which each phase of each run ended at the hospital, and its reserve."""
+    """Return when each phase of each run ended, and the hospital's reserve and commit count."""
     simulation, times = Simulation(arguments.seed), collections.defaultdict(dict)
     lost_senders, compute_candidate = set(), RunServer._compute_candidate
 
@@ -116,6 +117,7 @@ def simulate_runs(arguments):
 
         return mock.patch.object(target, name, call_method)
 
+    commits = mock.Mock(wraps=debit_queue.commit_command)
     meter = SimpleNamespace(measure_utilization=lambda: arguments.utilization)
     patches = [
         install_fakes(simulation),
@@ -125,6 +127,7 @@ def simulate_runs(arguments):
         mock.patch.object(pacing, "_PERIOD_SECONDS_PER_RUN", pacing._PERIOD_SECONDS_PER_RUN),
         mock.patch("riverbend.hub.node.UtilizationMeter", lambda: meter),
         mock.patch.object(HubLink, "is_narrow", lambda _: False),
+        mock.patch.object(debit_queue, "commit_command", commits),
         # This check takes quadratic time.
         mock.patch.object(LedgerChecker, "check_continuation", lambda *_: None),
         mock.patch.object(SimulatedConnection, "_transmit", transmit_frame),
@@ -161,7 +164,7 @@ def simulate_runs(arguments):
         runs = submit_runs(deployment, workload, arguments, times, lost_senders)
         task = workload.start_task(runs)
         assert simulation.run_until(task.done, 200 + arguments.window)
-    return [run for run in times.values() if "verdict" in run], task.result()
+    return [run for run in times.values() if "verdict" in run], task.result(), commits.call_count
 
 
 def main():
@@ -179,7 +182,7 @@ def main():
     parser.add_argument("--seeds", type=int, default=2)
     arguments, runs, reserves = parser.parse_args(), [], []
     for seed in range(arguments.seeds):
-        seed_runs, reserve = simulate_runs(argparse.Namespace(seed=seed, **vars(arguments)))
+        seed_runs, reserve, commit_count = simulate_runs(argparse.Namespace(seed=seed, **vars(arguments)))
         runs += seed_runs
         reserves.append(f"{reserve:.2f}")
     for previous, phase in itertools.pairwise(("start", *PHASES)):
@@ -189,6 +192,7 @@ def main():
     print(
         f"| {len(runs)} delivered, p50 {percentiles[49] * 1000:.0f}",
         f"p99 {percentiles[98] * 1000:.0f} ms | reserved {' '.join(reserves)}",
+        f"| {commit_count / arguments.runs:.2f} commits per run",
     )
 
 

@@ -214,6 +214,13 @@ def test_worker_fault_costs_no_run(fault):
     assert "10 complete" in run_benchmark(f"burst {SIZES} {TRAFFIC} {options}")
 
 
+def test_counts_are_timed_alone_and_beside_large_results():
+    options = "--preset large-results-and-counts --runs 3 --bursts 1 --sample-size 1"
+    output = run_benchmark(f"burst {SIZES} {options}")
+    assert "3 runs are large_result and complete" in output
+    assert "40 runs are counts alone and complete" in output
+
+
 def test_mixed_reports_costly_runs_and_large_results_separately():
     options = "--preset mixed --integrated-requests 10 --sample-size 1"
     output = run_benchmark(f"burst {SIZES} {TRAFFIC} {options}")

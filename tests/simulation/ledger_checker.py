@@ -17,7 +17,8 @@ _WEEK_SECONDS = 7 * 86_400
 
 def _get_value_id(entry):
     """Return what fixes the value of a debit. It does not change when the value is stored."""
-    return entry.options.inputs_id.encode() or entry.commitment
+    is_early = isinstance(entry, ledger.DebitEntry) and entry.options.inputs_id
+    return entry.options.inputs_id.encode() if is_early else entry.commitment
 
 
 def _get_terms(entry):

@@ -20,7 +20,7 @@ from riverbend.protocol.hub_calls import REPORT_INTERVAL_SECONDS, Answer, Outcom
 from riverbend.system.errors import UnavailableError
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 
-_MAX_PARTIAL_BYTES, _MAX_QUERY_COUNT = 2 * 2**20, 4096
+_MAX_PARTIAL_BYTES, _MAX_CLAIM_COUNT = 2 * 2**20, 4096
 # A debit without a verdict is asked about again after this long, unless its envelope can be sent.
 _QUERY_INTERVAL_SECONDS = 0.25
 # A report's first attempt repeats its envelopes for this long on a fast link. Then their runs are
@@ -184,7 +184,7 @@ class ReportStream:
             self._recheck_time = now + _QUERY_INTERVAL_SECONDS
             demands.clear()
         for position in sorted(positions):
-            if position > self._receipts.position or len(claims) >= _MAX_QUERY_COUNT:
+            if position > self._receipts.position or len(claims) >= _MAX_CLAIM_COUNT:
                 break
             # A hub that accepts an envelope then also has the record of its commitment.
             if (debit := outbox[position]).commitment_position > self._receipts.position:
@@ -213,6 +213,8 @@ class ReportStream:
         unix_time = get_unix_milliseconds() / 1000
         max_byte_count = self._envelopes.choose_batch_bytes(unix_time, _MAX_PARTIAL_BYTES)
         for position in self._envelopes.list_items():
+            if byte_count >= max_byte_count or len(claims) >= _MAX_CLAIM_COUNT:
+                break
             debit = self._state.debits.outbox[position]
             dataset, charge = debit.entry.dataset, debit.entry.charge * self._risks_reserve(debit)
             if charge and dataset in full_datasets:
@@ -230,8 +232,7 @@ class ReportStream:
                 charges[dataset] += charge
             claims[position] = claim
             self._envelopes.serve_item(position)
-            if (byte_count := byte_count + len(claim.partial)) >= max_byte_count:
-                break
+            byte_count += len(claim.partial)
         self._estimator.outstanding_byte_count += byte_count
         return charges
 
