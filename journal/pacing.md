@@ -37,7 +37,25 @@ worst for that: a run at the limit lowers the limit, so its free repetition look
 | Skip the check for runs with reuse | Shared requests, which are most paced ones, would have no check. |
 | Report the stored questions to the hub | It grows with the ledger, and the hub would have to repeat the hospital's rules. |
 | Make the whole run free-only | It fails whenever one hospital is new to the question, although that one could pay. |
-| Ask only the hospitals that cannot pay, with a free-only run | Chosen. It costs one more of `max_runs`, and only when the full price does not fit. |
+| Ask the hospitals that cannot pay, with a free-only run | The first design. It refused a refinement whose total passed the limit, although its increment fitted. |
+| Ask them with a run that they always decline, as `affordable` or for the real reason | Chosen. It costs one more of `max_runs`, and only when the full price may not fit. |
 
-So the client refuses a refinement whose total passes the limit, although hospitals would accept its increment. That also keeps an ordinary
-client from evading the limit in steps. Against any other client, the hospital paces the researcher's cap.
+The first check also knew each cap but not its use, so a researcher at her library cap made every other hospital pay.
+
+| Source of the use of caps | Outcome |
+|---|---|
+| Always ask with a run | It doubles the hub's work and the round trips of every paced run, and a quote has no parameters to ask with. |
+| Report every total | Reports grow with 2,000 researchers and 100,000 requests a year. |
+| Report only the largest total | Once anyone is near a cap, everyone must ask. |
+| Report the 16 largest of each cap, and a bound on the others | Chosen. A client asks only if it is unlisted and the bound leaves too little. The hub shows each user only her own totals. |
+
+A quote for an unlisted spender assumes an unused cap, since the bound could refuse a new request that has spent nothing. The check then corrects it.
+
+## One researcher and the balance
+
+The limit per run did not stop one researcher from taking 99% of the balance in 1,400 runs. A yearly cap does not either, even if it unlocks daily.
+Under load the balance is about one day's amount, and a tenth of what 200 days have unlocked is twenty times that.
+
+So her charges of one day are capped at a fifth of the balance. Alone, she can still use the whole share, because the balance then grows to six days'
+amount. The cap has a floor of a fifth of the daily amount, or the runs of others would shut out a busy researcher late in the day. A refund does not
+lower her daily total, since the ledger does not record the committed day of a debit.

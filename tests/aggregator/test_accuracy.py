@@ -196,6 +196,15 @@ def test_stored_draws_are_free():
     assert plan.best_margin == pytest.approx(0.115, rel=0.2)
 
 
+@pytest.mark.parametrize(("margin", "stop_reason"), [(0.13, None), (0.2, "unaffordable")])
+def test_a_stored_draw_at_the_limit_can_be_refined_by_the_limit(margin, stop_reason):
+    plan = RefinementPlan({"n": 0.1}, LIMIT, is_refinable=True)
+    plan.add_stored_draws([LIMIT], [LIMIT], 10 * LIMIT)
+    plan.record_result([LIMIT], {"n": margin})
+    assert plan.stop_reason == stop_reason
+    assert stop_reason or 1.3 * LIMIT <= plan.epsilon <= math.sqrt(2) * LIMIT
+
+
 def test_only_the_noisiest_hospitals_are_refined():
     plan = RefinementPlan({"n": 0.1}, LIMIT, is_refinable=True)
     plan.record_result([LIMIT // 16, LIMIT, LIMIT], {"n": 0.2})

@@ -90,7 +90,7 @@ def _replay_model(records, result):
             model.append_record(encoded)
             if model.pace.share.fraction:
                 used = sum_charges(model.list_paced_entries())
-                limits.append(model.pace.compute_balance(used) // 300)
+                limits.append(model.pace.compute_least_limit(used))
     except AssertionError as error:
         result.model_error = f"position {model.position}: {error}"
     result.min_run_limit = min(limits, default=None)

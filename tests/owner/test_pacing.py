@@ -1,6 +1,8 @@
 """The paced share of a budget, the committed day, and the expiry of requests."""
 
+import collections
 import datetime
+import random
 
 import pytest
 
@@ -52,8 +54,33 @@ def test_a_run_takes_at_most_a_three_hundredth_of_the_balance(owner):
 
 def test_no_day_can_spend_more_than_is_unlocked(owner):
     for index in range(2000):
-        assert owner.hold(str(index), pacing.compute_run_limit(owner.get_budget())) == "held"
+        limit = pacing.compute_run_limit(owner.get_budget())
+        assert owner.hold(str(index), limit, researcher=f"researcher-{index % 100}") == "held"
     assert 6.9 * DAILY < owner.get_budget().spent <= 7 * DAILY
+
+
+def test_one_researcher_leaves_most_of_the_balance_each_day(owner):
+    for day_index in (0, 200):
+        set_day(owner, day_index)
+        balance = get_balance(owner)
+        results = [owner.hold(f"{day_index}/{index}", balance // 600) for index in range(110)]
+        assert results == ["held"] * 100 + ["pace_limit"] * 10
+        assert owner.hold(f"{day_index}/other", balance // 600, researcher="other") == "held"
+
+
+def test_the_reported_use_of_a_cap_is_exact_or_bounded(owner):
+    amounts, generator = collections.Counter(), random.Random(0)
+    for index in range(200):
+        if index == 150:
+            set_day(owner, 1)
+            amounts.clear()
+        name, charge = f"researcher-{generator.randrange(40)}", generator.randint(1, 1000)
+        assert owner.hold(str(index), charge, researcher=name) == "held"
+        amounts[name] += charge
+        usage = owner.state.budgets.summarize_cap_usage(owner.get_budget())["paced_today"]
+        bound = usage.pop("", 0)
+        assert len(usage) <= 16 and usage.items() <= amounts.items()
+        assert bound == max((amounts[key] for key in amounts.keys() - usage.keys()), default=0)
 
 
 def test_other_requests_spend_only_the_rest(owner):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from riverbend import ConflictError, InvalidRequestError
 from riverbend.audit.export import export_ledger, export_result
 from riverbend.audit.verify import verify_export
+from riverbend.owner.state.cap_usage import MAX_LISTED_KEY_COUNT
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import UnaffordableMarginError
@@ -170,3 +171,50 @@ def test_a_stored_margin_is_free_although_it_is_no_longer_affordable(cluster, ri
         execute_run(rika, request_id, None, margin=1400)
     owner.set_policy(dataset, preset="consortium")
     assert (second.rows, list_charged_owners(second)) == (first.rows, [])
+
+
+def limit_request(owner, client, dataset, request_cap):
+    owner.set_policy(dataset, request_cap=request_cap)
+    expected = None if request_cap == "default" else request_cap
+    wait_until(lambda: client.list_datasets([dataset])[0].budget.request_cap == expected)
+
+
+def test_a_refinement_needs_only_its_increment_to_fit(cluster, rika):
+    request_id = integrate_request(cluster, paced=True, shared=True, noise="gaussian")
+    limit = rika.quote_margin(request_id, 1000).max_epsilon
+    execute_run(rika, request_id, limit)
+    refined = execute_run(rika, request_id, round(limit * Decimal("1.3"), 9))
+    assert refined.state == "complete" and min(refined.epsilons.values()) > limit * Decimal("1.2")
+    with pytest.raises(ConflictError, match="pace_limit"):
+        execute_run(rika, request_id, 2 * limit)
+
+
+@pytest.mark.parametrize("larger_request_count", [0, MAX_LISTED_KEY_COUNT])
+def test_nobody_pays_once_a_cap_is_spent(cluster, rika, owner, larger_request_count):
+    request_id, dataset = integrate_request(cluster, paced=True), cluster.datasets[0]
+    charge = execute_run(rika, request_id, "0.004").charges["hospital-01"]
+    for _ in range(larger_request_count):
+        execute_run(rika, integrate_request(cluster))
+    limit_request(owner, rika, dataset, round(charge * Decimal("1.5"), 9))
+    try:
+        spent = [item.budget.spent for item in rika.list_datasets()]
+        with pytest.raises(ConflictError, match=f"{dataset} would decline the run as request_cap"):
+            execute_run(rika, request_id, "0.004")
+        assert [item.budget.spent for item in rika.list_datasets()] == spent
+        assert execute_run(rika, request_id, "0.002").state == "complete"
+    finally:
+        limit_request(owner, rika, dataset, "default")
+
+
+def test_a_quote_knows_what_its_researcher_has_spent_of_the_library_cap(cluster, rika, owner):
+    request_id, dataset = integrate_request(cluster, collaborators="all"), cluster.datasets[0]
+    charge = execute_run(rika, request_id, "0.04").charges["hospital-01"]
+    owner.set_policy(dataset, library_cap=round(charge * Decimal("1.25"), 9))
+    wait_until(lambda: not rika.list_datasets([dataset])[0].budget.has_default_library_cap)
+    with cluster.connect(COLLEAGUE) as colleague:
+        limits = [item.quote_margin(request_id, 10).max_epsilon for item in (rika, colleague)]
+        call = colleague.asynchronous.call_hub(hub_calls.ListDatasets([dataset]))
+        assert b"rika" not in encode(colleague.run_coroutine(call))
+    assert list(map(float, limits)) == pytest.approx([0.02, 0.04 * 1.25**0.5], rel=1e-3)
+    assert execute_run(rika, request_id, limits[0]).state == "complete"
+    owner.set_policy(dataset, library_cap="default")

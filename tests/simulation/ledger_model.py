@@ -293,6 +293,7 @@ class LedgerModel:
         share, policy = self.pace.share, self.find_policy()
         is_paced = bool(share.fraction and self._integrated_requests[entry.request_id].draft.paced)
         assert entry.options.is_paced == is_paced, "a debit is charged to the wrong share"
+        daily_total = self.pace.add_daily_charge(entry) if is_paced else 0
         if entry.options.reserved_run_id or not (share.fraction and entry.charge):
             return
         used = sum_charges(entries := self.list_paced_entries())
@@ -301,6 +302,7 @@ class LedgerModel:
             assert entry.charge <= remaining, "an unpaced debit takes from the paced share"
             return
         assert 300 * entry.charge <= self.pace.compute_balance(used), "a debit exceeds the pace"
+        assert daily_total <= self.pace.compute_daily_cap(used), "a debit exceeds the daily cap"
         if policy.researcher_cap is not None:
             total = sum_charges(e for e in [*entries, entry] if e.researcher == entry.researcher)
             limit = policy.researcher_cap * self.pace.get_unlocked_fraction()

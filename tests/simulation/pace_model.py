@@ -1,5 +1,6 @@
 """An independent model of the paced share of one dataset's budget."""
 
+import collections
 import datetime
 from dataclasses import dataclass
 from fractions import Fraction
@@ -23,6 +24,7 @@ class PaceModel:
 
     def __init__(self):
         self.share = _Share()
+        self._daily_charges = collections.Counter()
         self._year_start = self._uptime = self._date = _EPOCH
 
     def apply_time(self, entry, recorded_at):
@@ -61,6 +63,24 @@ class PaceModel:
     def get_unlocked_fraction(self, first_day=0):
         day_count = max(self._get_day() - first_day, 0) + 7
         return min(Fraction(day_count, self._count_days() - first_day), 1)
+
+    def add_daily_charge(self, entry):
+        """Return what the researcher of entry has been charged today, refunded or not."""
+        key = (entry.year, self._get_day(), entry.researcher)
+        self._daily_charges[key] += entry.charge
+        return self._daily_charges[key]
+
+    def compute_daily_cap(self, used):
+        share = self.share
+        amount = Fraction(share.total - share.base, self._count_days() - share.first_day)
+        return max(amount, self.compute_balance(used)) // 5
+
+    def compute_least_limit(self, used):
+        """Return the largest charge that every researcher may have now."""
+        today = (self._year_start.year, self._get_day())
+        totals = [total for key, total in self._daily_charges.items() if key[:2] == today]
+        daily_limit = self.compute_daily_cap(used) - max(totals, default=0)
+        return min(self.compute_balance(used) // 300, daily_limit)
 
     def compute_balance(self, used):
         share = self.share

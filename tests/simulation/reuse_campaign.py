@@ -18,7 +18,7 @@ from tests.simulation.campaign import run_campaign
 from tests.simulation.network_workload import NetworkWorkload
 
 RARE_PATHS = (
-    "answer not_stored",
+    "answer affordable",
     "answer pace_limit",
     "paced debit",
     "refinement",
@@ -61,7 +61,9 @@ class ReuseWorkload(NetworkWorkload):
         researcher, run = super().create_run(request_id, *arguments)
         if request_id in self._reuse_request_ids:
             parameters = {"minimum_age": str(self._random.randrange(self._question_count))}
-            reuse = self._random.choice([UNSET, UNSET, *["allowed"] * 6, "never", "required"])
+            reuse = self._random.choice([UNSET, UNSET, *["allowed"] * 6, "never", "check"])
+            if reuse == "check":
+                run, reuse = replace(run, is_check=True), "allowed"
             self.runs[-1] = researcher, replace(run, parameters=parameters, reuse=reuse)
         return self.runs[-1]
 

@@ -544,6 +544,9 @@ class LedgerRules:
             return
         is_within = entry.charge <= pacing.compute_run_limit(budget)
         require_condition(is_within, "the debit exceeds the limit of a paced run")
+        key = (entry.dataset, entry.year, pacing.get_daily_scope(budget), entry.researcher)
+        is_within = self._spending[key] + entry.charge <= pacing.compute_daily_cap(budget)
+        require_condition(is_within, "the debit exceeds the daily cap of its researcher")
         if (cap := budget.policy.get_researcher_cap(entry.researcher)) is not None:
             used = self._spending[entry.dataset, entry.year, "paced_researcher", entry.researcher]
             is_within = used + entry.charge <= pacing.compute_unlocked_cap(budget, cap)
@@ -587,6 +590,8 @@ class LedgerRules:
         if entry.options.is_paced:
             self._budgets[key] = pacing.add_paced_charge(self._budgets[key], amount)
             self._spending[*key, "paced_researcher", entry.researcher] += amount
+            scope = pacing.get_daily_scope(self._budgets[key])
+            self._spending[*key, scope, entry.researcher] += max(amount, 0)
 
     def _check_verdict(self, run_id: str, state: str) -> None:
         debit, previous_states = self._debits.get(run_id), _PREVIOUS_STATES[state]

@@ -89,7 +89,7 @@ class AccuracyClient(ResearcherClient):
 
         release = request.document.release
         targets = parse_targets(relative_margin, list_numeric_columns(release), "relative_margin")
-        limit = await self._find_epsilon_limit(request.document, datasets)
+        limit = await self.find_epsilon_limit(request.id, datasets)
         # A repeated call must resubmit the same runs, although the budgets have changed since.
         earlier_epsilons = [] if is_key_new else await self._list_step_epsilons(request.id, key)
         if not earlier_epsilons:
@@ -108,6 +108,9 @@ class AccuracyClient(ResearcherClient):
         while result.contributors and not failure:
             epsilons = list(map(parse_epsilon, result.epsilons.values()))
             margins = await asyncio.to_thread(_measure_result, result, epsilons)
+            if len(run_ids) == 1:
+                limits = [limit.by_owner.get(owner, limit.epsilon) for owner in result.epsilons]
+                plan.add_stored_draws(epsilons, limits, request.document.draft.epsilon)
             plan.record_result(epsilons, margins)
             if plan.stop_reason and not earlier_epsilons:
                 break

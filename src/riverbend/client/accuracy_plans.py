@@ -4,7 +4,6 @@ Every choice is a function of public values and of released results. journal/acc
 the simulations behind the constants.
 """
 
-import bisect
 import math
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
@@ -13,11 +12,11 @@ from typing import Literal
 import msgspec
 
 from riverbend.aggregator.accuracy import COVERED_SHARE, PublicMargins
-from riverbend.client.models import Budget
-from riverbend.client.pacing import find_max_epsilon
-from riverbend.model.epsilon import to_decimal
+from riverbend.client.affordability import RunPricing
+from riverbend.model.epsilon import MAX_EPSILON_UNITS, to_decimal
 from riverbend.model.release import ReleaseSpec
-from riverbend.protocol.documents import RequestDocument
+from riverbend.protocol.budgets import BudgetStatus
+from riverbend.protocol.documents import get_owner
 from riverbend.system.errors import InvalidRequestError, UnaffordableMarginError
 from riverbend.system.text import format_count, parse_assignments, quote_value
 
@@ -25,8 +24,6 @@ from riverbend.system.text import format_count, parse_assignments, quote_value
 Margin = float | Decimal | str | Mapping[str, float | Decimal | str]
 StopReason = Literal["met", "unaffordable", "no_progress", "interrupted"]
 
-# Other runs lower a paced limit between the hub's report and this run's debit.
-_PACED_LIMIT_SHARE = Decimal("0.9")
 # The probe's epsilon is this fraction of the largest affordable one.
 _PROBE_FRACTION = 1 / 16
 # The next epsilon is this much above the estimate of the least sufficient one.
@@ -73,25 +70,19 @@ class EpsilonLimit(msgspec.Struct, frozen=True):
 
     epsilon: int
     source: str
+    # The same for each hospital alone.
+    by_owner: dict[str, int] = {}
 
 
-def find_epsilon_limit(
-    request: RequestDocument, budgets: Sequence[Budget], researcher: str
-) -> EpsilonLimit:
-    """Return the limit of a run by researcher, given the reported budgets of its datasets."""
-    limit = EpsilonLimit(request.draft.epsilon, "the request's epsilon")
+def find_epsilon_limit(pricing: RunPricing, budgets: Sequence[BudgetStatus]) -> EpsilonLimit:
+    """Return the limit of a run, given the reported budgets of its datasets."""
+    epsilon, source, by_owner = pricing.request.draft.epsilon, "the request's epsilon", {}
     for budget in budgets:
-        is_paced = bool(request.draft.paced and budget.paced_share)
-        max_charge = budget.get_max_charge(is_paced, researcher)
-        if is_paced:
-            max_charge = min(max_charge, budget.paced_run_limit * _PACED_LIMIT_SHARE)
-        if request.draft.all_researchers:
-            max_charge = min(max_charge, budget.library_cap)
-        epsilon = find_max_epsilon(budget, request.release, max_charge, limit.epsilon)
-        if epsilon < limit.epsilon:
-            source = f"the {'paced limit' if is_paced else 'budget'} or cap of {budget.dataset}"
-            limit = EpsilonLimit(epsilon, source)
-    return limit
+        by_owner[get_owner(budget.dataset)] = max_epsilon = pricing.find_max_epsilon(budget)
+        if max_epsilon < epsilon:
+            name = "paced limit" if pricing.find_limit(budget).reason == "pace_limit" else "budget"
+            epsilon, source = max_epsilon, f"the {name} or cap of {budget.dataset}"
+    return EpsilonLimit(epsilon, source, by_owner)
 
 
 def describe_margins(margins: Mapping[str, float]) -> str:
@@ -158,6 +149,18 @@ class RefinementPlan:
         self._is_refinable = is_refinable
         self._previous_margins: Mapping[str, float] = {}
 
+    def add_stored_draws(
+        self, epsilons: Sequence[int], owner_limits: Sequence[int], request_epsilon: int
+    ) -> None:
+        """Raise the limit by what is free. epsilons are the probe's, parallel to owner_limits."""
+        combine = math.hypot if self._is_refinable else max
+        limits = [
+            # A draw of the probe's precision may be the probe's own, which counts toward the limit.
+            int(combine(stored, limit)) if stored > self.epsilon + 1 else limit
+            for stored, limit in zip(epsilons, owner_limits, strict=True)
+        ]
+        self._max_epsilon = max(self._max_epsilon, min(*limits, request_epsilon))
+
     def record_result(self, epsilons: Sequence[int], margins: Mapping[str, float]) -> None:
         """Plan the next run, given each partial's epsilon and each column's relative margin."""
         least_epsilon, previous_margins = min(epsilons), self._previous_margins
@@ -165,20 +168,26 @@ class RefinementPlan:
         name = max(self._targets, key=lambda name: margins.get(name, 0) / self._targets[name])
         margin, target = margins.get(name, 0), self._targets[name]
 
-        def compute_shrinkage(epsilon: int) -> float:
-            """Return the factor by which a run at epsilon multiplies the margins."""
-            variance = sum(max(item, epsilon) ** -2.0 for item in epsilons)
-            return math.sqrt(variance / sum(item**-2.0 for item in epsilons))
+        variances = sorted([item**-2.0 for item in epsilons])
+        total_variance = sum(variances)
 
         def find_epsilon(assumed_margin: float) -> int:
-            """Return the least epsilon that takes assumed_margin to target, if it is allowed."""
-            return bisect.bisect_left(
-                range(self._max_epsilon + 1),
-                True,
-                key=lambda epsilon: assumed_margin * compute_shrinkage(epsilon) <= target,
-            )
+            """Return the least epsilon that takes assumed_margin to target."""
+            if assumed_margin <= target:
+                return 0
+            # Partials that are more precise than the result keep their variance.
+            remainder = total_variance * (target / assumed_margin) ** 2
+            count = len(variances)
+            while count > 1 and variances[-count] * count < remainder:
+                remainder, count = remainder - variances[-count], count - 1
+            return math.ceil(math.sqrt(count / max(remainder, MAX_EPSILON_UNITS**-4.0)))
 
-        self.best_margin = margin * compute_shrinkage(self._max_epsilon)
+        def is_last_step(epsilon: int) -> bool:
+            return 2 * epsilon**2 > self._max_epsilon**2 or least_epsilon >= self._max_epsilon
+
+        least_variance = self._max_epsilon**-2.0
+        best_variance = sum([min(item, least_variance) for item in variances])
+        self.best_margin = margin * math.sqrt(best_variance / total_variance)
         previous_margin = previous_margins.get(name, math.inf)
         doubled_epsilon = math.isqrt(2 * least_epsilon**2) + 1
         estimate = min(margin, _MAX_INFORMATIVE_MARGIN)
@@ -186,13 +195,13 @@ class RefinementPlan:
         low_margin, high_margin = estimate / (1 + estimate), estimate / (1 - estimate)
         if margin <= target:
             self.stop_reason = "met"
-        elif max(find_epsilon(low_margin), doubled_epsilon) > self._max_epsilon:
+        elif find_epsilon(low_margin) > self._max_epsilon or is_last_step(self.epsilon):
             self.stop_reason = "unaffordable"
         elif _STALLED_SHARE * previous_margin <= margin < _MAX_INFORMATIVE_MARGIN / 2:
             self.stop_reason = "no_progress"
         else:
             epsilon = max(find_epsilon(estimate * _SAFETY_FACTOR), doubled_epsilon)
-            if 2 * epsilon**2 > self._max_epsilon**2 or not self._is_refinable:
+            if is_last_step(epsilon) or not self._is_refinable:
                 # A miss would be final, or would waste all that this run costs.
                 epsilon = max(epsilon, find_epsilon(high_margin))
             self.epsilon = min(epsilon, self._max_epsilon)

@@ -17,7 +17,6 @@ from riverbend.model.request_file import parse_dataset_names
 from riverbend.model.statistic import EncodedParameters, encode_parameters
 from riverbend.protocol.documents import (
     DEFAULT_DEADLINE_SECONDS,
-    RequestDocument,
     RunDocument,
     compute_run_id,
     get_owner,
@@ -163,23 +162,23 @@ class FittingClient(ResearcherClient):
         design = build_design(request.draft.statistic)
         epsilons = split_epsilon(request.draft.statistic, request.draft.epsilon)
         if not results:
-            await self._check_budgets(request, datasets, epsilons)
+            await self._check_budgets(request_id, datasets, epsilons)
         values = await asyncio.to_thread(lambda: plan_round(design, read_rounds(results)))
         epsilon = to_decimal(epsilons[len(results)])
         arguments = {**question, **values}, datasets, epsilon, deadline_seconds, key
         return await self.submit_run(request_id, *arguments, reuse=False)
 
     async def _check_budgets(
-        self, request: RequestDocument, datasets: list[str], epsilons: list[int]
+        self, request_id: str, datasets: list[str], epsilons: list[int]
     ) -> None:
         """A hospital that cannot pay for the last round would pay for the others in vain."""
-        for dataset in await self.list_datasets(datasets):
-            budget = dataset.budget
-            charge = sum(budget.compute_charge(to_decimal(e), 1, request.release) for e in epsilons)
-            if charge > (limit := budget.get_max_charge(bool(request.draft.paced), self.name)):
+        pricing = await self._load_pricing(request_id)
+        for budget in await self._list_budgets(datasets):
+            charge = sum(pricing.compute_charge(budget, epsilon) for epsilon in epsilons)
+            if charge > (limit := pricing.find_limit(budget).charge):
                 raise ConflictError(
-                    f"a fit takes {charge:f} of the budget of {dataset.name}, which allows "
-                    f"{limit:f}; leave it out of datasets. Nothing was spent"
+                    f"a fit takes {to_decimal(charge):f} of the budget of {budget.dataset}, which "
+                    f"allows {to_decimal(limit):f}; leave it out of datasets. Nothing was spent"
                 )
 
 

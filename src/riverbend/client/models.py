@@ -253,20 +253,6 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     paced_balance: Decimal = Decimal(0)
     paced_run_limit: Decimal = Decimal(0)
 
-    def get_max_charge(self, is_paced: bool, researcher: str = "") -> Decimal:
-        """Return the most that one run can be charged now, if nothing is spent of the caps."""
-        return min(self.list_charge_limits(is_paced, researcher).values())
-
-    def list_charge_limits(self, is_paced: bool, researcher: str = "") -> dict[str, Decimal]:
-        """Return the amounts of which get_max_charge is the least, by exclusion reason."""
-        limits = {
-            "budget_exhausted": self.remaining if is_paced else self.unpaced_remaining,
-            "pace_limit": self.paced_run_limit if is_paced and self.paced_share else None,
-            "request_cap": self.request_cap,
-            "researcher_cap": self.named_caps.get(researcher, self.researcher_cap),
-        }
-        return {reason: limit for reason, limit in limits.items() if limit is not None}
-
     @property
     def unpaced_remaining(self) -> Decimal:
         """The part of remaining that requests without paced = true can spend."""

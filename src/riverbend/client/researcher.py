@@ -13,7 +13,8 @@ from typing import TYPE_CHECKING
 import msgspec
 from msgspec.structs import replace
 
-from riverbend.client import models, pacing
+from riverbend.client import models
+from riverbend.client.affordability import RunPricing
 from riverbend.client.model_checks import complete_draft
 from riverbend.client.revoked_signers import compute_revocation_digest
 from riverbend.client.run_reader import RunReader
@@ -35,6 +36,7 @@ from riverbend.model.statistic import (
     guess_encoding,
 )
 from riverbend.protocol import documents, hub_calls
+from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument, RunDocument
 from riverbend.protocol.encoding import decode, encode
@@ -51,6 +53,9 @@ if TYPE_CHECKING:
 
 Epsilon = str | Decimal | int | float
 _MAX_OWN_RUN_COUNT = 1000
+# A hospital that is silent for this long must not delay the run that the check precedes.
+_CHECK_DEADLINE_MILLISECONDS = 5000
+_LIMIT_REASONS = ("budget_exhausted", "pace_limit", "request_cap", "researcher_cap", "library_cap")
 _RUN_PAGE_SIZE = 1000
 
 
@@ -334,62 +339,72 @@ class ResearcherClient(RunReader):
             if request.needs_run_check:
                 await self._check_texts(request.draft.statistic, run.datasets, run.parameters)
             if request.draft.paced and not is_affordable:
-                await self._check_balances(run, request, is_key_new)
+                await self._check_balances(run, is_key_new)
         except InvalidRequestError:
             # A used idempotency key still returns its run.
             if is_key_new or not await self.is_key_used(run.request_id, run.idempotency_key):
                 raise
         return await self._send_run(run, started_at, is_key_new)
 
-    async def _check_balances(
-        self, run: RunDocument, request: RequestDocument, is_key_new: bool
-    ) -> None:
+    async def _check_balances(self, run: RunDocument, is_key_new: bool) -> None:
         """Raise ConflictError if a hospital would decline a run that the others would pay for."""
-        budgets = [dataset.budget for dataset in await self.list_datasets(run.datasets)]
-        budgets = pacing.list_limiting_budgets(budgets, run, request)
+        if declines := await self._list_declines(run, is_key_new):
+            raise (await self._load_pricing(run.request_id)).build_refusal(declines, run.epsilon)
+
+    async def _load_pricing(self, request_id: str) -> RunPricing:
+        return RunPricing(request_id, await self.get_request_document(request_id), self.name)
+
+    async def _list_budgets(self, datasets: Sequence[str]) -> list[BudgetStatus]:
+        statuses = await self.call_hub(
+            hub_calls.ListDatasets(list(datasets), allows_omissions=True)
+        )
+        return [status.budget for status in statuses]
+
+    async def _list_declines(
+        self, run: RunDocument, is_key_new: bool
+    ) -> list[tuple[BudgetStatus, str]]:
+        """Return the budget and the reason of each hospital that cannot pay for run."""
+        pricing = await self._load_pricing(run.request_id)
+        budgets = [
+            budget
+            for budget in await self._list_budgets(run.datasets)
+            if not pricing.is_affordable(budget, run.epsilon, is_worst_case=True)
+        ]
+        # A used idempotency key still returns its run.
         if not budgets or (
             not is_key_new and await self.is_key_used(run.request_id, run.idempotency_key)
         ):
-            return
-        if budgets := await self._list_charged_budgets(run, request, budgets):
-            raise pacing.build_refusal(budgets, run, request)
+            return []
+        reasons = {
+            documents.get_owner(budget.dataset): pricing.find_limit(budget).reason
+            for budget in budgets
+            if not pricing.is_affordable(budget, run.epsilon, is_worst_case=False)
+        }
+        # Only a hospital knows what it can reuse, and the use of a cap that its report omits.
+        draft = pricing.request.draft
+        # The round of a fit cannot have another idempotency key.
+        if (not reasons or run.allows_reuse(bool(draft.shared))) and not draft.statistic.model:
+            reasons |= await self._execute_check(run, [budget.dataset for budget in budgets])
+        return [
+            (budget, reason)
+            for budget in budgets
+            if (reason := reasons.get(documents.get_owner(budget.dataset), "")) in _LIMIT_REASONS
+        ]
 
-    async def _list_charged_budgets(
-        self, run: RunDocument, request: RequestDocument, budgets: list[models.Budget]
-    ) -> list[models.Budget]:
-        """Return those of budgets whose hospital cannot answer run from stored values.
-
-        Only a hospital knows what it has, so this asks with a run that cannot be charged.
-        """
-        if not (budgets and run.allows_reuse(bool(request.draft.shared))):
-            return budgets
-        probe = replace(
+    async def _execute_check(self, run: RunDocument, datasets: list[str]) -> dict[str, str]:
+        """Return AFFORDABLE or the exceeded limit, for each hospital that states either."""
+        check = replace(
             run,
             idempotency_key=documents.generate_idempotency_key(),
-            datasets=tuple(sorted(budget.dataset for budget in budgets)),
+            datasets=tuple(sorted(datasets)),
+            deadline_milliseconds=min(run.deadline_milliseconds, _CHECK_DEADLINE_MILLISECONDS),
             defaults=(),
-            reuse="required",
+            is_check=True,
         )
-        await self._send_run(probe, time.monotonic(), is_key_new=True)
-        excluded = (await self.wait_for_result(probe.compute_id())).excluded
-        return [item for item in budgets if documents.get_owner(item.dataset) in excluded]
-
-    async def _is_affordable_with_reuse(
-        self, run: RunDocument, parameters: Mapping[str, object]
-    ) -> bool:
-        """Tell whether each hospital that cannot pay for a margin has its values already."""
-        from riverbend.client.accuracy_plans import find_epsilon_limit
-
-        request = await self.get_request_document(run.request_id)
-        if run.epsilon > request.draft.epsilon:
-            return False
-        run = await self._complete_run(run, parameters)
-        budgets = [
-            dataset.budget
-            for dataset in await self.list_datasets(run.datasets)
-            if find_epsilon_limit(request, [dataset.budget], self.name).epsilon < run.epsilon
-        ]
-        return not await self._list_charged_budgets(run, request, budgets)
+        await self._send_run(check, time.monotonic(), is_key_new=True)
+        excluded = (await self.wait_for_result(check.compute_id())).excluded
+        known_reasons = (documents.AFFORDABLE, *_LIMIT_REASONS)
+        return {owner: reason for owner, reason in excluded.items() if reason in known_reasons}
 
     async def submit_run(
         self,
@@ -418,15 +433,12 @@ class ResearcherClient(RunReader):
         self._require_role("run requests", "researcher")
         started_at = time.monotonic()
         request_id = await self.resolve_id("request", request_id)
-        refusal = None
+        quote = None
         if margin is not None:
             if epsilon is not None:
                 raise InvalidRequestError("give either epsilon or margin, not both")
             quote = await self.quote_margin(request_id, margin, datasets)
-            epsilon, key = quote.epsilon, None if _is_key_new else idempotency_key
-            # A used idempotency key still returns its run.
-            if not quote.is_affordable and not (key and await self.is_key_used(request_id, key)):
-                refusal = quote.build_error()
+            epsilon = quote.epsilon
         document = self._build_run(
             request_id, parameters, datasets, epsilon, deadline_seconds, idempotency_key
         )
@@ -434,9 +446,9 @@ class ResearcherClient(RunReader):
             if not isinstance(reuse, bool):
                 raise InvalidRequestError(f"reuse must be True or False, got {quote_value(reuse)}")
             document = replace(document, reuse="allowed" if reuse else "never")
-        if refusal and not await self._is_affordable_with_reuse(document, parameters or {}):
-            raise refusal
         run_id, is_key_new = document.compute_id(), _is_key_new or idempotency_key is None
+        if quote:
+            await self._check_quote(quote, document, parameters or {}, is_key_new)
         # A hub that has lost the result of this key must not compute another.
         await self._return_stored_run(run_id)
         try:
@@ -465,19 +477,42 @@ class ResearcherClient(RunReader):
         """
         from riverbend.client.accuracy_plans import quote_margin
 
-        request = await self.get_request_document(await self.resolve_id("request", request_id))
-        limit = await self._find_epsilon_limit(request, datasets)
+        request_id = await self.resolve_id("request", request_id)
+        request = await self.get_request_document(request_id)
+        limit = await self.find_epsilon_limit(request_id, datasets)
         return quote_margin(request.release, len(datasets or request.draft.datasets), margin, limit)
 
-    async def _find_epsilon_limit(
-        self, request: RequestDocument, datasets: Sequence[str] | None
+    async def _check_quote(
+        self,
+        quote: "MarginQuote",
+        run: RunDocument,
+        parameters: Mapping[str, object],
+        is_key_new: bool,
+    ) -> None:
+        """Raise an error unless each hospital can pay what it lacks of the quoted margin."""
+        pricing = await self._load_pricing(run.request_id)
+        if run.epsilon > pricing.request.draft.epsilon:
+            raise quote.build_error()
+        if declines := await self._list_declines(
+            await self._complete_run(run, parameters), is_key_new
+        ):
+            raise (
+                pricing.build_refusal(declines, run.epsilon)
+                if quote.is_affordable
+                else quote.build_error()
+            )
+
+    async def find_epsilon_limit(
+        self, request_id: str, datasets: Sequence[str] | None = None
     ) -> "EpsilonLimit":
+        """Return the largest epsilon whose full price each dataset can pay now."""
         from riverbend.client.accuracy_plans import find_epsilon_limit
 
-        names = request.draft.datasets if datasets is None else parse_dataset_names(datasets)
-        statuses = await self.call_hub(hub_calls.ListDatasets(list(names)))
-        budgets = [models.build_budget(status.budget) for status in statuses]
-        return find_epsilon_limit(request, budgets, self.name)
+        pricing = await self._load_pricing(await self.resolve_id("request", request_id))
+        names = (
+            pricing.request.draft.datasets if datasets is None else parse_dataset_names(datasets)
+        )
+        return find_epsilon_limit(pricing, await self._list_budgets(names))
 
     async def is_key_used(self, request_id: str, idempotency_key: str) -> bool:
         """Tell whether one has a run of the request with idempotency_key."""

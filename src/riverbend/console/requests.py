@@ -9,9 +9,9 @@ from typing import Any, get_args
 from aiohttp import web
 
 from riverbend.aggregator.accuracy import PublicMargins
-from riverbend.client.accuracy_plans import describe_margins, find_epsilon_limit
+from riverbend.client.accuracy_plans import describe_margins
 from riverbend.client.model_checks import estimate_needed_size, estimate_run_errors
-from riverbend.client.models import Dataset, Request
+from riverbend.client.models import Request
 from riverbend.client.request_text import diff_requests, find_earlier_request
 from riverbend.client.reviews import Review, review_request
 from riverbend.console.pages import PAGE_SIZE, Page
@@ -85,7 +85,7 @@ async def show_request(http_request: web.Request) -> web.Response:
         # The first two lines only name the two requests.
         difference=diff_requests(earlier, request)[2:] if earlier else [],
         runs=runs,
-        best_margins=_describe_best_margins(page, request, datasets),
+        best_margins=await _describe_best_margins(page, request),
         describe_domain=describe_domain,
         nonce=secrets.token_hex(16),
         form=form,
@@ -94,12 +94,11 @@ async def show_request(http_request: web.Request) -> web.Response:
     )
 
 
-def _describe_best_margins(page: Page, request: Request, datasets: Sequence[Dataset]) -> str:
+async def _describe_best_margins(page: Page, request: Request) -> str:
     """Return the best margins of the counts and sums that the user can afford now, if any."""
     if page.client.role != "researcher" or request.state != "integrated":
         return ""
-    budgets = [dataset.budget for dataset in datasets]
-    epsilon = find_epsilon_limit(request.document, budgets, page.client.name).epsilon
+    epsilon = (await page.client.find_epsilon_limit(request.id)).epsilon
     margins = PublicMargins(request.document.release, len(request.datasets))
     return describe_margins(margins.compute_margins(epsilon)) if epsilon else ""
 

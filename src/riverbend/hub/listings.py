@@ -1,6 +1,7 @@
 """Reads of the hub's requests, runs, catalogs and datasets, as far as the caller may see them."""
 
 import contextlib
+import functools
 from collections.abc import Iterable
 from typing import Any
 
@@ -10,10 +11,16 @@ from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.messages import RUN_PAGE_BYTES, count_row_bytes
 from riverbend.hub.state.machine import HubState
 from riverbend.protocol import hub_calls
+from riverbend.protocol.budgets import UNLISTED_KEY, BudgetStatus
 from riverbend.protocol.catalogs import CatalogRow
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.system.errors import InvalidRequestError, NotFoundError, PermissionDeniedError
+from riverbend.system.errors import (
+    InvalidRequestError,
+    NotFoundError,
+    PermissionDeniedError,
+    RiverbendError,
+)
 from riverbend.system.text import quote_value
 from riverbend.transport.identity import Identity
 
@@ -226,9 +233,9 @@ class Listings:
         return str(rows[0][0])
 
     def list_datasets(
-        self, names: list[str] | None, allows_omissions: bool = False
+        self, names: list[str] | None, allows_omissions: bool = False, user: Identity | None = None
     ) -> list[msgspec.Raw]:
-        """Return the encoded DatasetStatus of the named datasets, or of all."""
+        """Return the encoded DatasetStatus of the named datasets, or of all, as user may see it."""
         self._state.flush()
         # The list may lag behind a hospital's changes, but must not omit what the hub has lost.
         query = "SELECT 1 FROM datasets WHERE ? IN (name, owner)"
@@ -242,7 +249,28 @@ class Listings:
             f"WHERE owner NOT IN removed_owners AND {condition} ORDER BY name",
             {"names": msgspec.json.encode(names).decode()},
         )
+
+        @functools.cache
+        def is_visible(scope: str, key: str) -> bool:
+            assert user
+            if scope != "request" or key == UNLISTED_KEY:
+                return key in (user.name, UNLISTED_KEY)
+            try:
+                self.find_request(user, key)
+            except RiverbendError:
+                return False
+            return True
+
+        def filter_usage(encoded: bytes) -> BudgetStatus | msgspec.Raw:
+            if not user:
+                return msgspec.Raw(encoded)
+            budget = decode(encoded, BudgetStatus)
+            for scope, amounts in (budget.cap_usage or {}).items():
+                for key in [key for key in amounts if not is_visible(scope, key)]:
+                    del amounts[key]
+            return budget
+
         return [
-            msgspec.Raw(encode((msgspec.Raw(schema), msgspec.Raw(budget), publication_id)))
+            msgspec.Raw(encode((msgspec.Raw(schema), filter_usage(budget), publication_id)))
             for schema, budget, publication_id in rows
         ]

@@ -182,7 +182,7 @@ class RequestApi:
         self, caller: Identity, call: hub_calls.ListDatasets
     ) -> list[msgspec.Raw]:
         await self._prepare_read(caller)
-        return self._listings.list_datasets(call.datasets, call.allows_omissions)
+        return self._listings.list_datasets(call.datasets, call.allows_omissions, caller)
 
     async def _list_catalogs(self, caller: Identity, call: ListCatalogs) -> list[CatalogRow]:
         await self._prepare_read(caller)

@@ -18,6 +18,7 @@ MAX_DOWNTIME_DAY_COUNT = 7
 _ADVANCE_DAY_COUNT = 7
 # One run may take the balance divided by this. See journal/pacing.md.
 RUN_LIMIT_DIVISOR = 300
+_DAILY_CAP_DIVISOR = 5
 
 
 def get_year_start(year: int) -> int:
@@ -91,9 +92,27 @@ def compute_run_limit(budget: BudgetStatus) -> int:
     return compute_balance(budget) // RUN_LIMIT_DIVISOR
 
 
-def compute_unlocked_cap(budget: BudgetStatus, cap: int) -> int:
-    """Return how much of a researcher's cap her paced runs may have used by now.
+def compute_daily_cap(budget: BudgetStatus) -> int:
+    """Return how much one researcher's paced runs may have been charged today.
 
-    The limit per run alone would let her take the balance in many small runs or refinements.
+    The limit per run alone would let her take the balance in many small runs or refinements. The
+    floor keeps the runs of others from shutting her out late in the day.
     """
+    pace = budget.pace or Pace()
+    daily_amount = (pace.cap - pace.start_used) // (count_days(budget.year) - pace.start_day)
+    return max(compute_balance(budget), daily_amount) // _DAILY_CAP_DIVISOR
+
+
+def is_within_pace(budget: BudgetStatus, charge: int, daily_total: int) -> bool:
+    """Tell whether a paced run may have charge, if its researcher has had daily_total today."""
+    return charge <= compute_run_limit(budget) and daily_total + charge <= compute_daily_cap(budget)
+
+
+def get_daily_scope(budget: BudgetStatus) -> str:
+    """Return the name of the total that compute_daily_cap limits. No refund lowers that total."""
+    return f"paced_on_{budget.pace.day if budget.pace else 0}"
+
+
+def compute_unlocked_cap(budget: BudgetStatus, cap: int) -> int:
+    """Return how much of a researcher's cap her paced runs may have used by now."""
     return _unlock_amount(cap, budget.year, 0, budget.pace.day if budget.pace else 0)

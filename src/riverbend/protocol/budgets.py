@@ -14,6 +14,8 @@ Total = Annotated[int, msgspec.Meta(ge=0)]
 DEFAULT_BUDGET = 10 * 10**9
 NAMED_CAP_PREFIX = "named_caps."
 UNITS_PER_SHARE = 10**9
+# In BudgetStatus.cap_usage, the key of an upper bound on the amount of every unlisted key.
+UNLISTED_KEY = ""
 PRESETS: dict[str, dict[str, str | int | None]] = {
     "consortium": {"accountant": "zcdp", "paced_share": 7 * UNITS_PER_SHARE // 10}
 }
@@ -157,3 +159,6 @@ class BudgetStatus(msgspec.Struct, frozen=True, array_like=True):
     is_confirmed: bool = True
     # True from a loss of both copies of the ledger until a data owner's ConfirmBudget.
     needs_confirmation: bool = False
+    # Only in reports to the hub: the largest amounts that count toward a cap, by scope and then by
+    # request or researcher. The hub shows each user only her own.
+    cap_usage: dict[str, dict[str, Total]] | None = None

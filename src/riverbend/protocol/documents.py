@@ -27,7 +27,9 @@ MAX_DEADLINE_SECONDS = 86_400
 MAX_RUN_BYTES = 64 * 1024
 
 DecisionKind = Literal["approve", "reject", "revoke"]
-Reuse = Literal["never", "allowed", "required"]
+Reuse = Literal["never", "allowed"]
+# The reason with which a hospital declines a run with is_check that it would otherwise debit.
+AFFORDABLE = "affordable"
 RunField = Literal["datasets", "epsilon"]
 _EMPTY_RUN_FIELDS: dict[str, object] = {"datasets": (), "epsilon": 0}
 
@@ -122,11 +124,13 @@ class RunDocument(Document, frozen=True, kw_only=True):
     # deadline, it is in neither the id nor the fingerprint, so a repetition may differ in it.
     # Versions 1 and 2 have none.
     revocation_digest: Name | msgspec.UnsetType = msgspec.UNSET
-    # Whether hospitals answer from values that they have released. With "required", one that
-    # has none declines. UNSET is "allowed" for a shared request, and otherwise "never".
+    # Whether hospitals answer from values that they have released. UNSET is "allowed" for a shared
+    # request, and otherwise "never".
     reuse: Reuse | msgspec.UnsetType = msgspec.UNSET
     # Set if no other run has partial_key, so that its private key can be published.
     has_own_key: bool | msgspec.UnsetType = msgspec.UNSET
+    # Set if each hospital is to decline the run: as AFFORDABLE, or for its usual reason.
+    is_check: bool | msgspec.UnsetType = msgspec.UNSET
 
     def encode_for_signature(self) -> bytes:
         """Return the bytes that the researcher signs."""

@@ -114,6 +114,11 @@ def unpack_values(data: bytes) -> list[int]:
     return merge_draws(unpack_draws(data)).values
 
 
+def merge_epsilons(epsilons: Sequence[int]) -> int:
+    """Return the epsilon of one Gaussian draw that is as precise as draws with epsilons."""
+    return min(math.isqrt(sum([epsilon * epsilon for epsilon in epsilons])), MAX_EPSILON_UNITS)
+
+
 def merge_draws(draws: Sequence[Draw]) -> Draw:
     """Return the mean of Gaussian draws, weighted by rho, as one draw at the sum of their rho.
 
@@ -126,4 +131,5 @@ def merge_draws(draws: Sequence[Draw]) -> Draw:
     for numbers in zip(*([*draw.values, draw.omitted_count] for draw in draws), strict=True):
         quotient, remainder = divmod(sum(map(operator.mul, weights, numbers)), total)
         means.append(quotient + (2 * remainder + quotient % 2 > total))
-    return Draw(draws[-1].id, min(math.isqrt(total), MAX_EPSILON_UNITS), means[:-1], means[-1])
+    epsilon = merge_epsilons([draw.epsilon for draw in draws])
+    return Draw(draws[-1].id, epsilon, means[:-1], means[-1])

@@ -29,7 +29,7 @@ _EXCLUSION_DESCRIPTIONS = {
     "request_cap": "The run would pass its spending cap for one request.",
     "researcher_cap": "The run would pass its spending cap for one researcher.",
     "pace_limit": "The run costs more than its paced budget allows today.",
-    "not_stored": "The run was to be free, and it has released no such values yet.",
+    "affordable": "The run only asked whether it could pay, which it can.",
     "needs_zcdp": "Gaussian noise needs the zcdp accountant, which its dataset does not have.",
     "expired": "The request's last day has passed.",
     "library_cap": "The run would pass its cap for one researcher's runs of requests open to all.",

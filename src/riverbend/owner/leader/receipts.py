@@ -109,6 +109,8 @@ class ReceiptBuilder:
                 is_due,
             )
             if self._budget_summaries.get(name) != summary:
-                report.budgets.append(replace(budget, needs_confirmation=is_due))
+                cap_usage = budgets.summarize_cap_usage(budget)
+                budget = replace(budget, needs_confirmation=is_due, cap_usage=cap_usage)
+                report.budgets.append(budget)
                 byte_count += len(encode(budget))
                 self._budget_summaries[name] = summary

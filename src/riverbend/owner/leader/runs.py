@@ -22,6 +22,7 @@ from riverbend.owner.state.commands import Candidate, Hold, Resume, ReusePlan, R
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.documents import (
+    AFFORDABLE,
     RequestDocument,
     RunDocument,
     extract_signed_part,
@@ -56,7 +57,7 @@ RUN_RESULTS = (
     release.NOT_INTEGRATED,
     *("budget_unconfirmed", "expired", "library_cap", "needs_approval", "pace_limit"),
     NEEDS_IMPORT,
-    *("needs_zcdp", "not_stored"),
+    *("needs_zcdp", AFFORDABLE),
     *("already_answered", "budget_exhausted", "deadline", "failed", "invalid_run", "max_runs"),
     *("needs_revision", "request_cap", "researcher_cap", "restored", "revoked", "unknown_dataset"),
 )
@@ -195,8 +196,6 @@ class RunServer:
         return await self._debit_planned_run(offer._replace(terms=terms))
 
     async def _debit_planned_run(self, offer: _Offer) -> str:
-        if offer.run.reuse == "required" and (offer.terms.plan or offer.terms).epsilon:
-            return "not_stored"
         if obstacle := self._state.release.find_obstacle(offer.terms):
             return obstacle
         hold = await self._prepare_hold(offer)
@@ -212,6 +211,8 @@ class RunServer:
         state, terms = self._state, offer.terms
         if state.governance.datasets[terms.dataset].may_be_misread:
             return self._find_unconfirmed_reason(terms)
+        if offer.run.is_check:
+            return AFFORDABLE
         self._link.expiry_times[terms.run_id] = offer.expiry_time
         publication_id = state.governance.datasets[terms.dataset].publication_id
         fields = (terms, offer.signed, offer.run.parameters, publication_id)

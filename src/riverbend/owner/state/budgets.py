@@ -1,5 +1,6 @@
 """Budgets by dataset and year: their policy, and what has been spent against them."""
 
+import collections
 import datetime
 import functools
 from collections.abc import Mapping
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 
 from riverbend.model.epsilon import format_epsilon, validate_epsilon
 from riverbend.node.store import Store
+from riverbend.owner.state.cap_usage import LargestAmounts
 from riverbend.owner.state.ledger import Ledger
 from riverbend.privacy import accountant, charges, pacing
 from riverbend.privacy.pacing import MILLISECONDS_PER_DAY, get_year_start
@@ -24,6 +26,20 @@ def _format_day(unix_day: int) -> str:
     return (datetime.date(1970, 1, 1) + datetime.timedelta(min(unix_day, 10**6))).isoformat()
 
 
+def _list_usage_scopes(budget: BudgetStatus) -> dict[str, tuple[str, ...]]:
+    """Return the scopes of Budgets.spending that count toward each cap which budget has."""
+    policy = budget.policy
+    scopes: dict[str, tuple[str, ...]] = {"library": ("library", "reserved_library")}
+    if policy.request_cap is not None:
+        scopes["request"] = ("request", "reserved_request")
+    if policy.researcher_cap is not None or policy.named_caps:
+        scopes["researcher"] = ("researcher", "reserved_researcher")
+        scopes["paced_researcher"] = ("paced_researcher",)
+    if policy.paced_share:
+        scopes["paced_today"] = (pacing.get_daily_scope(budget),)
+    return scopes
+
+
 class Budgets:
     """The methods that build an entry check it, and apply_record puts it in force unchecked."""
 
@@ -38,7 +54,10 @@ class Budgets:
         # "paced_researcher" has what is spent or reserved of the paced share.
         # "paced_day" has the part of "day" that was paced.
         # "reuse" has the "saved_charge" and the "debit_count" of the debits that use stored draws.
+        # pacing.get_daily_scope names each researcher's paced charges on one day.
         self.spending = store.open_table("spending", int, is_lazy=True)
+        # A cache for summarize_cap_usage, by dataset and by the scope of _list_usage_scopes.
+        self._cap_usage: dict[tuple[str, str], tuple[object, LargestAmounts]] = {}
 
     @property
     def year(self) -> int:
@@ -98,6 +117,7 @@ class Budgets:
         return pacing.compute_day_index(self.year, self.day, self.elapsed_until)
 
     def _change_budget(self, previous: BudgetStatus, budget: BudgetStatus) -> None:
+        self._cap_usage.clear()
         self.store_budget(pacing.adjust_pace(previous, budget, self._compute_day_index()))
 
     def _advance_paces(self) -> None:
@@ -207,6 +227,36 @@ class Budgets:
         query = "SELECT key, cost FROM spending WHERE (dataset, year, scope) = (?, ?, ?) AND cost"
         return dict(self._store.execute(query, (budget.dataset, budget.year, scope)))
 
+    def summarize_cap_usage(self, budget: BudgetStatus) -> dict[str, dict[str, int]] | None:
+        """Return BudgetStatus.cap_usage."""
+        usage, version = {}, self._get_usage_version(budget)
+        for name, scopes in _list_usage_scopes(budget).items():
+            cached = self._cap_usage.get((budget.dataset, name))
+            if not cached or cached[0] != version:
+                totals = collections.Counter[str]()
+                for scope in scopes:
+                    totals.update(self.list_spending(budget, scope))
+                cached = self._cap_usage[budget.dataset, name] = version, LargestAmounts(totals)
+            if amounts := cached[1].list_amounts():
+                usage[name] = amounts
+        return usage or None
+
+    @staticmethod
+    def _get_usage_version(budget: BudgetStatus) -> object:
+        return budget.year, pacing.get_daily_scope(budget)
+
+    def _update_cap_usage(self, debit: entries.DebitEntry, is_library: bool) -> None:
+        if not self._cap_usage:
+            return
+        budget = self.get_budget(debit.dataset, debit.year)
+        for name, scopes in _list_usage_scopes(budget).items():
+            cached = self._cap_usage.get((debit.dataset, name))
+            is_changed = is_library == (name == "library")
+            if is_changed and cached and cached[0] == self._get_usage_version(budget):
+                key = debit.request_id if name == "request" else debit.researcher
+                items = ((debit.dataset, debit.year, scope, key) for scope in scopes)
+                cached[1].set_amount(key, sum(self.spending[item] for item in items))
+
     def count_debit(self, debit: entries.DebitEntry) -> None:
         """Count a new debit in its budget."""
         budget = self.get_budget(debit.dataset, debit.year)
@@ -225,6 +275,8 @@ class Budgets:
         if debit.options.is_paced and (amount := (spent + reserved) * debit.charge):
             budget = pacing.add_paced_charge(budget, amount)
             self.spending[debit.dataset, debit.year, "paced_researcher", debit.researcher] += amount
+            item = (debit.dataset, debit.year, pacing.get_daily_scope(budget), debit.researcher)
+            self.spending[item] += max(amount, 0)
         self.store_budget(budget)
         if spent and debit.options.run_epsilon:
             for name, amount in (("saved_charge", debit.options.saved_charge), ("debit_count", 1)):
@@ -241,9 +293,11 @@ class Budgets:
         ):
             if multiple:
                 self.spending[debit.dataset, debit.year, scope, key] += multiple * debit.charge
+        self._update_cap_usage(debit, is_library=False)
 
     def add_library_charge(self, debit: entries.DebitEntry, spent: int, reserved: int) -> None:
         """Add multiples of a debit's charge to what its researcher has used of the library cap."""
         for scope, multiple in (("library", spent), ("reserved_library", reserved)):
             key = (debit.dataset, debit.year, scope, debit.researcher)
             self.spending[key] += multiple * debit.charge
+        self._update_cap_usage(debit, is_library=True)

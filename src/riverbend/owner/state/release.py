@@ -190,7 +190,9 @@ class ReleaseRule:
             key = (run.dataset, budget.year, "paced_researcher", run.researcher)
             if self._budgets.spending[key] + charge > pacing.compute_unlocked_cap(budget, cap):
                 return "pace_limit"
-        return "pace_limit" if charge > pacing.compute_run_limit(budget) else None
+        key = (run.dataset, budget.year, pacing.get_daily_scope(budget), run.researcher)
+        is_within = pacing.is_within_pace(budget, charge, self._budgets.spending[key])
+        return None if is_within else "pace_limit"
 
     def hold_debit(self, hold: Hold, revocations: RevocationList) -> str:
         """Debit a run and store its partial. A refused candidate is dropped unseen."""
