@@ -29,6 +29,7 @@ from riverbend.query import limits
 from riverbend.query.analysis.cardinality import CardinalityAnalysis, evaluate_bound
 from riverbend.query.analysis.constant_matches import count_constant_matches
 from riverbend.query.analysis.inference import DomainInference
+from riverbend.query.analysis.join_search import is_searched
 from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.analysis.text_lengths import TextLengthCheck
 from riverbend.query.analysis.text_tables import discards_text_tables
@@ -38,6 +39,8 @@ from riverbend.query.rewriting import list_expressions
 _VALUE_BYTES = {"boolean": 1, "date": 4}
 # The row indexes, offsets and permutations of a join, a group, a window or the bound.
 _OPERATOR_BYTES = 24
+# A search holds this many such sets of indexes for each input row.
+_SEARCH_COPY_COUNT = 2
 # The group numbers and the row counts of L2 clipping.
 _CLIPPING_BYTES = 64
 _TEXT_OBJECT_BYTES = 80
@@ -124,6 +127,7 @@ class KernelMemory:
             item for item in walk_relation(aggregation.input) if not isinstance(item, Values)
         ]
         steps, text_calls = [(parts[0][1], _CLIPPING_BYTES)] if aggregation.max_norm else [], []
+        vector_bytes = sum(count * size for count, size in steps)
         for part, row_count in (
             *parts,
             *((item, self._count_held_rows(item)) for item in relations),
@@ -131,15 +135,15 @@ class KernelMemory:
             nodes = {node for item in list_expressions(part) for node in list_distinct_nodes(item)}
             vectors = [node for node in nodes if get_column_names(node)]
             byte_count = sum(_VALUE_BYTES.get(node.type.kind, 8) for node in vectors)
-            steps.append(
-                (row_count, byte_count + _OPERATOR_BYTES * (not isinstance(part, Filter | Project)))
-            )
+            byte_count += _OPERATOR_BYTES * (not isinstance(part, Filter | Project))
+            steps.append((row_count, byte_count))
+            vector_bytes += self._count_reserved_rows(part, row_count) * byte_count
             text_calls += [
                 (row_count, node)
                 for node in vectors
                 if isinstance(node, Call) and node.type == TEXT
             ]
-        self.vector_bytes = max(self.vector_bytes, sum(count * size for count, size in steps))
+        self.vector_bytes = max(self.vector_bytes, vector_bytes)
         # If every text is a function of one stored text, they are all tables over dictionaries.
         has_only_tables = all(_reads_one_text(call) for _, call in text_calls)
         for row_count, call in text_calls:
@@ -169,6 +173,16 @@ class KernelMemory:
         if isinstance(relation, Join):
             counts.append(min(counts[0] * counts[1], limits.MAX_LISTED_PAIRS))
         return max([self._count_rows(relation), *counts])
+
+    def _count_reserved_rows(self, part: Aggregation | Relation, held_row_count: int) -> int:
+        """Return held_row_count, without the pairs that a searched join never lists.
+
+        patient_bytes still counts those, since it decides the row limits of approved releases.
+        """
+        if not isinstance(part, Join) or isinstance(part.right, Values) or not is_searched(part):
+            return held_row_count
+        input_count = sum(map(self._count_rows, get_inputs(part)))
+        return min(held_row_count, _SEARCH_COPY_COUNT * input_count * max(len(part.aggregates), 1))
 
     def _measure_text(self, expression: Expression) -> int:
         if expression.type != TEXT:
