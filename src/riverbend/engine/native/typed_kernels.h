@@ -159,9 +159,6 @@ KERNEL void TYPED(gather)(void *restrict output, const void *table, u32 last, co
     for (size_t first = 0; first < length; first += 64) {
         u32 clamped[64];
         for (int index = 0; index < 64; index++) clamped[index] = MIN(indexes[first + index], last);
-        /* A table of this size is a stored array, which is not in the cache. */
-        for (size_t index = first + 64; last >> 20 && index < MIN(first + 128, length); index++)
-            TYPED(prefetch)(table, indexes[index], LANE_COUNT);
             /* Plain loads are faster than gather instructions, and volatile keeps them. */
 #pragma GCC unroll 16
         for (int index = 0; index < 64; index++)
