@@ -182,7 +182,9 @@ def main():
     parser.add_argument("--seeds", type=int, default=2)
     arguments, runs, reserves = parser.parse_args(), [], []
     for seed in range(arguments.seeds):
-        seed_runs, reserve, commit_count = simulate_runs(argparse.Namespace(seed=seed, **vars(arguments)))
+        seed_runs, reserve, commit_count = simulate_runs(
+            argparse.Namespace(seed=seed, **vars(arguments))
+        )
         runs += seed_runs
         reserves.append(f"{reserve:.2f}")
     for previous, phase in itertools.pairwise(("start", *PHASES)):

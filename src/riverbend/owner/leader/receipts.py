@@ -61,6 +61,12 @@ class ReceiptBuilder:
             for position, record in enumerate(records, first_position)
             if position not in self._state.debits.outbox
         }
+        # Like a debit, a commitment is receipted at once, and no user's call waits for that.
+        entries = {
+            position: entry
+            for position, entry in entries.items()
+            if not isinstance(entry, ledger.CommitmentEntry)
+        }
         self.is_awaited = not all(map(_is_background, entries.values()))
         if may_defer and not self.is_awaited and len(entries) == len(records):
             return report
