@@ -567,7 +567,8 @@ class LedgerRules:
         ):
             is_within = cap is None or self._spending[entry.dataset, entry.year, scope, key] <= cap
             require_condition(
-                is_within or key in counted_keys, f"the debit exceeds the {scope} cap"
+                cap != 0 and (is_within or key in counted_keys),
+                f"the debit exceeds the {scope} cap",
             )
 
     def _add_to_totals(self, debit: AuditedDebit, sign: int) -> None:

@@ -77,8 +77,8 @@ def check_limits(index):
 def check_policies(index):
     for log in index.ledgers.values():
         for entry, scope, cap, spent in log.replay_caps():
-            is_charged = isinstance(entry, history.Hold) and entry.charge
-            if is_charged and not entry.is_recovered and spent > cap:
+            is_new_debit = isinstance(entry, history.Hold) and not entry.is_recovered
+            if is_new_debit and (not cap or (entry.charge and spent > cap)):
                 yield Violation("debits_stay_within_caps", log.dataset, (entry, scope, cap, spent))
     for change in index.list_events(history.BudgetChange):
         if change.view and change.view.limit != change.limit:

@@ -161,7 +161,7 @@ class ReleaseRule:
                 continue
             keys = ((run.dataset, budget.year, name, key) for name in (scope, f"reserved_{scope}"))
             amounts = (self._budgets.spending[item] for item in keys)
-            if sum(amounts) + charge.epsilon > cap:
+            if not cap or sum(amounts) + charge.epsilon > cap:
                 return f"{scope}_cap"
         is_limited = is_added and policy.paced_share
         return self.find_exceeded_pace(budget, run, charge.epsilon) if is_limited else None
