@@ -376,6 +376,10 @@ class LedgerChecker:
         for owner, model in self.models.items():
             for run_id in model.list_run_ids("settled"):
                 commitments = results.released_commitments.get((run_id, owner), ())
+                # A double loss can leave an accepted run without any closure, so none excludes it.
+                has_closure = self._checker.hub.closures.get(run_id)
+                if not has_closure and results.may_have_lost_debit(run_id, owner):
+                    continue
                 if model.debits[run_id].entry.commitment not in commitments:
                     return f"an excluded owner was charged: {owner} in run {run_id}"
         for (run_id, owner), commitments in results.released_commitments.items():
