@@ -16,12 +16,14 @@ CASES = {
     "visits": (
         None,
         "E11",
-        "SELECT count(DISTINCT patient_id) FROM t WHERE diagnosis_code::TEXT LIKE 'E11%'",
+        "SELECT count(DISTINCT patient_id) FROM t WHERE diagnosis_code::TEXT LIKE 'E11%'"
+        " AND year(admit_date) <= 2019",
     ),
     "omop": (
         "condition_occurrence",
         201826,
-        "SELECT count(DISTINCT person_id) FROM t WHERE condition_concept_id = 201826",
+        "SELECT count(DISTINCT person_id) FROM t WHERE condition_concept_id = 201826"
+        " AND year(condition_start_date) <= 2019",
     ),
 }
 
@@ -54,7 +56,7 @@ def test_a_new_researcher_counts_without_an_approval(
     cli.run("request", "approve", "--all", "--yes", *owner)
     assert (
         "is published"
-        in cli.run("catalog", "refresh", ids[0], "--param", "year=2025", *rika).stdout
+        in cli.run("catalog", "refresh", ids[0], "--param", "year=2019", *rika).stdout
     )
 
     assert {row["id"] for row in cli.read_json("library", "list", *reader)} == set(ids[1:])

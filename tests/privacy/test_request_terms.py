@@ -62,6 +62,7 @@ def test_each_term_is_signed_and_survives_a_revision(key):
         ({"collaborators": ["all"]}, "without brackets"),
         ({"collaborators": "rika"}, "list of names"),
         ({"catalog": True, "collaborators": "all"}, "only its author runs a catalog"),
+        ({"catalog": True, "shared": True}, "a catalog cannot be shared"),
         ({"keys": {"catalog": True}}, "catalog is inside"),
     ],
 )

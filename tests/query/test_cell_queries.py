@@ -90,7 +90,7 @@ class RandomCatalog:
         "SELECT sum(n) FROM cells WHERE code LIKE 'E1%' AND band BETWEEN 20 AND 60 AND is_high",
         "SELECT sum(n) FROM cells WHERE is_high IS NULL OR NOT is_high",
         "SELECT sum(n) FROM cells WHERE code = 'E11' OR sex = 'F'",
-        "SELECT sum(n) FROM cells WHERE code = 'absent'",
+        "SELECT sum(n) FROM cells WHERE code LIKE 'absent%'",
         "SELECT sex, sum(n) FROM cells WHERE band > 200 GROUP BY sex",
         "SELECT sum(n) FROM cells WHERE n > 5000",
         "SELECT sum(n) FILTER (sex = 'F' AND band = 0), count(*) FILTER (band = 20) FROM cells",
@@ -209,3 +209,22 @@ def test_invalid_sql_is_refused(sql, message):
 def test_a_catalog_has_plain_cells(suffix):
     with pytest.raises(InvalidRequestError, match="only the keys and the plain aggregates"):
         map_catalog_columns(compile_catalog(f"{VISITS} {suffix}")[0].release)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(n) FROM cells WHERE code = 'W19'",
+        "SELECT code, sum(n) FROM cells WHERE code IN ('W19', 'E11') GROUP BY code",
+        "SELECT sum(n) FILTER (band = 65) FROM cells",
+        "SELECT code AS c, sum(n) FROM cells GROUP BY c HAVING 'e11' = c",
+    ],
+)
+def test_a_value_without_a_cell_is_refused(sql):
+    with pytest.raises(InvalidRequestError, match="the catalog has no cell whose"):
+        RandomCatalog(VISITS).query(sql)
+
+
+def test_a_subtraction_does_not_hide_overlapping_patients():
+    with pytest.raises(InvalidRequestError, match="adds counts of distinct patients"):
+        RandomCatalog(PATIENTS).query("SELECT sum(n - 1) FROM cells")

@@ -154,6 +154,10 @@ def validate_draft(draft: RequestDraft) -> None:
             "only its author runs a catalog, and every researcher may query it; "
             "remove collaborators or catalog"
         )
+    if draft.catalog and draft.shared:
+        raise InvalidRequestError(
+            "a catalog cannot be shared, since it would publish the values of other requests"
+        )
     check_count(len(draft.datasets), "the number of datasets", MAX_DATASETS)
     _check_names(draft.datasets, "datasets", _DATASET_PATTERN, "hospital-01/visits")
     owners = (dataset.partition("/")[0] for dataset in draft.datasets)

@@ -5,8 +5,16 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from riverbend.model.catalog_columns import map_catalog_columns
-from riverbend.model.expressions import BOOLEAN, Column
-from riverbend.model.relations import walk_relation
+from riverbend.model.expressions import (
+    BOOLEAN,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+    decode_value,
+    list_distinct_nodes,
+)
+from riverbend.model.relations import Relation, Scan, list_column_sources, walk_relation
 from riverbend.model.release import CellTable, Key, Measure, ReleaseSpec
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, check_count, validate_statistic
@@ -19,6 +27,7 @@ from riverbend.query.compiler import bind_statistic, build_release, optimize_out
 from riverbend.query.plan import Aggregation, Sample
 from riverbend.query.presence_counts import check_full_join_keys
 from riverbend.query.refusals import RefusalError
+from riverbend.query.rewriting import list_expressions
 from riverbend.query.syntax.parsing import parse_sql
 from riverbend.system.errors import InvalidRequestError
 
@@ -72,6 +81,7 @@ def compile_cell_query(
     operator_count = sum(1 for _ in walk_relation(query.relation))
     check_count(operator_count, "the number of the query's operators", limits.MAX_OPERATORS)
     check_full_join_keys(compilation, query.relation, [item.expression for item in query.fields])
+    _check_key_values(query.relation, table)
     output = optimize_output(query, compilation)
     OverlapCheck(table, identifying_keys, compilation.inference).check_relation(output.relation)
     release = build_release(output, [compilation.aggregations[id(root)][1]], compilation, statistic)
@@ -81,6 +91,32 @@ def compile_cell_query(
         measures = flow.trace_expressions([column.source])
         column_sources[column.name] = {name for name in sources if (0, sources[name]) in measures}
     return CellQuery(release, column_sources)
+
+
+def _check_key_values(relation: Relation, table: CellTable) -> None:
+    """Refuse to select a value that has no cell, whose patients would silently count as none."""
+    keys: dict[Expression | None, Key] = {}
+    for node in reversed(list(walk_relation(relation))):
+        if isinstance(node, Scan):
+            columns = dict(zip(node.sources, node.columns, strict=True))
+            keys.update((columns[key.name], key) for key in table.keys if key.name in columns)
+        for column, sources in list_column_sources(node):
+            if len(sources) == 1 and sources[0] in keys and column.type == keys[sources[0]].type:
+                keys[column] = keys[sources[0]]
+        for test in list_distinct_nodes(*list_expressions(node)):
+            if isinstance(test, Operation) and test.operator in ("equal", "in"):
+                for key in filter(None, map(keys.get, test.arguments)):
+                    _require_cells(key, test.arguments)
+
+
+def _require_cells(key: Key, expressions: Sequence[Expression]) -> None:
+    values = {None, *key.values}
+    for item in expressions:
+        if isinstance(item, Constant) and item.value not in values:
+            raise RefusalError(
+                f"the catalog has no cell whose {key.name} is {decode_value(item.value, item.type)}"
+                f"; SELECT DISTINCT {key.name} FROM cells lists its values"
+            )
 
 
 def _build_opaque_aggregation(table: CellTable) -> Aggregation:

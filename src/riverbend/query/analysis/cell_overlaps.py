@@ -156,7 +156,8 @@ class OverlapCheck:
         if name == "add" and extent is not None and None not in extents:
             self._require_disjoint_cells(extent)
         is_scaled = name in ("multiply", "divide") and extents.count(None) == 1
-        return extent if is_scaled or name in ("add", "case", *_CHOICES) else None
+        is_shifted = name == "subtract" and extents[1] is None
+        return extent if is_scaled or is_shifted or name in ("add", "case", *_CHOICES) else None
 
     def _add_constants(
         self, extent: _Extent, rows: Relation, condition: Expression | None
