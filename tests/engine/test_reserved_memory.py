@@ -2,6 +2,7 @@
 
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.executor import prepare_statistic
@@ -37,7 +38,21 @@ def snapshot(tmp_path_factory):
 )
 def test_a_searched_join_fits_its_reservation(subquery, condition, snapshot, monkeypatch):
     clauses = f"FROM visits b WHERE b.patient_id = a.patient_id AND {condition}"
-    plan = compile_sql(f"SELECT count(*) FROM visits a WHERE {subquery.format(clauses)}", 5)
+    sql = f"SELECT count(*) FROM visits a WHERE {subquery.format(clauses)}"
+    assert_reservation_suffices(sql, 5, snapshot, monkeypatch)
+
+
+@pytest.mark.parametrize("condition", ["true", "b.sex = a.sex AND b.admit_date <> a.admit_date"])
+def test_a_join_with_ranked_pairs_fits_its_reservation(condition, snapshot, monkeypatch):
+    sql = f"""SELECT count(*) FROM visits a JOIN visits b ON b.patient_id = a.patient_id
+        AND b.admit_date - a.admit_date BETWEEN 1 AND 3000 AND {condition}"""
+    assert_reservation_suffices(sql, 5000, snapshot, monkeypatch)
+
+
+def assert_reservation_suffices(sql, max_row_count, snapshot, monkeypatch):
+    plan = compile_sql(sql, max_row_count)
+    # Without the limit on pairs, the largest patient is evaluated and not left out.
+    plan = replace(plan, aggregations=(replace(plan.aggregations[0], row_limits=()),))
     reset_peak_bytes, peaks = kernels.reset_peak_bytes, []
 
     def record_peak_bytes():
@@ -46,5 +61,5 @@ def test_a_searched_join_fits_its_reservation(subquery, condition, snapshot, mon
 
     reset_peak_bytes()
     monkeypatch.setattr(kernels, "reset_peak_bytes", record_peak_bytes)
-    assert prepare_statistic(plan, snapshot).execute({})[0] == 5
+    assert prepare_statistic(plan, snapshot).execute({})[0] == max_row_count
     assert max(peaks) <= plan.vector_bytes <= 12 << 20

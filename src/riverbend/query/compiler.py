@@ -41,7 +41,11 @@ from riverbend.query.analysis.kernel_memory import KernelMemory, bound_duckdb_by
 from riverbend.query.analysis.noise_flow import NoiseFlow
 from riverbend.query.analysis.noised_selection import SelectionAnalysis
 from riverbend.query.analysis.output_ranges import OutputRanges
-from riverbend.query.analysis.patient_time import estimate_covered_seconds, estimate_patient_seconds
+from riverbend.query.analysis.patient_time import (
+    estimate_covered_seconds,
+    estimate_patient_seconds,
+    has_ranked_join,
+)
 from riverbend.query.analysis.plan_depth import check_plan_depth
 from riverbend.query.analysis.row_limits import add_row_limits
 from riverbend.query.analysis.time_limits import add_time_limits, find_max_stored_rows
@@ -140,6 +144,9 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         for item in aggregations
     )
     analyses = cardinalities, compilation.inference, texts, schema
+    ranked_indexes = [
+        index for index, item in enumerate(aggregations) if has_ranked_join(*analyses, item)
+    ]
     plan = Plan(
         tuple(aggregations),
         renumber_columns(release),
@@ -149,7 +156,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         duckdb_reason,
         max(limits.MAX_PATIENT_BYTES // 2 // memory.row_bytes, 1),
         bound_duckdb_bytes(aggregations, row_count) if duckdb_reason else patient_bytes,
-        measure_memory(min(row_count, row_limit), max_relation_rows).vector_bytes,
+        measure_memory(min(row_count, row_limit), max_relation_rows, ranked_indexes).vector_bytes,
     )
     if not schema.compares_identifiers:
         refuse_mixed_comparisons(plan)

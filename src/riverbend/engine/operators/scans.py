@@ -66,6 +66,8 @@ class Access(NamedTuple):
     is_exact: bool
     # Whether it is one partition with any dictionary.
     is_single: bool
+    # Whether keys has a prefix of an unknown number of partitions.
+    has_unlisted_keys: bool = False
 
     @property
     def cost(self) -> float:
@@ -246,6 +248,7 @@ def _find_tabulated_access(storage: Storage, predicate: Predicate) -> Access | N
         return None
     code_partitions, empty = index.partition_of_code[predicate.truth_table], len(index.partitions)
     partitions = np.flatnonzero(np.bincount(code_partitions)).tolist() or [empty]
+    unlisted_count = 0.0
     if source.encoding.is_private:
         facts, declaration = predicate.text_facts, index.declaration
         keys, unlisted_count = _list_keys(facts, declaration)
@@ -264,7 +267,14 @@ def _find_tabulated_access(storage: Storage, predicate: Predicate) -> Access | N
         return None
     listed = predicate.text_facts.prefixes if source.encoding.is_private else partitions
     return Access(
-        share, index.declaration, index.prefix, np.array(partitions), listed, is_exact, is_single
+        share,
+        index.declaration,
+        index.prefix,
+        np.array(partitions),
+        listed,
+        is_exact,
+        is_single,
+        unlisted_count > 0,
     )
 
 
@@ -309,6 +319,8 @@ def _list_stored_partitions(block: Block, access: Access) -> list[int]:
 
     Otherwise the partitions of one patient's own texts would cost time in every segment.
     """
+    if not access.has_unlisted_keys:
+        return list(access.partitions.data)
     offsets = np.asarray(block.segment.integers[access.prefix + "offsets"])
     lows, highs = (offsets.take(access.partitions + shift, mode="clip") for shift in (0, 1))
     return access.partitions[lows < highs].tolist() or [int(access.partitions[0])]

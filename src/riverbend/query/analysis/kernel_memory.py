@@ -62,7 +62,9 @@ class KernelMemory:
         inference: DomainInference,
         max_row_count: int = limits.MAX_PATIENT_ROW_COUNT,
         max_relation_rows: int = limits.MAX_PATIENT_RELATION_ROWS,
+        ranked_indexes: Sequence[int] = (),
     ) -> None:
+        """The aggregations at ranked_indexes list only max_rows pairs of their bounded join."""
         self._max_relation_rows = max_relation_rows
         # The part of patient_bytes that is in vectors, and not in text objects.
         self.vector_bytes = 0
@@ -71,6 +73,11 @@ class KernelMemory:
         self._texts = texts
         self._inference = inference
         self._row_counts: dict[int, int] = {}
+        self._ranked_ids = set()
+        for index in ranked_indexes:
+            if join := aggregations[index].find_bounded_join():
+                self._ranked_ids.add(id(join))
+                self._row_counts[id(join)] = aggregations[index].max_rows
         steps = list(map(self._list_steps, aggregations))
         # A patient past max_row_count is still read, and her texts are in the lookup tables.
         min_count = limits.MAX_PATIENT_ROW_COUNT * (max_row_count < limits.MAX_PATIENT_ROW_COUNT)
@@ -179,9 +186,13 @@ class KernelMemory:
 
         patient_bytes still counts those, since it decides the row limits of approved releases.
         """
-        if not isinstance(part, Join) or isinstance(part.right, Values) or not is_searched(part):
+        if not isinstance(part, Join) or isinstance(part.right, Values):
             return held_row_count
         input_count = sum(map(self._count_rows, get_inputs(part)))
+        if id(part) in self._ranked_ids:
+            return 2 * _SEARCH_COPY_COUNT * (input_count + self._count_rows(part))
+        if not is_searched(part):
+            return held_row_count
         return min(held_row_count, _SEARCH_COPY_COUNT * input_count * max(len(part.aggregates), 1))
 
     def _measure_text(self, expression: Expression) -> int:

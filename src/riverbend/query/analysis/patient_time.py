@@ -169,6 +169,20 @@ def estimate_covered_seconds(
     return max(seconds, _CLASS_SECONDS[cost_class] * share)
 
 
+def has_ranked_join(
+    cardinalities: CardinalityAnalysis,
+    inference: DomainInference,
+    texts: TextLengthCheck,
+    schema: Schema,
+    aggregation: Aggregation,
+) -> bool:
+    """Return whether the kernels list only the kept pairs of aggregation's bounded join."""
+    if not aggregation.find_bounded_join():
+        return False
+    arguments = _ROW_COUNT, False, cardinalities, inference, texts, schema
+    return _PatientTime(aggregation, *arguments, ranks_pairs=True).ranked_join is not None
+
+
 def compute_min_deadline_seconds(patient_seconds: float) -> int:
     """Return the deadline that a run needs at an idle hospital, before any overrun."""
     return math.ceil(_MIN_PADDING_RATIO * patient_seconds + _RUN_OVERHEAD_SECONDS)
@@ -199,10 +213,10 @@ class _PatientTime:
         self._texts = texts
         self._row_counts: dict[int, int] = {}
         # The join of which the kernels list only the pairs that the bound keeps.
-        self._ranked_join = None
+        self.ranked_join = None
         join = aggregation.find_bounded_join() if ranks_pairs and not uses_duckdb else None
         if join and has_ranked_pairs(join, lambda key: self._sorts.is_sorted(key, join.right)):
-            self._ranked_join = join
+            self.ranked_join = join
         nodes = list(walk_relation(aggregation.input))
         # The ids of the relations whose row counts have a product of at most max_row_product.
         self._limited_ids = {tuple(id(nodes[i]) for i in item) for item in aggregation.row_limits}
@@ -396,7 +410,7 @@ class _PatientTime:
         return min(count, self._aggregation.max_row_product) if is_limited else count
 
     def _count_pairs(self, join: Join) -> int:
-        if join is self._ranked_join:
+        if join is self.ranked_join:
             count = max(self._aggregation.max_rows, *map(self._count_rows, get_inputs(join)))
             return min(count, self._count_unlimited_pairs(join))
         return self._apply_limit(self._count_unlimited_pairs(join), *get_inputs(join))
