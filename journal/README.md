@@ -99,6 +99,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The cost of a scan, fourth pass](engine-scan-cost.md)
 - [Joins without pairs](engine-searched-joins.md)
 - [The cost of a scan, fifth pass](scan-cost-in-batches.md)
+- [Removing work from scans and from a worker's first run](engine-removed-work.md)
 - [The cost of several tables](several-tables-cost.md)
 - [Sharing a scan](shared-scans.md)
 - [What the runs of a batch share](sharing-in-batches.md)
