@@ -37,7 +37,6 @@ from riverbend.transport.identity import Credentials
 
 Result = TypeVar("Result")
 _TIMEOUT_SECONDS = 120.0
-_FETCH_INTERVAL_SECONDS = 0.2
 # The size of a signed partial without its values, and that of a debit's ledger record.
 _PARTIAL_OVERHEAD_BYTES = 640
 _RECORD_BYTES = 360
@@ -83,7 +82,6 @@ class ScriptedOwner:
         self._has_answers = asyncio.Event()
         self._session, self._report_numbers = 0, itertools.count(1)
         self._records_version = self.report_count = 0
-        self._unfetched_run_ids: list[str] = []
 
     async def _call_hub(self, call: Call[Reply]) -> Reply:
         return await self._hub.call(call, _TIMEOUT_SECONDS)
@@ -100,7 +98,12 @@ class ScriptedOwner:
 
     async def _pull_work(self, run_sequence: int, integration_sequence: int) -> hub_calls.Work:
         pull = hub_calls.PullWork(
-            run_sequence, integration_sequence, self._records_version, 0.6, self._session
+            run_sequence,
+            integration_sequence,
+            self._records_version,
+            0.6,
+            self._session,
+            with_closures=True,
         )
         return await self._call_hub(pull)
 
@@ -142,23 +145,11 @@ class ScriptedOwner:
                 self._has_answers.set()
             await asyncio.sleep(round_trip_seconds)
 
-    async def _fetch_closures(self) -> None:
-        while True:
-            await asyncio.sleep(_FETCH_INTERVAL_SECONDS)
-            if run_ids := self._unfetched_run_ids[:1000]:
-                records = await self._call_hub(hub_calls.FetchRunRecords(run_ids))
-                self._unfetched_run_ids[: len(records)] = [
-                    run_id
-                    for run_id, record in zip(run_ids, records, strict=False)
-                    if not (record and record.closure)
-                ]
-
     async def answer_runs(self, value_counts: Mapping[str, int], round_trip_seconds: float) -> None:
         """Answer runs until cancelled."""
         await self._open_session()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._pull_runs(value_counts, round_trip_seconds))
-            tasks.create_task(self._fetch_closures())
             while True:
                 await self._has_answers.wait()
                 await asyncio.sleep(round_trip_seconds)
@@ -170,7 +161,6 @@ class ScriptedOwner:
                 receipt = self._wrap_payload(bytes(_RECORD_BYTES * len(answers)))
                 report = self._send_report(receipt=receipt, answers=answers)
                 await asyncio.gather(report, asyncio.sleep(answer_count / self._runs_per_second))
-                self._unfetched_run_ids += [answer.run_id for answer in answers]
 
     def close(self) -> None:
         """Close the connections."""
@@ -223,8 +213,8 @@ async def execute_run(hub: GroupClient, document: RunDocument, signed: Signed) -
     )
     started_at = time.monotonic()
     while status.state not in hub_calls.FINAL_RUN_STATES:
-        waited_seconds = min(time.monotonic() - started_at, hub_calls.MAX_RUN_WAIT_SECONDS)
-        call = hub_calls.GetRunStatus(run_id, True, max(waited_seconds, hub_calls.MAX_WAIT_SECONDS))
+        waited_seconds = time.monotonic() - started_at
+        call = hub_calls.GetRunStatus(run_id, True, hub_calls.MAX_RUN_WAIT_SECONDS)
         hedge_seconds = call.wait_seconds + WAIT_MARGIN_SECONDS
         status = await hub.call(call, _TIMEOUT_SECONDS, hedge_seconds, max(waited_seconds / 2, 0.2))
     for dataset, partial in zip(document.datasets, status.partials, strict=True):

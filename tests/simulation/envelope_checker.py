@@ -5,7 +5,7 @@ import math
 from dataclasses import dataclass, field
 
 from riverbend.protocol import hub_calls, ledger
-from riverbend.protocol.closures import DELIVERED
+from riverbend.protocol.closures import DELIVERED, RunRecord
 from riverbend.protocol.documents import PartialDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
 
@@ -21,6 +21,8 @@ class _Session:
     settled_ids: list = field(default_factory=list)
     # By run id: the charge of each envelope that fills the escrow window.
     outstanding_charges: dict = field(default_factory=dict)
+    # The signed runs, by sequence.
+    pulled_runs: dict = field(default_factory=dict)
 
 
 class EnvelopeChecker:
@@ -125,6 +127,8 @@ class EnvelopeChecker:
                 self._observe_session(owner, call, reply, loss_count)
             case hub_calls.Report():
                 self._observe_outcomes(owner, self._sessions[owner, call.session], call, reply)
+            case hub_calls.PullWork():
+                self._observe_work(owner, call, reply)
             case hub_calls.FetchRunRecords():
                 for run_id, record in zip(call.run_ids, reply, strict=False):
                     if record and record.closure:
@@ -153,6 +157,14 @@ class EnvelopeChecker:
             session.outstanding_charges.pop(answer.run_id, None)
             if outcome in (hub_calls.Outcome.REFUSED, hub_calls.Outcome.INTERRUPTED):
                 self.unaccepted_keys.add((answer.run_id, owner))
+
+    def _observe_work(self, owner, call, work):
+        runs = self._sessions[owner, call.session].pulled_runs
+        runs.update((item.sequence, item.run) for item in work.runs)
+        for item in work.closures.items if work.closures else ():
+            if item.closure and item.sequence in runs:
+                record = RunRecord(runs[item.sequence], item.closure)
+                self._observe_record(owner, item.run_id, record, call)
 
     def _observe_record(self, owner, run_id, record, call):
         results = self._checker.results

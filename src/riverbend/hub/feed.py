@@ -4,13 +4,15 @@ import asyncio
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 from riverbend.hub import messages
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Phase, Run
-from riverbend.protocol.closures import PENDING
+from riverbend.protocol.closures import DELIVERED, PENDING
 from riverbend.protocol.encoding import encode
+from riverbend.protocol.hub_calls import EndedRun
 from riverbend.system.timers import Timer
 from riverbend.transport.rpc import Connection
 
@@ -23,6 +25,7 @@ _EMPTY_FEED_SECONDS = 0.05
 _MAX_OWNERS_AT_LEADER = 50
 # With no more open runs than this, researchers are sent to the leader too.
 _MAX_RUNS_AT_LEADER = 4
+_Item = TypeVar("_Item")
 
 
 @dataclass(slots=True, eq=False)
@@ -33,6 +36,14 @@ class Subscription:
     final_runs: list[Run] = field(default_factory=list)
     stalled_run_ids: list[str] = field(default_factory=list)
     sent_at: float = -math.inf
+
+    def select_items(self, items: list[tuple[_Item, list[str]]]) -> list[tuple[_Item, list[str]]]:
+        """Return each item that is for some of the subscribed owners, with those owners."""
+        return [
+            (item, list(subscribed_owners))
+            for item, owners in (items if self.owners else ())
+            if (subscribed_owners := self.owners.intersection(owners))
+        ]
 
 
 class FeedPublisher:
@@ -55,6 +66,7 @@ class FeedPublisher:
         self._opened_runs: list[Run] = []
         self._opened_runs_sent_at = -math.inf
         self._opened_runs_timer = Timer(self.publish_opened_runs)
+        self._ended_runs: list[tuple[EndedRun, list[str]]] = []
         self._stall_timer = Timer(self.publish_changes)
         self._changed_owners: set[str] = set()
         self._is_reset = False
@@ -100,7 +112,13 @@ class FeedPublisher:
             self._opened_runs.append(run)
         elif run.phase == Phase.SUPERSEDED:
             self._changed_owners.update(run.list_owners(PENDING))
+            self._ended_runs.append((EndedRun(run.sequence, run.id, None), run.owners))
         elif run.phase == Phase.FINAL:
+            contributors = run.list_owners(DELIVERED)
+            self._ended_runs.append((EndedRun(run.sequence, run.id, run.closure), contributors))
+            if len(contributors) < len(run.owners):
+                others = list(set(run.owners).difference(contributors))
+                self._ended_runs.append((EndedRun(run.sequence, run.id, None), others))
             for subscription in self._watchers.pop(run.id, ()):
                 subscription.final_runs.append(run)
 
@@ -165,11 +183,8 @@ class FeedPublisher:
         for child, subscription in self._children.items():
             if subscription is None:
                 continue
-            feed.opened_runs = [
-                (run, list(owners))
-                for run, pending_owners in (opened_runs if subscription.owners else ())
-                if (owners := subscription.owners.intersection(pending_owners))
-            ]
+            feed.opened_runs = subscription.select_items(opened_runs)
+            feed.ended_runs = subscription.select_items(self._ended_runs)
             feed.changed_owners = sorted(subscription.owners & self._changed_owners)
             feed.final_runs, subscription.final_runs = subscription.final_runs, []
             changes = (feed.opened_runs, feed.changed_owners, feed.final_runs, feed.is_reset)
@@ -177,11 +192,12 @@ class FeedPublisher:
             if (
                 any(changes)
                 or feed.stalled_run_ids
+                or feed.ended_runs
                 or now - subscription.sent_at >= _EMPTY_FEED_SECONDS
             ):
                 subscription.sent_at = now
                 child.send(encode(feed))
-        self._changed_owners, self._is_reset = set(), False
+        self._changed_owners, self._ended_runs, self._is_reset = set(), [], False
 
     def describe_run(self, run: Run) -> messages.OpenedRun:
         """Return what owners pull of a running run."""

@@ -20,7 +20,7 @@ from riverbend.hub.state.commands import (
 from riverbend.hub.state.run import Run
 from riverbend.hub.state.runs import RunEntry
 from riverbend.protocol.calls import Call
-from riverbend.protocol.hub_calls import Cancellation, ListRuns, Outcome, Session
+from riverbend.protocol.hub_calls import Cancellation, EndedRun, ListRuns, Outcome, Session
 from riverbend.protocol.network_records import NetworkRecords
 from riverbend.transport.identity import Identity, RevocationList
 
@@ -119,6 +119,8 @@ class Feed(_NodeMessage):
     is_reset: bool
     # The runs that this gateway has read, and that now await only silent owners.
     stalled_run_ids: list[str] = []
+    # Each attempt that has ended, with the subscribed owners that get this item.
+    ended_runs: list[tuple[EndedRun, list[str]]] = []
 
 
 class AnnounceProgress(_NodeMessage):

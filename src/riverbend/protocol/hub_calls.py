@@ -362,6 +362,21 @@ class Cancellation(msgspec.Struct, frozen=True, array_like=True):
     cause: CancellationCause
 
 
+class EndedRun(msgspec.Struct, frozen=True, array_like=True):
+    """The end of the OpenRun with sequence. closure is None unless it lists the owner's partial."""
+
+    sequence: Count
+    run_id: Name
+    closure: Signed | None
+
+
+class ClosurePage(msgspec.Struct, frozen=True, array_like=True):
+    """Consecutively numbered items. Some are missing unless it continues the previous page."""
+
+    first_number: Count
+    items: list[EndedRun]
+
+
 class Work(msgspec.Struct, frozen=True, array_like=True):
     """The reply to PullWork. waited_seconds is the time that the call spent at the hub."""
 
@@ -381,6 +396,8 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     preferred_address: str = ""
     # The sequence that runs follow. Above the owner's cursor, it shows that a reply is missing.
     previous_sequence: Count = 0
+    # Set if the call has with_closures.
+    closures: ClosurePage | None = None
 
 
 class PullWork(Call[Work], frozen=True):
@@ -404,6 +421,8 @@ class PullWork(Call[Work], frozen=True):
     max_byte_count: Annotated[int, msgspec.Meta(ge=1, le=2**31)] = 2**31
     # If more runs wait than fit in the reply, those with less time than this are skipped.
     min_remaining_seconds: float = 0.0
+    # True adds the owner's ended runs to the reply. They end its wait only if they fill it.
+    with_closures: bool = False
 
 
 class Integration(msgspec.Struct, frozen=True):

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from riverbend.hub import messages
+from riverbend.hub.gateway.closure_queue import ClosureQueue
 from riverbend.hub.link import ReplicaLink
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
@@ -31,6 +32,7 @@ class _Stream:
     # Its lists other than runs are repeated in every reply, but only a change of them ends a wait.
     inbox: messages.Inbox = field(default_factory=lambda: messages.Inbox(None, False))
     has_unsent_items: bool = False
+    closures: ClosureQueue = field(default_factory=ClosureQueue)
     acknowledged_sequence: int = 0
     sent_sequence: int = 0
     # True if the inbox must be read from the replica again.
@@ -66,6 +68,12 @@ class PullStreams:
             if stream := self._streams.get(owner):
                 stream.is_stale = True
                 self._waiters.notify_key(owner)
+        for ended_run, owners in feed.ended_runs:
+            for owner in owners:
+                if stream := self._streams.get(owner):
+                    stream.closures.add_item(ended_run)
+        for stream in self._streams.values() if feed.is_reset else ():
+            stream.closures.discard_items()
         changed_streams: dict[str, _Stream] = {}
         for run, owners in feed.opened_runs:
             for owner in owners:
@@ -94,7 +102,7 @@ class PullStreams:
         try:
             async with stream.lock:
                 await self._update_stream(owner, stream, call)
-                while not (_has_work(stream) or self._find_newer_records(call)):
+                while not (_has_work(stream, call) or self._find_newer_records(call)):
                     timeout_seconds = expiry_time - self._loop.time()
                     is_notified = stream.is_stale and timeout_seconds > 0
                     is_notified = is_notified or await self._waiters.wait_for_key(
@@ -166,6 +174,9 @@ class PullStreams:
         ]
         if runs:
             stream.sent_sequence = runs[-1].sequence
+        if not call.with_closures:
+            stream.closures.discard_items()
+        free_byte_count = _get_page_bytes(call) - sum(len(run.signed) for run in page)
         stream.has_unsent_items, inbox = False, stream.inbox
         return hub_calls.Work(
             runs=runs,
@@ -179,7 +190,12 @@ class PullStreams:
             network_records=self._find_newer_records(call),
             preferred_address=self._preferred_address,
             previous_sequence=previous_sequence,
+            closures=stream.closures.take_page(free_byte_count) if call.with_closures else None,
         )
+
+
+def _get_page_bytes(call: hub_calls.PullWork) -> int:
+    return min(call.max_byte_count, messages.MAX_PULL_BYTES)
 
 
 def _select_runs(stream: _Stream, call: hub_calls.PullWork, now: float) -> list[messages.OpenedRun]:
@@ -193,6 +209,7 @@ def _select_runs(stream: _Stream, call: hub_calls.PullWork, now: float) -> list[
     return page
 
 
-def _has_work(stream: _Stream) -> bool:
+def _has_work(stream: _Stream, call: hub_calls.PullWork) -> bool:
     has_runs = stream.is_synced and next(reversed(stream.runs), 0) > stream.sent_sequence
-    return has_runs or stream.has_unsent_items
+    has_full_page = call.with_closures and stream.closures.byte_count >= _get_page_bytes(call)
+    return has_runs or stream.has_unsent_items or has_full_page

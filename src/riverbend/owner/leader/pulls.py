@@ -79,6 +79,8 @@ class PullStream:
             max_byte_count=int(min(window_bytes, _MAX_WINDOW_BYTES) / link.window_size),
             # A receipt and then an envelope must follow.
             min_remaining_seconds=2 * estimator.report_seconds,
+            # A narrow link fetches them in slices, which delay no run.
+            with_closures=not link.is_narrow(),
         )
         self._needs_rewind, sent_at = False, link.get_time()
         work = await link.call_once(
@@ -86,8 +88,8 @@ class PullStream:
         )
         now = link.get_time()
         answered_at = min(sent_at + work.waited_seconds, now)
-        if work.runs:
-            estimator.record_download(len(encode(work.runs)), answered_at, now)
+        if work.runs or (work.closures and work.closures.items):
+            estimator.record_download(len(encode(work)), answered_at, now)
         estimator.record_pull(sent_at, answered_at, now, link.is_narrow())
         return work, answered_at
 

@@ -1,4 +1,8 @@
-"""Fetching the records that a hospital keeps for the hub: closures, partials and requests."""
+"""Fetching the records that a hospital keeps for the hub: closures, partials and requests.
+
+The closure of a run that this session has answered comes with a later pull. Any other closure is
+polled for, and so is one that is overdue or that may have been in a lost reply.
+"""
 
 import asyncio
 import contextlib
@@ -59,6 +63,52 @@ class RecordFetcher:
     _is_returning = False
     # Whether the hub has been asked for each run that was incomplete when the session started.
     has_caught_up = False
+    # The number that continues the last ClosurePage, and the runs pulled since its last gap.
+    _closure_number = -1
+    _pulled_runs: dict[int, Signed] = field(default_factory=dict)
+    # The ids of the runs pulled before that gap.
+    _unannounced_ids: set[str] = field(default_factory=set)
+    # The incomplete runs whose end a pull will announce, and the ends that precede their verdict.
+    _awaited_ids: set[str] = field(default_factory=set)
+    _ended_runs: dict[str, RunRecord | None] = field(default_factory=dict)
+
+    def receive_closures(self, work: hub_calls.Work) -> None:
+        """Store the closures in work. Call it for each reply, before its runs are served."""
+        page = work.closures
+        if page is None or page.first_number != self._closure_number:
+            self._unannounced_ids = set(self._link.expiry_times)
+            self._pulled_runs.clear()
+        if page is None:
+            return
+        self._closure_number = page.first_number + len(page.items)
+        self._pulled_runs.update((item.sequence, item.run) for item in work.runs)
+        for item in page.items:
+            run = self._pulled_runs.pop(item.sequence, None)
+            self._ended_runs[item.run_id] = run and item.closure and RunRecord(run, item.closure)
+        if page.items:
+            self._resolve_awaited_runs()
+
+    def _resolve_awaited_runs(self) -> None:
+        """Store the announced closures, and schedule a call for each that no pull will bring."""
+        now, expiry_times, records = self._link.get_time(), self._link.expiry_times, {}
+        resolved_ids = sorted(
+            run_id
+            for run_id in self._awaited_ids
+            if run_id in self._ended_runs
+            or run_id in self._unannounced_ids
+            or expiry_times.get(run_id, now) <= now
+            or not self.has_caught_up
+        )
+        for run_id in resolved_ids:
+            self._awaited_ids.remove(run_id)
+            if record := self._ended_runs.pop(run_id, None):
+                records[run_id] = record
+        lacks_any_partial = self._state.debits.run_records.lacks_any_partial
+        if records and self.has_caught_up and not lacks_any_partial(list(records)):
+            self._queue.add_run_records(records)
+            resolved_ids = [run_id for run_id in resolved_ids if run_id not in records]
+        for run_id in resolved_ids:
+            heapq.heappush(self._schedule, (now, now, run_id))
 
     async def fetch_records(self) -> None:
         """Store whatever is missing, until cancelled."""
@@ -100,11 +150,15 @@ class RecordFetcher:
         return unanswered_ids
 
     async def _fetch_due_runs(self) -> None:
-        state, schedule, now = self._state, self._schedule, self._link.get_time()
+        state, schedule = self._state, self._schedule
         if state.ledger.position > self._position:
-            for run_id in state.debits.run_records.list_incomplete_ids(self._position):
-                heapq.heappush(schedule, (now, now, run_id))
+            self._awaited_ids.update(state.debits.run_records.list_incomplete_ids(self._position))
             self._position = state.ledger.position
+        self._resolve_awaited_runs()
+        # A declined run never gets a verdict.
+        for run_id in self._ended_runs.keys() - self._link.expiry_times.keys():
+            del self._ended_runs[run_id]
+        now = self._link.get_time()
         while schedule and schedule[0][0] <= now:
             first_times: dict[str, float] = {}
             while schedule and schedule[0][0] <= now and len(first_times) < _MAX_CLOSURE_COUNT:

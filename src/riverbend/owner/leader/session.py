@@ -113,6 +113,7 @@ class HubSession:
 
     async def _handle_work(self, work: hub_calls.Work, answered_at: float) -> None:
         self._state.check_session(self._session_id)
+        self._fetcher.receive_closures(work)
         if answered_at - self.answered_at > hub_calls.OWNER_SILENCE_SECONDS:
             self._reports.request_heartbeat()
         if work.runs:
