@@ -15,7 +15,9 @@ from riverbend import UnavailableError
 from riverbend.hub import messages
 from riverbend.hub.blobs import store
 from riverbend.hub.gateway.health import HealthChecks
+from riverbend.hub.gateway.server import Gateway
 from riverbend.protocol import calls, hub_calls
+from riverbend.protocol.encoding import encode
 from riverbend.system.configuration import HUB_GROUP, Profile, load_config
 from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.group import GroupClient
@@ -97,6 +99,21 @@ async def test_a_gateway_without_a_quorum_of_blob_stores_withholds_health_checks
     await peer_calls
     record_progress()
     assert roles == ["admin", "owner"]
+
+
+@pytest.mark.parametrize("can_reach_quorum", [True, False])
+async def test_a_waiting_researcher_gets_keepalives_only_while_the_machine_can_serve(
+    can_reach_quorum,
+):
+    link = Mock(handlers=collections.defaultdict(list), send_call=lambda *_: asyncio.Future())
+    gateway = Gateway(Mock(), link, Mock(can_reach_quorum=lambda: can_reach_quorum))
+    connection = Mock(peer=SimpleNamespace(role="researcher", name="rika"))
+    gateway.handle_call(connection, 1, encode(hub_calls.GetRequestStatus("0", wait=True)))
+    await asyncio.sleep(0.8)
+    assert not connection.send_keepalive.called
+    for handle_feed in 2 * link.handlers[messages.Feed]:
+        handle_feed(messages.Feed(0, "", "", 0, [], [], [], False))
+    assert connection.send_keepalive.call_count == can_reach_quorum
 
 
 def test_a_machine_that_reaches_no_other_blob_store_reports_a_problem(create_cluster):

@@ -178,6 +178,9 @@ class GatewayEnd:
     def send_progress_notice(self):
         pass
 
+    def send_keepalive(self):
+        pass
+
 
 async def run_in_thread(function, *arguments, **options):
     """Stands in for asyncio.to_thread. The process can crash before and after function runs."""

@@ -149,6 +149,10 @@ class RunReader(BaseClient):
             if on_progress:
                 on_progress(run)
 
+        # Health checks find a failed replica, so a wait needs to end only for the run's progress.
+        timeouts = (self._timeout_seconds, timeout_seconds or self._timeout_seconds)
+        wait_seconds = 0 if on_progress else min(hub_calls.MAX_RUN_WAIT_SECONDS, min(timeouts) / 4)
+        wait_seconds = max(wait_seconds, hub_calls.MAX_WAIT_SECONDS)
         try:
             async with asyncio.timeout(timeout_seconds):
                 run_id = await self.resolve_id("run", run_id)
@@ -159,7 +163,7 @@ class RunReader(BaseClient):
                     status, transfer_seconds = stored, 0.0
                 else:
                     status, transfer_seconds = await self._wait_for_closure(
-                        run_id, generation, note_progress, bool(on_progress), provisional
+                        run_id, generation, note_progress, wait_seconds, provisional
                     )
         except TimeoutError:
             awaited = last_run.list_awaited_owners() if last_run else []
@@ -197,19 +201,14 @@ class RunReader(BaseClient):
         run_id: str,
         generation: int | None,
         on_progress: Callable[[models.Run], None],
-        is_polling: bool,
+        wait_seconds: float,
         accepts_provisional: bool,
     ) -> tuple[RunStatus, float]:
         """Return a status with its partials, and the duration of the call that gave it."""
         started_at = time.monotonic()
-        max_wait_seconds = min(hub_calls.MAX_RUN_WAIT_SECONDS, self._timeout_seconds / 4)
-        if is_polling:
-            max_wait_seconds = hub_calls.MAX_WAIT_SECONDS
         while True:
-            # Each wait is as long as all before it, so a slow burst is polled less often.
             called_at = time.monotonic()
-            waited_seconds = min(called_at - started_at, max_wait_seconds)
-            wait_seconds = max(waited_seconds, hub_calls.MAX_WAIT_SECONDS)
+            waited_seconds = called_at - started_at
             status = await self.call_hub(
                 GetRunStatus(
                     run_id,

@@ -210,6 +210,10 @@ class Connection(asyncio.Protocol):
         """Queue a PROGRESS frame."""
         self._queue_frame(0, FrameKind.PROGRESS, b"")
 
+    def send_keepalive(self) -> None:
+        """Queue a reply to no call. It postpones the peer's next health check, but no hedge."""
+        self.reply(0, b"")
+
     def flush(self) -> None:
         """Write the queued frames now, ahead of a blocking operation."""
         if self._output and not self._transport.is_closing():

@@ -50,6 +50,8 @@ _PUBLIC_CALL_TYPES = [
 _PUBLIC_CALL = functools.reduce(operator.or_, _PUBLIC_CALL_TYPES)
 # With the replica's own interval, this stays below the shortest hedge delay of any caller.
 _NOTICE_INTERVAL_SECONDS = 0.35
+# A call of this age would cause a health check each second, which costs far more than a keepalive.
+_KEEPALIVE_AGE_SECONDS, _KEEPALIVE_INTERVAL_SECONDS = 0.6, 0.7
 
 
 @dataclass(slots=True)
@@ -57,6 +59,7 @@ class _OutstandingCall:
     connection: Connection
     call_id: int
     body: bytes
+    started_at: float
     # From this time on, the caller is told that the replica is making progress.
     notice_time: float
 
@@ -71,6 +74,8 @@ class Gateway:
         self._calls: dict[asyncio.Task[None], _OutstandingCall] = {}
         link.handlers[messages.AnnounceProgress].append(self._send_progress_notices)
         link.handlers[messages.SetOutage].append(self._set_outage)
+        link.handlers[messages.Feed].append(self._send_keepalives)
+        self._keepalive_time = 0.0
         self._outage_reason = ""
         self._health_checks = HealthChecks(link, store)
         requests = RequestCache(link)
@@ -125,8 +130,8 @@ class Gateway:
         elif isinstance(call, hub_calls.GetRunStatus) and call.wait:
             delay_seconds = call.wait_seconds
         task = self._service.dispatch(caller, connection, call_id, body)
-        notice_time = self._loop.time() + delay_seconds
-        self._calls[task] = _OutstandingCall(connection, call_id, body, notice_time)
+        now = self._loop.time()
+        self._calls[task] = _OutstandingCall(connection, call_id, body, now, now + delay_seconds)
         task.add_done_callback(self._calls.pop)
 
     async def _forward_call(self, caller: Identity, call: calls.Call[Any]) -> msgspec.Raw:
@@ -156,6 +161,21 @@ class Gateway:
                 if _needs_log(call.connection, call.body):
                     call.connection.reply_error(call.call_id, UnavailableError(message.reason))
         self._outage_reason = message.reason
+
+    def _send_keepalives(self, _feed: messages.Feed) -> None:
+        """A Feed is the evidence on which a health check would be answered too."""
+        now = self._loop.time()
+        if now < self._keepalive_time:
+            return
+        self._keepalive_time = now + _KEEPALIVE_INTERVAL_SECONDS
+        connections = dict.fromkeys(
+            call.connection
+            for call in self._calls.values()
+            if now - call.started_at >= _KEEPALIVE_AGE_SECONDS
+            and call.connection.peer.role == "researcher"
+        )
+        for connection in filter(self._health_checks.can_serve, connections):
+            connection.send_keepalive()
 
     def _send_progress_notices(self, _message: messages.AnnounceProgress) -> None:
         now = self._loop.time()
