@@ -60,6 +60,25 @@ def test_a_batch_starts_at_once_when_idle_and_early_for_an_urgent_input():
     assert batches == [(0, [0]), (10, [1, 2]), (12, [10.5, 11])]
 
 
+def test_synchronized_batchers_start_their_batches_together():
+    loop, batches = VirtualTimeLoop(0), []
+
+    async def process_batch(values):
+        batches.append((round(loop.time(), 1), values))
+        return values
+
+    async def submit_inputs():
+        first, second = Batcher(process_batch, 10), Batcher(process_batch, 10)
+        first.synchronize_batches(second)
+        for time, batcher in [(0, first), (1, second), (10.5, second), (11, first)]:
+            loop.call_later(time, batcher.submit_input, time, time == 11)
+        await asyncio.sleep(30)
+
+    loop.run_until_complete(submit_inputs())
+    loop.close()
+    assert batches == [(0, [0]), (10, [1]), (12, [11]), (12, [10.5])]
+
+
 def test_a_backlog_of_large_admissions_is_split_into_commands_that_fit_the_log():
     hub, command_sizes = HubHarness().integrate(), []
     run = replace(build_run(hub.request_id), parameters={"codes": ["x" * 200] * 300})

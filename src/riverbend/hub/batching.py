@@ -44,8 +44,13 @@ class Batcher(Generic[Input, Output]):
         self._byte_counts: list[int] = []
         self._batches: dict[asyncio.Task[Any], list[asyncio.Future[Output]]] = {}
         self._start_time = -math.inf
-        self._timer = Timer(self._start_batch)
+        self._timer = Timer(self._start_batches)
         self._is_urgent = self._is_split = False
+        self._partner: Batcher[Any, Any] | None = None
+
+    def synchronize_batches(self, partner: "Batcher[Any, Any]") -> None:
+        """Give both batchers one period, and start their batches in the same loop iteration."""
+        self._partner, partner._partner = partner, self
 
     def submit_input(
         self, value: Input, is_urgent: bool = False, byte_count: int = 0
@@ -69,6 +74,14 @@ class Batcher(Generic[Input, Output]):
             self._timer.schedule_at(due_time)
         else:
             self._timer.schedule_soon()
+
+    def _start_batches(self) -> None:
+        self._start_batch()
+        if partner := self._partner:
+            if partner._inputs and len(partner._batches) < partner._max_concurrent_count:
+                partner._timer.cancel()
+                partner._start_batch()
+            partner._start_time = self._start_time
 
     def _start_batch(self) -> None:
         self._is_urgent = False

@@ -45,6 +45,7 @@ class OutcomeConfirmer:
         self._batches: Batcher[_Confirmation, None] = Batcher(
             self._commit_batch, 0, MAX_CONCURRENT_BATCH_COUNT
         )
+        proposer.share_appends(self._batches)
         self._retry_timer = Timer(self.propose_confirmations)
 
     def propose_confirmations(self) -> None:
@@ -52,6 +53,7 @@ class OutcomeConfirmer:
         # With its store closed, this replica may be replaying the log of an earlier generation.
         if not self._is_leader() or not self._proposer.get_incarnation():
             return
+        self._batches.period_seconds = self._proposer.compute_period()
         for run_id, run in self._state.runs.closed.items():
             if run_id not in self._proposed_ids:
                 closure = self._credentials.sign("closure", encode(run.build_closure()))

@@ -39,13 +39,17 @@ class BatchProposer:
         self._state = state
         self._deadlines = deadlines
         self._commit_command = commit_command
-        self._compute_period = compute_period
+        self.compute_period = compute_period
         self._batch_number = 0
         self._opening_lock = asyncio.Lock()
         self._batches: Batcher[_BatchPart, Any] = Batcher(
             self._commit_parts, 0, MAX_CONCURRENT_BATCH_COUNT
         )
         deadlines.on_due = self._propose_expiries
+
+    def share_appends(self, batcher: Batcher[Any, Any]) -> None:
+        """Let the proposals of batcher share the messages and syncs of this machine's batches."""
+        self._batches.synchronize_batches(batcher)
 
     def get_incarnation(self) -> int:
         """Return the incarnation of the store, or 0 if this process has not opened it."""
@@ -94,7 +98,7 @@ class BatchProposer:
         self._batches.submit_input([])
 
     async def _commit_parts(self, parts: list[_BatchPart]) -> list[object]:
-        self._batches.period_seconds = self._compute_period()
+        self._batches.period_seconds = self.compute_period()
         await self.open_store()
         self._batch_number += 1
         batch = commands.ApplyBatch(
