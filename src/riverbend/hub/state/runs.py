@@ -61,6 +61,8 @@ class RunTable:
         # The running attempts that await each owner's answer, in order of sequence.
         self.inboxes: dict[str, dict[str, Run]] = collections.defaultdict(dict)
         self.running_counts: collections.Counter[str] = collections.Counter()
+        # A cache of find_entry for unfinished runs without a closure, which every owner queries.
+        self._open_entries: dict[str, RunEntry] = {}
         self._unsaved_runs: dict[int, Run] = {}
         self._unsaved_answers: list[_RecordedAnswer] = []
         self._last_sequence: int = max(
@@ -97,6 +99,7 @@ class RunTable:
 
     def _unindex_run(self, run: Run) -> None:
         del self.unfinished[run.id]
+        self._open_entries.pop(run.id, None)
         self.closed.pop(run.id, None)
         if self.running.pop(run.id, None):
             decrement_count(self.running_counts, run.researcher)
@@ -105,6 +108,8 @@ class RunTable:
 
     def find_entry(self, run_id: str) -> RunEntry | None:
         """Return the entry of a run in any state."""
+        if entry := self._open_entries.get(run_id):
+            return entry
         rows = self._store.execute(
             "SELECT researcher, fingerprint, attempt, generation, contributors, record, blob_id,"
             " offset, length FROM runs LEFT JOIN closures ON run = sequence"
@@ -120,7 +125,10 @@ class RunTable:
                 item = record if location[0] is None else Extent(*location)
                 names = decode(contributors, list[str])
                 final.append(FinalAttempt(sequence, generation, names, item))
-        return RunEntry(rows[0][0], rows[0][1], final, self.unfinished.get(run_id))
+        entry = RunEntry(rows[0][0], rows[0][1], final, self.unfinished.get(run_id))
+        if entry.unfinished and not final:
+            self._open_entries[run_id] = entry
+        return entry
 
     def add_run(self, run: Run, request_sequence: int, fingerprint: bytes) -> None:
         """Store the first attempt at a run whose id is new."""
@@ -141,6 +149,7 @@ class RunTable:
             "UPDATE runs SET shown_attempt = ?, fingerprint = coalesce(?, fingerprint) WHERE id = ?"
         )
         self._store.execute(query, (run.sequence, fingerprint, run.id))
+        self._open_entries.pop(run.id, None)
 
     def apply_event(self, run: Run, event: Event) -> None:
         """Move an unfinished attempt to the phase that TRANSITIONS gives."""
@@ -208,6 +217,7 @@ class RunTable:
             self._unsaved_runs.clear()
 
     def _save_closure(self, run: Run) -> None:
+        self._open_entries.pop(run.id, None)
         contributors = encode(run.list_owners(DELIVERED))
         # An archive cannot take a returned partial.
         is_archivable = not run.list_missing_owners()
