@@ -84,7 +84,8 @@ class RecordFetcher:
         self._pulled_runs.update((item.sequence, item.run) for item in work.runs)
         for item in page.items:
             run = self._pulled_runs.pop(item.sequence, None)
-            self._ended_runs[item.run_id] = run and item.closure and RunRecord(run, item.closure)
+            record = RunRecord(run, item.closure) if run and item.closure else None
+            self._ended_runs[item.run_id] = record
         if page.items:
             self._resolve_awaited_runs()
 
