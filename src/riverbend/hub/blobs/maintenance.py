@@ -91,7 +91,10 @@ class StoreMaintenance:
         missing_ids = (missing_ids | self._damaged_ids) & self._sizes.keys()
         if missing_ids:
             await self._link.call(messages.ReportStoreHealth(len(missing_ids)))
-        missing_count = await self._repair_blobs(sorted(missing_ids))
+        # Small blobs are the recent ones, which a lost disk may have left with a single copy.
+        missing_count = await self._repair_blobs(
+            sorted(missing_ids, key=lambda blob_id: (self._sizes[blob_id], blob_id))
+        )
         self._is_repaired |= not missing_count
         await self._link.call(messages.ReportStoreHealth(missing_count))
         end_time = asyncio.get_running_loop().time() + PASS_INTERVAL_SECONDS
