@@ -1,4 +1,4 @@
-"""A hub's memory while a client does not read its results, and its restart after a year of runs."""
+"""A hub's memory while a client does not read its results."""
 
 import argparse
 import asyncio
@@ -12,7 +12,6 @@ from benchmarks.deployment import get_row_counts
 from benchmarks.hub import integrate_examples, run_hub
 from benchmarks.machine import describe_memory
 from benchmarks.workload import Traffic, plan_burst
-from riverbend.consensus.state_storage import StateStorage
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import encode
@@ -22,18 +21,6 @@ from riverbend.transport.identity import Credentials
 from riverbend.transport.sockets import dial
 
 _RESULT_BYTES = 9_000_000
-_NUMBERS = "WITH RECURSIVE n(i) AS (SELECT 1000 UNION ALL SELECT i + 1 FROM n LIMIT ?)"
-# The rows that archived runs and their requests leave in the state, with their usual sizes.
-_RUN_ROWS = (
-    "INSERT INTO runs SELECT i, hex(randomblob(16)), 'researcher-' || i % 2000,"
-    " 1, randomblob(16), i",
-    "INSERT INTO closures SELECT i, i, 1 << 61, randomblob(145), 0, abs(random()), i, 3500",
-)
-_REQUEST_ROW = "INSERT INTO request_documents SELECT i, randomblob(3000)"
-_APPROVAL_ROW = (
-    "INSERT INTO decision_records SELECT 'hospital-01', hex(randomblob(32)), 'hospital-01/visits',"
-    " 'approval', i, '', '', randomblob(1300)"
-)
 
 
 async def _measure_memory(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
@@ -68,43 +55,15 @@ async def _measure_memory(cluster: LocalCluster, arguments: argparse.Namespace) 
         owner.close()
 
 
-def _measure_restart(cluster: LocalCluster, run_count: int) -> None:
-    name = cluster.get_node_names(HUB_GROUP)[-1]
-    cluster.stop(name)
-    directory = cluster.load_node_config(name).consensus_directory
-    request_count = run_count * 300 // 5000
-    row_counts = dict.fromkeys(_RUN_ROWS, run_count)
-    row_counts |= {_REQUEST_ROW: request_count, _APPROVAL_ROW: 12 * request_count}
-    with contextlib.closing(StateStorage(directory)) as storage:
-        storage.recover_database()
-        storage.open_database()
-        storage.database.execute("PRAGMA cache_size = -500000")
-        storage.begin_transaction()
-        for statement, row_count in row_counts.items():
-            storage.database.execute(f"{_NUMBERS} {statement} FROM n", (row_count,))
-        storage.commit_transaction(storage.snapshot)
-        storage.write_checkpoint(storage.snapshot)
-        byte_count = storage.get_file_size()
-    for _ in range(3):
-        started_at = time.monotonic()
-        cluster.start(name)
-        cluster.wait_until_ready([name])
-        seconds = time.monotonic() - started_at
-        print(f"restart with {byte_count / 1e6:,.0f} MB of state: {seconds:.2f} s")
-        cluster.stop(name)
-
-
 def main(argument_list: Sequence[str] | None = None) -> int:
-    """Run both measurements."""
+    """Run the measurement."""
     parser = argparse.ArgumentParser(prog="python -m benchmarks.hub_resources", description=__doc__)
     options.add_size_options(parser)
     parser.set_defaults(hospitals=12, researchers=10, directory=None)
     parser.add_argument("--reads", type=options.parse_count, default=200, help="of a 9 MB result")
-    parser.add_argument("--stored-runs", type=options.parse_count, default=1_800_000)
     arguments = options.parse_arguments(parser, argument_list)
     with run_hub(arguments) as cluster:
         asyncio.run(_measure_memory(cluster, arguments))
-        _measure_restart(cluster, arguments.stored_runs)
     return 0
 
 

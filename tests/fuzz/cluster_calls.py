@@ -116,6 +116,7 @@ class CallGenerator:
             hub_calls.ListRuns(request_id, None, self._run_ids[-1], 10),
             hub_calls.ListDatasets([DATASET]),
             hub_calls.ListAbsentOwners(),
+            hub_calls.ListApprovals(),
         ]
         node_calls = [
             hub_calls.OpenSession(rng.randbytes(16)),

@@ -17,7 +17,7 @@ from riverbend.protocol import owner_calls
 from riverbend.protocol.budgets import NAMED_CAP_PREFIX, UNITS_PER_SHARE, get_preset
 from riverbend.protocol.documents import DecisionDocument, DecisionKind, RequestDocument, get_owner
 from riverbend.protocol.encoding import MAX_REASON_LENGTH, encode
-from riverbend.protocol.hub_calls import MAX_PAGE_SIZE, ReturnRequest
+from riverbend.protocol.hub_calls import MAX_PAGE_SIZE, ApprovalRow, ListApprovals, ReturnRequest
 from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
@@ -198,8 +198,8 @@ class DataOwnerClient(BaseClient):
             if not selected:
                 continue
             others = [a for a in approvals if a.dataset == dataset and a.id not in selected]
-            other_runs = await self.list_unused_runs(others[:_PREVIEW_DOCUMENT_COUNT])
-            other_runs += map(forecasts.get_unused_runs, others[_PREVIEW_DOCUMENT_COUNT:])
+            fetches = (self.get_request_document(a.id) for a in others[:_PREVIEW_DOCUMENT_COUNT])
+            other_runs = forecasts.list_approved_runs(others, await asyncio.gather(*fetches))
             spending = await self.get_spending(dataset)
             previews.append(forecasts.build_preview(spending, list(selected.values()), other_runs))
         return previews
@@ -211,21 +211,14 @@ class DataOwnerClient(BaseClient):
         documents = await asyncio.gather(*(self.get_request_document(s.id) for s in summaries))
         return list(map(forecasts.get_unused_runs, summaries, documents))
 
-    async def _list_approvals(self) -> list[models.RequestSummary]:
+    async def _list_approvals(self) -> list[ApprovalRow]:
         """Return the requests that the hospital has approved, and that may yet run."""
-        approvals: list[models.RequestSummary] = []
-        before = None
+        approvals: list[ApprovalRow] = []
         while True:
-            page = await self.list_requests(decision="approved", before=before, limit=MAX_PAGE_SIZE)
-            approvals += (
-                item
-                for item in page
-                if item.state in ("pending", "integrated")
-                and (item.is_library or item.run_count < item.max_runs)
-            )
+            page = await self.call_hub(ListApprovals(approvals[-1].id if approvals else None))
+            approvals += page
             if len(page) < MAX_PAGE_SIZE:
                 return approvals
-            before = page[-1].id
 
     async def list_budgets(self) -> list[models.Budget]:
         """Return the open year's budget of each dataset that one may act for. No hub is needed."""

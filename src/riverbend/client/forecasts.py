@@ -2,12 +2,16 @@
 
 import collections
 import datetime
+import functools
+import itertools
 from collections.abc import Iterable, Sequence
 from decimal import Decimal
 from typing import NamedTuple
 
 from riverbend.client.models import Budget, Request, RequestSummary, Spending
+from riverbend.model.epsilon import to_decimal
 from riverbend.protocol.documents import RequestDocument
+from riverbend.protocol.hub_calls import ApprovalRow
 from riverbend.system.text import format_count
 from riverbend.views.formatting import format_amount
 
@@ -73,6 +77,19 @@ def get_unused_runs(
     return UnusedRuns(request.id, request.epsilon, run_count, document, request.is_library)
 
 
+def list_approved_runs(
+    approvals: Sequence[ApprovalRow], documents: Sequence[RequestDocument]
+) -> list[UnusedRuns]:
+    """Return the runs that each of approvals has left. documents has those of the first ones."""
+    convert_epsilon = functools.cache(to_decimal)
+    return [
+        UnusedRuns(
+            row.id, convert_epsilon(row.epsilon), row.unused_run_count, document, row.is_library
+        )
+        for row, document in itertools.zip_longest(approvals, documents)
+    ]
+
+
 def build_preview(
     spending: Spending, requests: Sequence[UnusedRuns], others: Sequence[UnusedRuns]
 ) -> ApprovalPreview:
@@ -98,11 +115,17 @@ def compute_max_charge(spending: Spending, requests: Iterable[UnusedRuns]) -> De
     """Return an upper bound on what requests can spend this year within the caps."""
     budget = spending.budget
     charges: dict[frozenset[str], Decimal] = collections.defaultdict(Decimal)
+    # A year has 100,000 approvals without their document, but far fewer different charges.
+    compute_charge = functools.cache(budget.compute_charge)
     for runs in requests:
+        if runs.document or runs.is_library:
+            charge = _compute_uncapped_charge(spending, runs)
+        else:
+            charge = compute_charge(runs.epsilon, runs.run_count)
         document = None if runs.is_library else runs.document
         researchers = (document.author, *document.draft.collaborators) if document else ()
         limit = _subtract_spending(budget.request_cap, spending.by_request.get(runs.request_id))
-        charges[frozenset(researchers)] += min(_compute_uncapped_charge(spending, runs), limit)
+        charges[frozenset(researchers)] += min(charge, limit)
     total = Decimal(0)
     for names, charge in charges.items():
         caps = {name: budget.named_caps.get(name, budget.researcher_cap) for name in names}

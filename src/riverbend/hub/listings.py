@@ -33,6 +33,10 @@ WITH decisions AS NOT MATERIALIZED (
     ) AS state FROM main.decisions
 )
 """
+_UNAPPROVED = """sequence IN (
+    SELECT request FROM main.decisions INDEXED BY unapproved_decisions
+    WHERE owner = :group AND state = :decision AND state != 'approved'
+)"""
 
 
 def _build_visibility_filter(caller: Identity, is_list: bool = False) -> str:
@@ -131,6 +135,8 @@ class Listings:
             holders = [caller.group]
         self._check_list([] if call.allows_omissions else holders)
         before = self.find_request(caller, call.before) if call.before else 2**62
+        # This repeats the condition on own.state in a form that has an index.
+        indexed_filter = _UNAPPROVED if call.decision in ("pending", "rejected", "revoked") else "1"
         rows = self._query_known_decisions(
             "SELECT id, title, author, requests.state, epsilon, max_runs, run_count, dataset_count,"
             " (SELECT count(*) FROM decisions WHERE request = sequence AND state = 'approved'),"
@@ -141,7 +147,7 @@ class Listings:
             f" WHERE sequence < :last AND {_build_visibility_filter(caller, is_list=True)}"
             " AND (:state IS NULL OR requests.state = :state)"
             " AND (:author IS NULL OR author = :author)"
-            " AND (:decision IS NULL OR own.state = :decision)"
+            f" AND (:decision IS NULL OR own.state = :decision) AND {indexed_filter}"
             " AND (:search IS NULL OR instr(lower(author || char(10) || title || char(10)"
             " || study || char(10) || ethics_reference), lower(:search))"
             " OR instr(id, lower(:search)) = 1)"
@@ -159,6 +165,22 @@ class Listings:
         if not (row := hub_calls.RequestRow(*fields)).is_library:
             return row
         return msgspec.structs.replace(row, run_count=self.count_visible_runs(caller, row.id))
+
+    def list_approvals(self, caller: Identity, before: str | None) -> list[hub_calls.ApprovalRow]:
+        """Answer ListApprovals."""
+        self._check_list([caller.group])
+        last = self.find_request(caller, before) if before else 2**62
+        rows = self._query_known_decisions(
+            "SELECT id, dataset, epsilon, max_runs - run_count, is_library FROM decisions"
+            " CROSS JOIN requests ON request = sequence WHERE owner = :group AND request < :last"
+            " AND decisions.state = 'approved' AND requests.state IN ('pending', 'integrated')"
+            " AND (is_library OR run_count < max_runs) ORDER BY request DESC LIMIT :limit",
+            {"group": caller.group, "last": last, "limit": hub_calls.MAX_PAGE_SIZE},
+        )
+        return [
+            hub_calls.ApprovalRow(request_id, dataset, epsilon, run_count, bool(is_library))
+            for request_id, dataset, epsilon, run_count, is_library in rows
+        ]
 
     def list_catalogs(self, caller: Identity, request_id: str | None) -> list[CatalogRow]:
         """Answer ListCatalogs."""
@@ -188,13 +210,14 @@ class Listings:
         holders = self._state.votes.get_votes(call.request_id or "") or None
         self._check_list([] if call.allows_omissions else holders)
         before = self._find_own_run(researcher, call.before) if call.before else 2**62
+        request_filter = "request = (SELECT sequence FROM requests WHERE id = :request_id)"
         rows = self._state.store.execute(
             "SELECT title, record, blob_id, offset, length FROM runs"
             " LEFT JOIN run_records ON run_records.attempt = shown_attempt"
             " LEFT JOIN closures ON closures.attempt = shown_attempt"
             " JOIN requests ON requests.sequence = request WHERE researcher = :name"
             " AND runs.sequence < :last AND (record NOT NULL OR blob_id NOT NULL)"
-            " AND (:request_id IS NULL OR requests.id = :request_id)"
+            f" AND {request_filter if call.request_id else 1}"
             " AND (:fingerprint IS NULL OR fingerprint = :fingerprint)"
             " ORDER BY runs.sequence DESC LIMIT :limit",
             msgspec.structs.asdict(call) | {"last": before, "name": researcher},

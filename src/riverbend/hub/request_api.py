@@ -62,6 +62,7 @@ class RequestApi:
         register(hub_calls.GetRequestStatus, _USER_ROLES, self._get_request_status)
         register(hub_calls.GetRequestState, _USER_ROLES, self._get_request_state)
         register(hub_calls.ListRequests, _USER_ROLES, self._list_requests)
+        register(hub_calls.ListApprovals, _USER_ROLES, self._list_approvals)
         register(hub_calls.ListAbsentOwners, _USER_ROLES, self._list_absent_owners)
         register(hub_calls.ResolveId, _USER_ROLES, self._resolve_id)
         register(hub_calls.ListDatasets, _USER_ROLES, self._list_datasets)
@@ -167,6 +168,12 @@ class RequestApi:
         for request_id in list(self._state.votes.tentative_outcomes):
             await self._wait_until_certain(request_id)
         return self._listings.list_requests(caller, call)
+
+    async def _list_approvals(
+        self, caller: Identity, call: hub_calls.ListApprovals
+    ) -> list[hub_calls.ApprovalRow]:
+        await self._prepare_read(caller)
+        return self._listings.list_approvals(caller, call.before)
 
     async def _list_absent_owners(
         self, caller: Identity, _call: hub_calls.ListAbsentOwners

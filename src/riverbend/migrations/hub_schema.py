@@ -55,6 +55,7 @@ CREATE TABLE decisions (
 ) WITHOUT ROWID;
 CREATE INDEX decisions_by_owner ON decisions (owner, request);
 CREATE INDEX revoked_decisions ON decisions (request) WHERE state = 'revoked';
+CREATE INDEX unapproved_decisions ON decisions (owner, state) WHERE state != 'approved';
 CREATE TABLE tentative_outcomes (request_id TEXT PRIMARY KEY, outcome TEXT) WITHOUT ROWID;
 -- The order of integrations, by which hospitals fetch recent ones in advance.
 CREATE TABLE integrations (number INTEGER PRIMARY KEY, request INTEGER);
@@ -64,6 +65,7 @@ CREATE TABLE runs (
     fingerprint BLOB, shown_attempt INTEGER
 );
 CREATE INDEX all_runs_by_researcher ON runs (researcher, sequence);
+CREATE INDEX all_runs_by_request ON runs (request, researcher);
 -- Each final attempt, for good. run is its runs.sequence, and contributors an encoded list of
 -- owners. Its Run is in run_records, or at the location in an archive, or else lost.
 CREATE TABLE closures (

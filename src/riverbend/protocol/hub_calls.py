@@ -188,6 +188,22 @@ class ListRequests(Call[list[RequestRow]], frozen=True):
     allows_omissions: bool = False
 
 
+class ApprovalRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A request that the caller's hospital has approved for dataset, and that may yet run."""
+
+    id: str
+    dataset: str
+    epsilon: int
+    unused_run_count: int
+    is_library: bool
+
+
+class ListApprovals(Call[list[ApprovalRow]], frozen=True):
+    """List MAX_PAGE_SIZE approvals, newest first. before is as in ListRequests."""
+
+    before: Name | None = None
+
+
 class ListAbsentOwners(Call[list[Name]], frozen=True):
     """List the members that have not synced since a known loss, and so may hold lost records."""
 
