@@ -39,6 +39,10 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Recovery by signed records](recovery-by-signed-records.md)
 - [One ledger in two copies](one-ledger-two-copies.md)
 - [One release protocol](one-release-protocol.md)
+- [The escrow window](escrow-window.md)
+- [Early debits](early-debits.md)
+- [Counts beside large results](fair-holds.md)
+- [A hospital's CPU time per partial](leader-cost.md)
 - [Which exceptions remain, and why](unavoidable-exceptions.md)
 - [Old logs replay in frozen code, up to one Migrate entry](state-migrations.md)
 - [Audit exports](audit.md)

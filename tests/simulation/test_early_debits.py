@@ -108,7 +108,7 @@ def check_restore(scenario, gate, is_backup_older, has_import=False, is_late=Fal
     scenario.stop_losing_calls()
     scenario.outlast_deadline()
     gate.is_closed = False
-    expected = "restored" if has_import else "deadline" if is_late else "delivered"
+    expected = "failed" if has_import else "deadline" if is_late else "delivered"
     assert scenario.finish() == (expected, expected != "delivered")
 
 
@@ -192,8 +192,7 @@ def test_scenario_has_the_expected_outcome(name):
     run_seeds(name)
 
 
-@pytest.mark.parametrize("bug", BUGS)
-def test_scenario_catches_deliberate_bug(bug):
-    name, violation, *injections = BUGS[bug]
-    with inject_bug(*injections), pytest.raises(AssertionError, match=violation):
+@pytest.mark.parametrize(("name", "violation", "injection"), BUGS.values(), ids=BUGS)
+def test_scenario_catches_deliberate_bug(name, violation, injection):
+    with inject_bug(injection), pytest.raises(AssertionError, match=violation):
         run_seeds(name)

@@ -314,7 +314,7 @@ class ReleaseRule:
         """A hold was prepared without knowing debit, so its run tries again."""
         if isinstance(command, Hold):
             return NOT_READY
-        return "failed" if debit.sender == NO_SENDER else RESTORED_REASON
+        return RESTORED_REASON if debit.entry.commitment or not debit.entry.run_digest else "failed"
 
     def is_debited_value(self, debit: Debit, command: Hold | Resume) -> bool:
         """Other rows or software give another value, which would be a second partial.
