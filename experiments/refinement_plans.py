@@ -16,7 +16,7 @@ def simulate_plan(random, is_refinable):
     """Return whether the target is affordable, met and covered, the run count and two costs."""
     least_epsilon = LIMIT * math.exp(random.uniform(math.log(1e-3), math.log(4)))
     expected = Z / TARGET / least_epsilon
-    plan = accuracy_plans.RefinementPlan({"n": TARGET}, LIMIT, LIMIT, is_refinable)
+    plan = accuracy_plans.RefinementPlan({"n": TARGET}, LIMIT, is_refinable)
     cost = precision = weighted_sum = run_count = 0
     while not plan.stop_reason:
         if not is_refinable:
@@ -45,7 +45,7 @@ def print_trials(is_refinable):
 
 
 if __name__ == "__main__":
-    for divisor, factor in ((4, 1.07), (16, 1.07), (64, 1.07), (16, 1), (16, 1.15)):
+    for divisor, factor in ((4, 1.15), (16, 1.15), (64, 1.15), (16, 1), (16, 1.07), (16, 1.2)):
         accuracy_plans._PROBE_FRACTION, accuracy_plans._SAFETY_FACTOR = 1 / divisor, factor
         for is_refinable in (True, False):
             print_trials(is_refinable)

@@ -28,8 +28,24 @@ limit's rho, which is the first row. It overpays for large cohorts, and spends t
 A step that at least doubles rho bounds the number of runs and draws. It also means that a miss above half the limit's rho is final. So
 such a step, and any that cannot be refined, aims at the low end of the estimate's interval.
 
-A first version let stored draws raise the limit, since they are free. With doubling, that helps only between the limit and 1.4 times it,
-and it lets repeated calls pass the limit on one run. It was removed.
+Stored draws raise the limit, since they are free. Repeated calls can then pass the limit on one run, which the [daily cap](pacing.md) bounds.
+
+The table has the constants that came first. The [Year benchmark](year.md) showed that unaffordable targets took half of all charges, and that many met
+targets were just short of useful. These trials are 12 days at 30% novel runs, on seeds 5 to 10, which the reported years do not use.
+
+| Plan | Useful | Charges for useless, unaffordable runs |
+|---|--:|--:|
+| A hidden result is refined as if its margin were 50% | 57.5% | 51% |
+| It is refined to a quarter of the limit's epsilon | 58.6% | 41% |
+| That, and stop as soon as the point estimate is unaffordable | 58.4% | 37% |
+| A quarter, with proposals that check each filtered count and sum | 58.7% | 41% |
+| That, with a safety factor of 1.2 | 60.9% | 40% |
+
+Saved charges buy little, because costs span ten orders of magnitude. The plan now has the quarter, and a factor of 1.15, since 1.2 paid over 1.6 times
+the least rho for one count. A result that is still nearly hidden at the quarter gets one doubling, since a stop there lost affordable targets.
+
+The median hospital spends under half of what the largest does, because one epsilon serves all. An epsilon for each hospital should save the largest about
+45% of its rho. That was not built.
 
 ## The relative margin of a table
 

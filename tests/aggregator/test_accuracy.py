@@ -208,7 +208,7 @@ def test_a_stored_draw_at_the_limit_can_be_refined_by_the_limit(margin, stop_rea
 def test_only_the_noisiest_hospitals_are_refined():
     plan = RefinementPlan({"n": 0.1}, LIMIT, is_refinable=True)
     plan.record_result([LIMIT // 16, LIMIT, LIMIT], {"n": 0.2})
-    assert LIMIT / 8 < plan.epsilon < LIMIT / 7
+    assert LIMIT / 7 < plan.epsilon < LIMIT / 6.25
 
 
 def test_a_margin_that_noise_does_not_explain_ends_the_plan():

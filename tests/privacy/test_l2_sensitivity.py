@@ -182,3 +182,16 @@ def test_a_dry_run_proposes_the_least_bounds_with_two_percent_bias():
 )
 def test_nothing_is_proposed_without_a_bound_or_without_rows(sql):
     assert dry_run_draft(load_draft(sql), SCHEMA, row_count=5_000).proposal is None
+
+
+@pytest.mark.parametrize("total", ["count(*) FILTER (visit_count > 20)", "sum(visit_count)"])
+def test_a_proposal_covers_a_total_that_large_patients_dominate(total):
+    def propose_bound(columns, **keys):
+        rows = "SELECT count(*) OVER (PARTITION BY patient_id) AS visit_count FROM visits"
+        draft = load_draft(f"SELECT {columns} FROM ({rows})", **keys)
+        return dry_run_draft(draft, SCHEMA, row_count=50_000).proposal.max_rows_per_patient
+
+    keys = {"bounds": {"total": [0, 1000]}} if total.startswith("sum") else {}
+    assert propose_bound(f"count(*) AS n, {total} AS total", **keys) > propose_bound(
+        "count(*) AS n"
+    )

@@ -27,9 +27,13 @@ StopReason = Literal["met", "unaffordable", "no_progress", "interrupted"]
 # The probe's epsilon is this fraction of the largest affordable one.
 _PROBE_FRACTION = 1 / 16
 # The next epsilon is this much above the estimate of the least sufficient one.
-_SAFETY_FACTOR = 1.07
+_SAFETY_FACTOR = 1.15
 # Past this relative margin, the estimate says little about the epsilon that is needed.
 _MAX_INFORMATIVE_MARGIN = 0.5
+# Such a result is assumed to need at most this multiple of its epsilon.
+_MAX_ASSUMED_FACTOR = 5
+# Its refinement has up to this fraction of the largest epsilon, unless doubling rho takes more.
+_SECOND_PROBE_FRACTION = 1 / 4
 # A margin that doubling rho leaves above this share of itself is not due to noise.
 _STALLED_SHARE = 0.95
 
@@ -190,20 +194,29 @@ class RefinementPlan:
         self.best_margin = margin * math.sqrt(best_variance / total_variance)
         previous_margin = previous_margins.get(name, math.inf)
         doubled_epsilon = math.isqrt(2 * least_epsilon**2) + 1
-        estimate = min(margin, _MAX_INFORMATIVE_MARGIN)
-        # The relative margins if the true value is at either end of its interval.
-        low_margin, high_margin = estimate / (1 + estimate), estimate / (1 - estimate)
+        # The relative margin if the true value is at the far end of its interval.
+        low_margin = 1 - 1 / (1 + margin)
+        if margin > _MAX_INFORMATIVE_MARGIN:
+            low_margin = min(low_margin, target * _MAX_ASSUMED_FACTOR)
         if margin <= target:
             self.stop_reason = "met"
         elif find_epsilon(low_margin) > self._max_epsilon or is_last_step(self.epsilon):
             self.stop_reason = "unaffordable"
         elif _STALLED_SHARE * previous_margin <= margin < _MAX_INFORMATIVE_MARGIN / 2:
             self.stop_reason = "no_progress"
+        elif margin > _MAX_INFORMATIVE_MARGIN:
+            epsilon = find_epsilon(_MAX_INFORMATIVE_MARGIN * _SAFETY_FACTOR)
+            epsilon = min(epsilon, math.ceil(self._max_epsilon * _SECOND_PROBE_FRACTION))
+            self.epsilon = min(max(epsilon, doubled_epsilon), self._max_epsilon)
         else:
-            epsilon = max(find_epsilon(estimate * _SAFETY_FACTOR), doubled_epsilon)
-            if is_last_step(epsilon) or not self._is_refinable:
-                # A miss would be final, or would waste all that this run costs.
+            epsilon = max(find_epsilon(margin * _SAFETY_FACTOR), doubled_epsilon)
+            high_margin = margin / (1 - margin)
+            if not self._is_refinable:
+                # A miss would waste all that this run costs.
                 epsilon = max(epsilon, find_epsilon(high_margin))
+            if is_last_step(epsilon):
+                # A miss would be final.
+                epsilon = max(epsilon, find_epsilon(high_margin * _SAFETY_FACTOR))
             self.epsilon = min(epsilon, self._max_epsilon)
 
 

@@ -10,8 +10,9 @@ import msgspec
 from msgspec.structs import replace
 
 from riverbend.client.cutoffs import NO_BOUND, CountKind, build_count, execute_count
-from riverbend.model.release import CLIPPING_UNIT
+from riverbend.model.release import CLIPPING_UNIT, Component
 from riverbend.model.statistic import MAX_ROW_NORM, MAX_ROWS_PER_PATIENT, ParameterValue, Statistic
+from riverbend.query.plan import Aggregation, Sample
 from riverbend.system.errors import InvalidRequestError
 
 if TYPE_CHECKING:
@@ -24,11 +25,10 @@ _CLIPPED_ROW_BOUND_BIAS = 0.002
 _MIN_ROW_COUNT = 200
 # Clipping slows a scan, so it is proposed only if its norm is at most this share of the row bound.
 _MAX_NORM_SHARE = 0.6
-_KINDS: dict[str, CountKind] = {"rows": "count", "groups": "patient_count"}
 
 
 class BoundProposal(msgspec.Struct, frozen=True, kw_only=True):
-    """The least bounds that keep all but MAX_BIAS of each aggregate's rows or patients."""
+    """The least bounds that keep all but MAX_BIAS of each count and sum."""
 
     max_rows_per_patient: int
     present_max_rows: int
@@ -60,6 +60,24 @@ class BoundProposal(msgspec.Struct, frozen=True, kw_only=True):
         ]
 
 
+def _get_cause(component: Component) -> str:
+    return "groups" if component.kind == "patient_count" else "rows"
+
+
+def _build_total(
+    aggregation: Aggregation, sample: Sample, index: int, is_sum: bool, bound: int, max_norm: int
+) -> Aggregation:
+    """Return aggregation with only the sum, or the row count, of the component at index."""
+    component, contribution = aggregation.table.components[index], aggregation.contributions[index]
+    kind: CountKind = "patient_count" if component.kind == "patient_count" else "count"
+    count = build_count(aggregation, kind, bound, [sample.condition], max_norm)
+    if not is_sum:
+        return replace(count, contributions=(replace(contribution, value=None),))
+    components = (replace(component, max_contributions=bound, max_norm=max_norm),)
+    table = replace(count.table, components=components)
+    return replace(count, table=table, contributions=(contribution,))
+
+
 def propose_bounds(
     statistic: Statistic, snapshot: "Snapshot", parameters: Mapping[str, ParameterValue]
 ) -> BoundProposal | None:
@@ -72,37 +90,43 @@ def propose_bounds(
     except InvalidRequestError:
         # The SQL has a ratio that is accepted only while no row can be cut off.
         return None
-    samples = [
-        (aggregation, _KINDS[test.cause], sample.condition)
+    # Large patients can have far more than their share of a filtered count or of a sum.
+    totals = [
+        (aggregation, sample, index)
         for aggregation in plan.aggregations
         for sample in aggregation.samples
-        for test in sample.cutoff_tests
-        if test.cause in _KINDS
+        for index in sample.component_indexes
+        if _get_cause(aggregation.table.components[index])
+        in {test.cause for test in sample.cutoff_tests}
     ]
 
     @functools.cache
-    def count_rows(index: int, bound: int = NO_BOUND, norm_tenths: int = 0) -> int:
-        aggregation, kind, condition = samples[index]
-        count = build_count(
-            aggregation, kind, bound, [condition], norm_tenths * CLIPPING_UNIT // 10
-        )
-        return execute_count(plan, snapshot, parameters, count)
+    def compute_total(index: int, is_sum: bool, bound: int = NO_BOUND, norm_tenths: int = 0) -> int:
+        total = _build_total(*totals[index], is_sum, bound, norm_tenths * CLIPPING_UNIT // 10)
+        return execute_count(plan, snapshot, parameters, total)
+
+    indexes = [i for i in range(len(totals)) if compute_total(i, False) >= _MIN_ROW_COUNT]
+
+    def count_rows(index: int, *bounds: int) -> int:
+        aggregation, _, component_index = totals[index]
+        component = aggregation.table.components[component_index]
+        return compute_total(index, component.kind == "sum" and component.lower >= 0, *bounds)
 
     def find_bound(count_kept: Callable[[int, int], int], bias: float, bounds: range) -> int:
-        """Return the least of bounds at which count_kept(index, bound) suffices for each sample."""
+        """Return the least of bounds at which count_kept(index, bound) suffices for each total."""
 
         def is_sufficient(index: int, bound: int) -> bool:
             return count_kept(index, bound) >= (1 - bias) * count_rows(index)
 
         low = bounds.start
-        for index in range(len(samples)):
+        for index in indexes:
             high, key = low, functools.partial(is_sufficient, index)
             while high < bounds.stop and not key(high):
                 low, high = high + 1, min(2 * high, bounds.stop)
             low = bisect.bisect_left(range(high), True, lo=low, key=key)
         return low
 
-    if max(map(count_rows, range(len(samples))), default=0) < _MIN_ROW_COUNT:
+    if not indexes:
         return None
     row_bounds = range(1, MAX_ROWS_PER_PATIENT)
     bound = find_bound(count_rows, MAX_BIAS, row_bounds)
@@ -110,7 +134,9 @@ def propose_bounds(
         max_rows_per_patient=bound, present_max_rows=statistic.max_rows_per_patient
     )
     # A higher row bound would add noise to patient counts, which are not clipped.
-    if not all(kind == "count" and aggregation.keys for aggregation, kind, _ in samples):
+    if not all(
+        _get_cause(item.table.components[i]) == "rows" and item.keys for item, _, i in totals
+    ):
         return proposal
     wide_bound = find_bound(count_rows, _CLIPPED_ROW_BOUND_BIAS, row_bounds)
     norms = range(10, int(10 * min(bound * _MAX_NORM_SHARE, MAX_ROW_NORM)) + 1)

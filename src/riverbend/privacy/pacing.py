@@ -105,7 +105,9 @@ def compute_daily_cap(budget: BudgetStatus) -> int:
 
 def is_within_pace(budget: BudgetStatus, charge: int, daily_total: int) -> bool:
     """Tell whether a paced run may have charge, if its researcher has had daily_total today."""
-    return charge <= compute_run_limit(budget) and daily_total + charge <= compute_daily_cap(budget)
+    if daily_total + charge <= (run_limit := compute_run_limit(budget)):
+        return True
+    return charge <= run_limit and daily_total + charge <= compute_daily_cap(budget)
 
 
 def get_daily_scope(budget: BudgetStatus) -> str:
