@@ -5,6 +5,7 @@ release, the noise sampler and the estimator are the product's.
 """
 
 import argparse
+import functools
 import itertools
 import math
 import warnings
@@ -99,7 +100,7 @@ def fit_pooled(design, frame):
 
 
 class ReferenceSums:
-    """Computes the exact integers of a round on complete rows that are within their bounds."""
+    """Computes the exact integers of a round on complete rows whose covariates are in bounds."""
 
     def __init__(self, design, frame):
         self._design, formula = design, design.formula
@@ -110,9 +111,13 @@ class ReferenceSums:
         lows, highs = np.array(ranges).T
         scaled = 2 * (build_covariates(design, frame) - lows) / (highs - lows) - 1
         self._features = np.column_stack([np.ones(len(frame)), scaled])
-        self._outcomes = frame[formula.outcome].to_numpy(float)
+        outcomes = frame[formula.outcome].to_numpy(float)
+        low, high = design.get_range(formula.outcome)
         if design.model.family == "linear":
-            self._outcomes = np.interp(self._outcomes, design.get_range(formula.outcome), (-1, 1))
+            outcomes, low, high = 2 * (outcomes - low) / (high - low) - 1, -1, 1
+        self._outcomes = outcomes.clip(low, high)
+        self._excesses = outcomes - self._outcomes
+        self._fractional_count = np.count_nonzero(frame[formula.time] % 1) if formula.time else 0
         name = formula.time or formula.exposure
         low, high = design.get_range(name or formula.outcome)
         self._durations = (
@@ -124,7 +129,7 @@ class ReferenceSums:
         values = {name: float(text) for name, text in parameters.items()}
         coefficients = np.array([values[name] for name in design.list_coefficient_parameters()])
         limit, is_limited, period_sums = values.get(designs.MEAN_LIMIT), False, []
-        residuals, weights = outcomes, np.ones(len(outcomes))
+        residuals, weights, omitted = outcomes, np.ones(len(outcomes)), self._excesses
         risks = np.exp(np.minimum(features @ coefficients, 50)) if values else None
         if design.model.family == "logistic":
             means = risks / (1 + risks)
@@ -132,21 +137,34 @@ class ReferenceSums:
         elif design.model.family == "poisson":
             means = risks * self._durations
             is_limited, factors = means > limit, limit / np.maximum(means, limit)
+            omitted = (omitted + (outcomes - means) * (1 - factors)) / limit
             residuals, weights = (residuals - means) * factors, means * factors
         elif design.model.family == "cox":
-            hazards = np.array([0, *(values[name] for name in design.list_hazard_parameters())])
-            times = np.linspace(0, 1, designs.LAST_PERIOD + 1) ** 2
-            unlimited = np.interp(self._durations, times, hazards[1:]) * risks
-            is_limited, weights = unlimited >= limit, np.minimum(unlimited, limit)
-            periods = np.minimum(
-                np.searchsorted(times, self._durations), np.searchsorted(hazards[1:], limit / risks)
+            edges, hazards, tie_shares = (
+                np.array([values[name] for name in design.list_period_parameters(field)])
+                for field in designs.PERIOD_FIELDS
             )
-            events, earlier_means = outcomes * ~is_limited, hazards[periods] * risks
+            step, times = values[designs.TIME_STEP], self._durations * designs.EDGE_UNITS
+            periods = np.minimum(
+                np.searchsorted(edges, times - step / 2), np.searchsorted(hazards, limit / risks)
+            )
+            widths = np.diff(edges, prepend=-step)[periods]
+            remaining = edges[periods] - times + outcomes * (1 - tie_shares[periods]) * step
+            fractions = 1 - np.maximum(remaining, 0) / np.maximum(widths, 1e-300)
+            earlier_means = np.append(0, hazards)[periods] * risks
+            unlimited = earlier_means + np.diff(hazards, prepend=0)[periods] * fractions * risks
+            is_limited, weights = unlimited >= limit, np.minimum(unlimited, limit)
+            events, last_means = outcomes * ~is_limited, weights - earlier_means
             residuals = events - weights
-            last_means = (weights - earlier_means) / values[designs.PERIOD_SCALE]
-            products = features.T * earlier_means / values[designs.INFORMATION_SCALE]
-            columns = events, last_means, *products
-            period_sums = [np.bincount(periods, column, times.size) for column in columns]
+            trends = events * (2 * fractions - 1) + last_means * (1 - fractions)
+            columns = (
+                events,
+                last_means / values[designs.PERIOD_SCALE],
+                earlier_means / values[designs.INFORMATION_SCALE],
+                trends / max(values[designs.PERIOD_SCALE], 1),
+                *(features.T[1:] * weights / values[designs.INFORMATION_SCALE]),
+            )
+            period_sums = [np.bincount(periods, column, edges.size) for column in columns]
         residuals = residuals / values.get(designs.RESIDUAL_SCALE, 1)
         weights = weights / values.get(designs.INFORMATION_SCALE, 1)
         tables = {
@@ -154,6 +172,8 @@ class ReferenceSums:
             "information": features.T * weights @ features,
             "squares": [[residuals @ residuals]],
             "patients": [[len(outcomes)]],
+            "fractional": [[self._fractional_count]],
+            "omitted": [[np.minimum(np.abs(omitted), 1).sum()]],
             "limited": [[np.sum(is_limited)]],
         }
         sums = [tables.get(kind, [[0]])[first][second] for kind, first, second in design.sums]
@@ -178,6 +198,36 @@ def generate_weibull_patients(size, shape, scale, random):
     times = 1000 * (random.exponential(size=size) / risks) ** (1 / shape)
     limits = np.minimum(random.exponential(np.where(frame.diabetes, 400, 1500)), 1094)
     return frame.assign(days=1 + np.minimum(times, limits).round(2), readmitted=times <= limits)
+
+
+def _cluster_times(days):
+    """Map a third of the events into each of two intervals of 2 days."""
+    return np.interp(days, [0, 10, 100, 110, 400, 1095], [0, 300, 302, 700, 702, 1095])
+
+
+# The Weibull shape and scale, a non-decreasing function of the times, and their upper bound.
+TIME_PATTERNS = {
+    "falling": (0.5, 0.2, np.asarray, 1095),
+    "rising": (2.5, 0.5, np.asarray, 1095),
+    "early": (0.6, 4, np.asarray, 1095),
+    "wide_bound": (0.6, 4, np.asarray, 1_000_000),
+    "wide_bound_whole": (1, 1, np.floor, 1_000_000),
+    "one_cluster": (1, 1, lambda days: 700 + days / 200, 1095),
+    "two_clusters": (1, 2, _cluster_times, 1095),
+    "early_whole": (0.6, 4, lambda days: np.floor(days) - 1, 1095),
+    "37_days": (0.6, 4, lambda days: days // 30, 1095),
+    "6_days": (1, 1, lambda days: days // 200 + 1, 1095),
+    "6_days_narrow_bound": (1, 1, lambda days: days // 200, 5),
+    "multiples_of_90": (1, 1, lambda days: days // 90 * 90, 1095),
+}
+
+
+def generate_time_pattern(name, size, random, **fields):
+    """Return the statistic, the plan and the patients of a Cox model for one of TIME_PATTERNS."""
+    shape, scale, transform_times, bound = TIME_PATTERNS[name]
+    frame = generate_weibull_patients(size, shape, scale, random)
+    statistic, plan = compile_model("cox", WEIBULL_FORMULA, bounds={"days": [0, bound]}, **fields)
+    return statistic, plan, frame.assign(days=transform_times(frame.days))
 
 
 def measure_accuracy(
@@ -221,9 +271,31 @@ def measure_accuracy(
     return len(coverages) / fit_count, np.median(errors or np.nan), np.mean(coverages or np.nan)
 
 
+def measure_time_pattern(pattern, noise, size, fit_count, _compared_count, seed, epsilon=None):
+    """Return the figures of measure_accuracy for repeated fits of one cohort of TIME_PATTERNS.
+
+    The pooled fit's sampling error is drawn from its normal distribution.
+    """
+    random = np.random.default_rng(seed)
+    statistic, plan, frame = generate_time_pattern(pattern, size, random, noise=noise)
+    design, units = designs.build_design(statistic), parse_epsilon(epsilon or COSTS[noise])
+    (pooled, standard_errors), sums = fit_pooled(design, frame), ReferenceSums(design, frame)
+    errors, coverages = [], []
+    for _ in range(fit_count):
+        estimate = simulate_fit(statistic, plan.release, sums, units, 12, random.bytes)
+        if not estimate.failure:
+            errors.append(
+                np.sqrt(np.mean(((estimate.coefficients - pooled) / standard_errors) ** 2))
+            )
+            distances = estimate.coefficients - random.normal(pooled, standard_errors, (100, 3))
+            coverages.append(np.abs(distances) <= 1.96 * np.sqrt(np.diag(estimate.covariance)))
+    return len(errors) / fit_count, np.median(errors or np.nan), np.mean(coverages or np.nan)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--families", nargs="+", choices=RESPONSES, default=list(RESPONSES))
+    parser.add_argument("--time-patterns", action="store_true", help="Cox on TIME_PATTERNS")
     parser.add_argument("--noises", nargs="+", choices=COSTS, default=list(COSTS))
     parser.add_argument("--sizes", nargs="+", type=int, default=[50_000, 250_000])
     parser.add_argument("--epsilon", help=f"default: {COSTS}")
@@ -233,13 +305,16 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=4)
     options = parser.parse_args()
-    population = generate_population(options.rows, options.seed)
-    cases = list(itertools.product(options.families, options.noises, options.sizes))
+    measure, names = measure_time_pattern, TIME_PATTERNS
+    if not options.time_patterns:
+        population = generate_population(options.rows, options.seed)
+        measure, names = functools.partial(measure_accuracy, population), options.families
+    cases = list(itertools.product(names, options.noises, options.sizes))
     arguments = options.fits, options.compared_fits, options.seed, options.epsilon
     with ProcessPoolExecutor(options.processes) as pool:
-        futures = [pool.submit(measure_accuracy, population, *case, *arguments) for case in cases]
+        futures = [pool.submit(measure, *case, *arguments) for case in cases]
         for case, future in zip(cases, futures, strict=True):
-            line = "{:9}{:9}{:8,} patients: {:4.0%} converged, error {:.2f}, coverage {:.1%}"
+            line = "{:20}{:9}{:8,} patients: {:4.0%} converged, error {:.2f}, coverage {:.1%}"
             print(line.format(*case, *future.result()), flush=True)
 
 

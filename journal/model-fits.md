@@ -47,8 +47,35 @@ client now profiles the baseline out with them. Three mistakes showed only as lo
 - Rounds with different baselines have different intercepts. Pooling them as equal biased a coefficient by 4 total SE.
 - A hazard that changes within a period biases the score. The interval now allows for that.
 
-Coverage on those cohorts is now 92 to 98% over 50 fits each, except in the last row: 91% without noise, 95% with Gaussian and 84% with
-Laplace noise. Periods that adapt to the events' quantiles are the next thing to try.
+With 32 fixed periods, coverage was 92 to 98% over 50 fits each, except in the last row: 91% without noise and 84% with Laplace noise.
+
+## Cox: periods that adapt
+
+Edges are now parameters. After each round, the client splits the periods with the most events times turnover of the risk set, and
+merges the cheapest neighbours. Event quantiles were the first idea, and were not built: they join the start of a cluster to the empty
+interval before it, in which censoring moves the covariates. Each period also releases the trend of its residual, which corrects the score
+to first order and tells when the periods are too coarse. Without noise, the last row above fell from 4.1 to 0.06 SE.
+
+Ties need more than edges, since equal times give Breslow's score. Efron's method equals giving a patient with an event a share of
+her last day, which depends only on that day. The shares are parameters too. With 6 distinct days, the fit is within 0.01 SE of lifelines.
+Whole times are detected by a released count and not by the column's type, because a double can hold whole days.
+
+Adapting under noise went wrong in four ways, on `TIME_PATTERNS` with 250,000 patients and 15 to 30 fits:
+
+| Mistake | Effect | Remedy |
+|---|---|---|
+| Noise gave expected events to periods without hazard | A bias of 20 SE | A prior from the same patients' earlier expected events |
+| The carried prior kept a hazard near 0, against 14,000 observed events | Errors of 7 total SE | Outliers widen the prior |
+| Leavers were assumed to stay for half of a period | Drifts of -8,000, then an overflow | Estimate that share |
+| Doubling every carried prior, to repair hard cohorts | 98% coverage on the target cohort with Laplace noise | Widen in proportion to the drift |
+
+## Limits must not move the estimate
+
+The mean limit is harmless only if the model holds. With heavy ties, a limit of 1 moved a coefficient by 37 SE inside an interval of
+1.4 SE. The limit now rises until the count of limited patients is within its noise, and what remains widens the interval. That
+about doubles the interval of a cohort in which 87% have the event, and leaves the target cohort alone. Refusing whenever the worst case
+exceeded half an SE rejected up to 13 of 15 sound fits. Linear and Poisson rounds release the residual that clamping removed, and refuse
+by its worst case.
 
 ## Speed
 

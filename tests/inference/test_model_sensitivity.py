@@ -65,6 +65,12 @@ def generate_parameters(names, source):
             )
             for name in names
         }
+    # Unordered edges that spread the patients over the periods.
+    for _ in range(2):
+        yield {
+            name: Decimal(f"{source.uniform(0, 10**6 if 'edge' in name else 3):.9f}")
+            for name in names
+        }
 
 
 @pytest.mark.parametrize("family", RESPONSES)

@@ -104,12 +104,73 @@ def test_cox_model_follows_a_changing_baseline(shape):
     assert_equals_pooled(run_fit(statistic, plan, ReferenceSums(design, frame)), design, frame)
 
 
-@pytest.mark.xfail(strict=True, reason="a hazard that falls within the first periods biases it")
 def test_cox_model_with_most_events_at_the_start():
     statistic, plan = compile_model("cox", models.WEIBULL_FORMULA)
     frame = models.generate_weibull_patients(5000, 0.6, 4, np.random.default_rng(0))
     design = build_design(statistic)
     assert_equals_pooled(run_fit(statistic, plan, ReferenceSums(design, frame)), design, frame)
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    ["wide_bound", "wide_bound_whole", "one_cluster", "two_clusters", "early_whole", "6_days"],
+)
+def test_cox_periods_adapt_to_the_events(pattern):
+    statistic, plan, frame = models.generate_time_pattern(pattern, 20_000, np.random.default_rng(1))
+    design = build_design(statistic)
+    assert_equals_pooled(run_fit(statistic, plan, ReferenceSums(design, frame)), design, frame)
+
+
+def test_cox_model_with_unresolved_ties_has_no_estimate():
+    arguments = "multiples_of_90", 250_000, np.random.default_rng(1)
+    statistic, plan, frame = models.generate_time_pattern(*arguments)
+    design = build_design(statistic)
+    assert "too coarse" in run_fit(statistic, plan, ReferenceSums(design, frame)).failure
+    sums = ReferenceSums(design, frame.assign(days=frame.days // 90))
+    assert run_fit(statistic, plan, sums).failure is None
+
+
+def measure_coverage(statistic, plan, frame, epsilon):
+    """Return how many of 20 fits have an estimate, and how often they cover the pooled fit."""
+    design = build_design(statistic)
+    expected, sums = fit_pooled(design, frame)[0], ReferenceSums(design, frame)
+    estimates = [run_fit(statistic, plan, sums, epsilon, seed=seed) for seed in range(20)]
+    coverages = [
+        np.abs(item.coefficients - expected) <= 1.96 * np.sqrt(np.diag(item.covariance))
+        for item in estimates
+        if not item.failure
+    ]
+    return len(coverages), np.mean(coverages or np.nan)
+
+
+def test_mean_limit_does_not_move_a_misspecified_cox_model():
+    """A tenth of the diabetics never have the event, however many are expected of them."""
+    random = np.random.default_rng(0)
+    frame = models.generate_weibull_patients(50_000, 1, 1, random)
+    is_immune = frame.diabetes & (random.random(len(frame)) < 0.1)
+    frame = frame.assign(
+        days=np.where(is_immune, 1095, frame.days // 1), readmitted=frame.readmitted & ~is_immune
+    )
+    statistic, plan = compile_model("cox", models.WEIBULL_FORMULA, noise="gaussian")
+    estimate_count, coverage = measure_coverage(statistic, plan, frame, 0.4)
+    assert estimate_count >= 15 and coverage >= 0.93
+
+
+def test_mean_limit_does_not_move_a_misspecified_poisson_model():
+    random = np.random.default_rng(0)
+    frame = pandas.DataFrame({"age": random.integers(20, 100, 50_000)})
+    frame["emergencies"] = np.minimum(random.poisson(np.exp(frame.age / 12 - 4.5)), 5)
+    statistic, plan = compile_model("poisson", "emergencies ~ age")
+    estimate_count, coverage = measure_coverage(statistic, plan, frame, 3)
+    assert estimate_count >= 15 and coverage >= 0.93
+
+
+@pytest.mark.parametrize("family", ["linear", "poisson"])
+def test_clamped_outcome_has_no_estimate(snapshot, family):
+    statistic, plan = compile_model(family, "emergencies ~ age", bounds={"emergencies": [0, 1]})
+    for epsilon in (HUGE_EPSILON, 10):
+        failure = run_fit(statistic, plan, bind_engine(plan, snapshot), epsilon).failure
+        assert "widen bounds.emergencies" in failure
 
 
 def test_rare_outcome_with_a_strong_effect_converges():

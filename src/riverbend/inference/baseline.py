@@ -6,12 +6,12 @@ expected, times the drift of the covariates' mean among the patients at risk. Bo
 small, so their noise matters far less than that of the score itself.
 """
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-Array = NDArray[np.floating[Any]]
+from riverbend.inference.periods import Array, Baseline, compute_overlaps
+
 # Prior deviations of the baseline's relative error, and of a drift in deviations of its covariate.
 # The first round has the wide ones. A later round adds a narrow one to the previous posterior. The
 # marginal likelihood selects among them. A prior that is too narrow biases the estimate.
@@ -24,6 +24,17 @@ _START_ERROR = 10
 _MIN_HAZARD_FACTOR = 0.05
 # A posterior ignores that its prior was selected, and that the expected events have noise too.
 _VARIANCE_FACTOR = 1.5
+# The relative change of a drift between rounds. It grows with the coefficients and the mean limit.
+_DRIFT_GROWTH = 0.7
+# Under noise both factors of a score offset are underestimated. These two allow for that in
+# proportion to the drift, and are calibrated on benchmarks.models.TIME_PATTERNS.
+_DRIFT_VARIANCE_FACTOR, _OFFSET_ERROR = 2.5, 0.25
+# A sum beyond this many deviations of its noise overrides the prior from neighboring periods.
+_OUTLIER_DEVIATIONS = 3
+# The relative error of the first-order correction for the trends.
+_TREND_ERROR = 0.25
+# A period with this many times the hazard rate of both neighbors can hide any trend, or a tie.
+_SPIKE_RATIO = 4
 
 
 class Profile(NamedTuple):
@@ -31,6 +42,10 @@ class Profile(NamedTuple):
 
     # The factor by which each period's hazard should change, beside a common one.
     hazard_factors: Array
+    event_counts: Array
+    # The share of the risk set that leaves in each period.
+    turnovers: Array
+    tie_shares: Array
     drifts: Array
     # Of the baseline's relative error after that change, and of each covariate's drift.
     error_covariance: Array
@@ -39,28 +54,42 @@ class Profile(NamedTuple):
     score_offsets: Array
     score_variances: Array
     information_offsets: Array
+    # The error in the score that remains because the hazard is constant in each period.
+    resolution_errors: Array
+
+
+def remap_profile(profile: Profile, old: Baseline, new: Baseline) -> Profile:
+    """Return profile with its drifts and covariances on the periods of `new`, as their prior."""
+    weights = compute_overlaps(new.edges, old.edges) * profile.event_counts
+    weights /= weights.sum(1, keepdims=True)
+    return profile._replace(
+        drifts=weights @ profile.drifts,
+        error_covariance=weights @ profile.error_covariance @ weights.T,
+        drift_covariances=[weights @ item @ weights.T for item in profile.drift_covariances],
+    )
 
 
 def profile_baseline(
-    hazards: Array,
+    baseline: Baseline,
     sums: Array,
     variances: Array,
     moments: Array,
     event_count: float,
     previous: Profile | None,
 ) -> Profile:
-    """Return the profile of a round that sent the cumulative `hazards`.
+    """Return the profile of a round that sent `baseline`.
 
     `sums` are Design.period_sums by period, and `variances` their noise. `moments` is the round's
     information matrix, whose first entry is the number of expected events.
     """
-    events, last_means, earlier_means, *covariate_sums = sums
+    events, _, earlier_means, trends, *covariate_sums = sums
+    hazards, increments = baseline.hazards, baseline.increments
     size, total = hazards.size, moments[0, 0]
     # The share of a patient's earlier expected events that fell in each period, by her last one.
-    ratios = np.outer(np.diff(hazards, prepend=0), np.append(0, 1 / hazards[:-1]))
-    shares = np.triu(ratios, 1)
+    shares = np.triu(np.outer(increments, np.append(0, 1 / hazards[:-1])), 1)
+    last_means, last_variances = _denoise_last_means(baseline, sums, variances, total)
     expected = last_means + shares @ earlier_means
-    expected_noise = variances[1] * np.eye(size) + variances[2] * shares @ shares.T
+    expected_noise = np.diag(last_variances) + variances[2] * shares @ shares.T
     weights = np.maximum(expected, np.sqrt(np.diag(expected_noise)) / 4)
     weights *= total / weights.sum()
 
@@ -68,61 +97,152 @@ def profile_baseline(
     kernel = _build_kernel(np.linspace(0, 2, size), _INDEPENDENT_ERROR)
     kernel[0, 0] += _START_ERROR
     first_prior = 0 if previous else _NARROW_PRIOR_COUNT
-    prior = previous.error_covariance if previous else 0
+    residuals = events - level * expected
+    noise = variances[0] * np.eye(size) + level**2 * expected_noise
+    # Without this term, a period whose hazard was wrongly set near 0 would never recover.
+    outliers = np.maximum(residuals**2 - _OUTLIER_DEVIATIONS**2 * np.diag(noise), 0)
+    prior = np.diag(outliers / (level * weights) ** 2)
+    prior = prior + (previous.error_covariance if previous else 0)
     errors, error_covariance = _estimate_curve(
-        events - level * expected,
+        residuals,
         level * weights,
-        variances[0] * np.eye(size) + level**2 * expected_noise,
+        noise,
         [_center_kernel(prior + d**2 * kernel, weights) for d in _ERROR_DEVIATIONS[first_prior:]],
     )
     excess, excess_covariance = level * weights * errors, np.outer(weights, weights) * level**2
     excess_covariance *= error_covariance
 
-    # A patient is at risk for about half of her last period.
-    shares += np.diag(np.minimum(np.diag(ratios) / 2, 1))
-    at_risk = np.clip(shares @ earlier_means, 0, 2 * weights)
-    kernel = _build_kernel((weights.cumsum() - weights / 2) / total, _INDEPENDENT_DRIFT)
-    drifts, covariances, score_variances = [], [], []
-    # If the hazard and a drift both change within a period, a constant hazard biases the score by
-    # about the product of those changes over 8. The interval allows for that.
-    rates = (
-        np.diff(hazards) * np.maximum(1 + errors[1:], _MIN_HAZARD_FACTOR) / np.arange(0.5, size - 1)
+    factors = np.maximum(1 + errors, _MIN_HAZARD_FACTOR)
+    event_counts = level * weights * np.maximum(1 + errors, 1e-4)
+    event_counts = np.maximum(event_counts, events - 2 * np.sqrt(variances[0]))
+    tie_shares, tie_excess = _estimate_tie_shares(
+        baseline, trends, variances[3], event_counts, weights
     )
-    hazard_changes = level * weights[1:] * np.gradient(np.log(rates)).clip(-1, 1)
+    trends, trend_errors, spikes = _estimate_trends(
+        baseline, trends, variances[3], event_counts, factors
+    )
+
+    # The share of a patient's expected events in her last period. The prior is half of that period.
+    means, half_shares = earlier_means + last_means, increments / (2 * hazards - increments)
+    prior_weights = 4 * (variances[2] + last_variances)
+    last_shares = (last_means * means + half_shares * prior_weights) / (means**2 + prior_weights)
+    last_shares = np.clip(last_shares, 0, increments / hazards)
+    shares = shares * (1 - last_shares) + np.diag(last_shares)
+    at_risk = np.maximum(shares @ means, 0)
+    exits = np.maximum(means, np.sqrt(variances[2]))
+    exposures = np.maximum(weights - last_means, 0) + half_shares * exits
+    turnovers = 2 * half_shares * exits / np.hypot(exposures, np.sqrt(variances[0]) / level)
+    kernel = _build_kernel((weights.cumsum() - weights / 2) / total, _INDEPENDENT_DRIFT)
+    drifts, covariances, score_variances, trend_offsets, resolution_errors = [], [], [], [], []
+    noise_share = variances[2] / (variances[2] + total)
     for index, covariate_sum in enumerate(covariate_sums, 1):
         mean = np.clip(moments[0, index] / total, -1, 1)
         spread = np.clip(moments[index, index] / total - mean**2, 0.01, 1)
         drift = previous.drifts[:, index - 1] if previous else np.zeros(size)
         drift = drift - drift @ weights / total
-        prior = previous.drift_covariances[index - 1] if previous else 0
+        prior = _DRIFT_GROWTH**2 * np.outer(drift, drift)
+        prior = prior + (previous.drift_covariances[index - 1] if previous else 0)
         change, covariance = _estimate_curve(
-            shares @ (covariate_sum - mean * earlier_means) - at_risk * drift,
+            shares @ (covariate_sum - mean * means) - at_risk * drift,
             at_risk,
-            (variances[2 + index] + mean**2 * variances[2])
-            * (shares @ shares.T + np.eye(size) / 1e3),
+            (variances[3 + index] + mean**2 * variances[2])
+            * (shares @ shares.T + np.eye(size) / 1e3 + np.outer(at_risk, at_risk) / total**2),
             [
                 _center_kernel(prior + d**2 * spread * kernel, weights)
                 for d in _DRIFT_DEVIATIONS[first_prior:]
             ],
         )
-        drifts.append(drift := drift + change)
+        drifts.append(drift := np.clip(drift + change, -2, 2))
         covariances.append(covariance)
+        # If the hazard and the drift both change within a period, a constant hazard biases the
+        # score by their product. The drift changes by what the patients who leave take with them.
+        drift_changes = np.clip(turnovers / exits * ((mean + drift) * means - covariate_sum), -2, 2)
+        trend_offsets.append(trends @ drift_changes / 2)
+        resolution_errors.append(
+            _TREND_ERROR * np.hypot(trend_offsets[-1], spikes @ drift_changes / 2)
+        )
+        tie_offset = -tie_excess @ np.clip(drift_changes / turnovers, -1, 1)
+        trend_offsets[-1] += tie_offset
         score_variances.append(
             excess @ covariance @ excess
-            + (hazard_changes @ np.gradient(drift[1:]) / 8) ** 2
-            + np.sum((covariance + np.outer(drift, drift)) * excess_covariance)
+            + (trend_errors @ np.gradient(drift) / 2) ** 2
+            + (_TREND_ERROR * tie_offset) ** 2
+            + resolution_errors[-1] ** 2
+            + (_OFFSET_ERROR * excess @ drift) ** 2 * noise_share
+            + _DRIFT_VARIANCE_FACTOR * drift @ excess_covariance @ drift
+            + np.sum(covariance * excess_covariance)
         )
-    matrix, factors = np.transpose(drifts), np.maximum(1 + errors, _MIN_HAZARD_FACTOR)
+    matrix = np.transpose(drifts)
     factors *= total / (factors @ weights)
-    offsets = (
-        excess @ matrix,
-        _VARIANCE_FACTOR * np.array(score_variances),
-        matrix.T * weights @ matrix,
-    )
     divisors = np.maximum(factors, np.sqrt(np.abs(np.diag(error_covariance))))
     return Profile(
-        factors, matrix, error_covariance / np.outer(divisors, divisors), covariances, *offsets
+        hazard_factors=factors,
+        event_counts=event_counts,
+        turnovers=turnovers,
+        tie_shares=tie_shares,
+        drifts=matrix,
+        error_covariance=error_covariance / np.outer(divisors, divisors),
+        drift_covariances=covariances,
+        score_offsets=excess @ matrix + trend_offsets,
+        score_variances=_VARIANCE_FACTOR * np.array(score_variances),
+        information_offsets=matrix.T * weights @ matrix,
+        resolution_errors=np.array(resolution_errors),
     )
+
+
+def _denoise_last_means(
+    baseline: Baseline, sums: Array, variances: Array, total: float
+) -> tuple[Array, Array]:
+    """Return the posterior means and variances of last_means, given earlier_means.
+
+    Both are sums over the same patients, so only the mean fraction of their last period is unknown.
+    Without this, noise would put expected events into periods that have almost no hazard.
+    """
+    (events, last_means, earlier_means), increments = sums[:3], baseline.increments
+    # The whole cohort's risk is the prior deviation of the risk of those who leave in one period.
+    prior_variance = (total / np.average(baseline.hazards, weights=events**2 + 1)) ** 2
+    start_hazards = baseline.hazards - increments
+    risk_variances = 1 / (1 / prior_variance + start_hazards**2 / variances[2])
+    risks = earlier_means * start_hazards / variances[2] * risk_variances
+    # At whole times, a censored patient is at risk for all of her last step.
+    fractions = np.append(1, 0.5 + np.minimum(baseline.time_step / np.diff(baseline.edges), 1) / 4)
+    priors = increments * fractions * risks
+    prior_variances = increments**2 * (risks**2 / 12 + risk_variances / 3)
+    gains = prior_variances / (prior_variances + variances[1])
+    return priors + gains * (last_means - priors), gains * variances[1]
+
+
+def _estimate_trends(
+    baseline: Baseline, trends: Array, variance: float, event_counts: Array, factors: Array
+) -> tuple[Array, Array, Array]:
+    """Return the denoised trends, the trends that noise can hide, and the events in spikes."""
+    log_rates = np.log((baseline.increments * factors)[1:] / np.diff(baseline.edges))
+    priors = event_counts * np.gradient(np.append(log_rates[0], log_rates)).clip(-1, 1) / 4
+    signals = np.maximum(priors**2, trends**2 - _OUTLIER_DEVIATIONS**2 * variance)
+    gains, has_trend = signals / (signals + variance), ~baseline.is_single_time
+    padded = np.pad(log_rates, 1, constant_values=-np.inf)
+    is_spike = np.append(
+        False, log_rates - np.maximum(padded[2:], padded[:-2]) > np.log(_SPIKE_RATIO)
+    )
+    trends, priors, event_counts = has_trend * np.array([trends, priors, event_counts])
+    return gains * trends, np.sqrt(1 - gains) * priors, is_spike * event_counts
+
+
+def _estimate_tie_shares(
+    baseline: Baseline, trends: Array, variance: float, event_counts: Array, expected: Array
+) -> tuple[Array, Array]:
+    """Return the tie shares at which a period of a single time has the score of Efron's method.
+
+    The second array has the expected events that those shares add to the round's.
+    """
+    shares = baseline.tie_shares
+    # Only patients with an event add to such a period's trend, so it gives their total risk.
+    event_risks = (trends - event_counts * (2 * shares - 1)) / (shares * (1 - shares))
+    event_risks = event_risks.clip(0) * (1 - 4 * variance / np.maximum(trends**2, 4 * variance))
+    risk_shares = np.clip(event_risks / (expected + (1 - shares) * event_risks), 1e-4, 0.999)
+    efron_shares = 1 - 1 / risk_shares - 1 / np.log1p(-risk_shares)
+    is_tied = baseline.is_single_time & (baseline.time_step > 0)
+    return np.where(is_tied, efron_shares, 0.5), is_tied * (efron_shares - shares) * event_risks
 
 
 def _build_kernel(positions: Array, independent_share: float) -> Array:

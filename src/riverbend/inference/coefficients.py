@@ -15,7 +15,7 @@ _METHODS = {
     "logistic": "logistic model {} was fitted by maximum likelihood",
     "poisson": "Poisson model {} was fitted by maximum likelihood, with quasi-Poisson variances",
     "cox": "Cox model {} was fitted by maximum likelihood, with a baseline hazard that is constant "
-    f"in each of {LAST_PERIOD} periods",
+    f"in each of at most {LAST_PERIOD} adaptive periods, and Efron's method for tied whole times",
 }
 _COUNT_NOTICES = {
     "incomplete": "lack a value or have an unlisted level, and are left out",

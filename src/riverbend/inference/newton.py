@@ -6,11 +6,17 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from riverbend.inference.baseline import Array
+from riverbend.inference.periods import (
+    MIN_HAZARD,
+    Array,
+    adapt_periods,
+    build_first_baseline,
+    encode_baseline,
+)
 from riverbend.inference.rounds import PooledRounds, Round
 from riverbend.model.design import (
+    EDGE_UNITS,
     INFORMATION_SCALE,
-    LAST_PERIOD,
     MAX_PARAMETER_MAGNITUDE,
     MEAN_LIMIT,
     PERIOD_SCALE,
@@ -19,11 +25,13 @@ from riverbend.model.design import (
     Sum,
 )
 
-# The first round's baseline hazard is constant, apart from this share at time 0.
-_START_SHARE = 0.02
 _MAX_MEAN_LIMIT, _MIN_SCALE = 1000, 1e-6
 # The mean limit rises until the score's noise is this share of its sampling error.
 _NEGLIGIBLE_NOISE = 0.3
+# It also rises, by a factor in this range, while the limited patients exceed that many deviations.
+_LIMIT_FACTORS, _LIMITED_DEVIATIONS = (1.3, 6), 3
+# The last round has less noise, so the count should fall this many times below its deviation.
+_LIMIT_MARGIN = 10
 # The most that one step changes the linear predictor through one term.
 _MAX_TERM_STEP = 2.5
 # No step is taken whose square is within this many times the variance of its noise.
@@ -34,29 +42,48 @@ def plan_round(design: Design, rounds: Sequence[Round]) -> dict[str, str]:
     """Return the numeric parameters of the round that follows `rounds`."""
     max_outcome = design.get_range(design.formula.outcome)[1]
     coefficients: Array = np.zeros(design.feature_count)
-    mean_limit, increments = max_outcome, np.ones(1)
+    mean_limit, baseline = max_outcome, None
     if rounds:
         pooled = PooledRounds(design, rounds)
         information = pooled.estimate_information(1.5 * math.sqrt(design.feature_count))
         step = correct_step(pooled, information, compute_shrunk_step(pooled, information))
         coefficients = pooled.last.coefficients + step
-        mean_limit = max(max_outcome, _find_affordable_limit(design, rounds[0]))
-        if profile := pooled.last.profile:
-            increments = np.diff(pooled.last.hazards, prepend=0) * profile.hazard_factors
-            increments = np.maximum(increments * np.exp(-profile.drifts @ step[1:]), _MIN_SCALE)
+        mean_limit = max(
+            _raise_mean_limit(pooled, len(rounds) == 1), _find_affordable_limit(design, rounds[0])
+        )
+        if (profile := pooled.last.profile) and (baseline := pooled.last.baseline):
+            factors = profile.hazard_factors * np.exp(-profile.drifts @ step[1:])
+            baseline = baseline._replace(
+                hazards=np.maximum(baseline.increments * factors, MIN_HAZARD).cumsum(),
+                tie_shares=profile.tie_shares,
+                time_step=_find_time_step(design, pooled),
+            )
+            baseline = adapt_periods(design, baseline, profile.event_counts, profile.turnovers)
     elif design.model.family in ("poisson", "cox"):
         coefficients[0] = math.log(max_outcome / 4)
         if design.period_sums:
-            increments = np.diff(np.linspace(0, 1, LAST_PERIOD + 1) ** 2, prepend=-_START_SHARE)
+            baseline = build_first_baseline()
     max_variance = _compute_max_variance(design, coefficients)
     values = dict(zip(design.list_coefficient_parameters(), coefficients, strict=False))
-    values |= zip(design.list_hazard_parameters(), increments.cumsum(), strict=False)
+    values |= encode_baseline(design, baseline) if baseline else {}
+    increments = baseline.increments if baseline else np.ones(1)
     for name, hazard in ((INFORMATION_SCALE, increments.sum()), (PERIOD_SCALE, increments.max())):
         values[name] = np.clip(max_variance * hazard, _MIN_SCALE, mean_limit)
     values |= {RESIDUAL_SCALE: max(max_outcome, values[INFORMATION_SCALE]), MEAN_LIMIT: mean_limit}
     limit = MAX_PARAMETER_MAGNITUDE
     names = design.list_numeric_parameters()
     return {name: f"{np.clip(values[name], -limit, limit):.9f}" for name in names}
+
+
+def _find_time_step(design: Design, pooled: PooledRounds) -> float:
+    """Return 1 in EDGE_UNITS, or 0 if the rounds show times that are not whole numbers."""
+    assert design.formula.time
+    low, high = design.get_range(design.formula.time)
+    threshold = min(
+        4 * pooled.get_deviation(Sum("fractional")), pooled.get_sum(Sum("patients")) / 2
+    )
+    is_whole = pooled.get_sum(Sum("fractional")) < max(threshold, 0.5) and high - low >= 1
+    return EDGE_UNITS / (high - low) * is_whole
 
 
 def compute_shrunk_step(pooled: PooledRounds, information: Array) -> Array:
@@ -81,11 +108,38 @@ def _compute_max_variance(design: Design, coefficients: Array) -> float:
     return odds / (1 + odds) ** 2
 
 
+def _count_events(design: Design, item: Round) -> float:
+    return max(float(item.sums[0] + item.sums[design.sums.index(Sum("information"))]), 0)
+
+
 def _find_affordable_limit(design: Design, first: Round) -> float:
     """Return the mean limit at which the noise is still negligible."""
-    event_count = max(first.sums[0] + first.sums[design.sums.index(Sum("information"))], 0)
     noise = math.sqrt(first.variances[0]) / design.get_range(design.formula.outcome)[1]
-    return min(_NEGLIGIBLE_NOISE * math.sqrt(event_count) / noise, _MAX_MEAN_LIMIT)
+    return min(_NEGLIGIBLE_NOISE * math.sqrt(_count_events(design, first)) / noise, _MAX_MEAN_LIMIT)
+
+
+def _raise_mean_limit(pooled: PooledRounds, is_first_round: bool) -> float:
+    """Return a mean limit at which the count of limited patients should vanish in its noise."""
+    max_outcome = pooled.design.get_range(pooled.design.formula.outcome)[1]
+    if (item := Sum("limited")) not in pooled.design.sums:
+        return 1
+    limit, count, deviation = (
+        pooled.last.mean_limit,
+        pooled.get_sum(item),
+        pooled.get_deviation(item),
+    )
+    patient_count = max(pooled.get_sum(Sum("patients")), 2 * count, 1)
+    if is_first_round and pooled.last.profile:
+        # That round's hazard is too low to limit anyone, so the share with an event predicts it.
+        event_share = np.clip(_count_events(pooled.design, pooled.last) / patient_count, 0, 1)
+        count = patient_count * event_share**4 / math.e
+    # Once a limit has had to rise, a count needs less evidence.
+    deviation_count = _LIMITED_DEVIATIONS if limit < 3 * max_outcome else 1
+    if count < max(deviation_count * deviation, 0.5):
+        return limit
+    # If the model holds, the share of limited patients falls exponentially with the limit.
+    factor = math.log(patient_count / deviation * _LIMIT_MARGIN) / math.log(patient_count / count)
+    return min(limit * float(np.clip(factor, *_LIMIT_FACTORS)), _MAX_MEAN_LIMIT)
 
 
 def correct_step(pooled: PooledRounds, information: Array, step: Array) -> Array:

@@ -7,8 +7,8 @@ from typing import NamedTuple, get_args
 
 import numpy as np
 
-from riverbend.inference.baseline import Array
 from riverbend.inference.newton import compute_shrunk_step, correct_step
+from riverbend.inference.periods import Array
 from riverbend.inference.rounds import PooledRounds, Round
 from riverbend.model.design import TERM_UNITS, CohortSize, CountKind, Design, Sum
 
@@ -19,6 +19,13 @@ _MAX_INFORMATION_ERROR = 0.35
 _MAX_STEP_ERROR = 0.5
 # A perfect predictor has a huge standard error, but each step moves its coefficient by 0.5.
 _MAX_STEP = 0.3
+# An approximation's possible bias widens the interval. Beyond this share of the resulting standard
+# error, there is no estimate.
+_MAX_BIAS_SHARE = 0.5
+# The bias of limited follow-up is pessimistic, and 0 if the model holds, so it may be larger.
+_MAX_LIMITED_SHARE = 0.9
+# The effect of a limit counts only beyond this many deviations of its noise.
+_LIMIT_DEVIATIONS = 3
 # The total information must exceed this many deviations of its noise, whose tails can be heavy.
 _MIN_TOTAL_DEVIATIONS = 8
 # The variance of a feature for which a cohort is sized: that of a level that 5% have, or of values
@@ -81,6 +88,11 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
     # As with Student's t, an uncertain variance needs a wider interval.
     noise *= np.outer(1 + 2 * uncertainties**2, 1 + 2 * uncertainties**2)
     covariance = transform @ (dispersion * inverse + noise) @ transform.T
+    biases = _list_biases(pooled, transform @ inverse)
+    covariance += np.diag(sum((bias**2 for bias, *_ in biases), np.zeros(len(terms))))
+    for bias, max_share, failure in biases:
+        if not (np.abs(bias) <= max_share * np.sqrt(np.diag(covariance))).all():
+            return ModelEstimate(counts, failure)
     shrunk = compute_shrunk_step(pooled, information)
     correction = correct_step(pooled, information, shrunk) - shrunk
     if design.model.family != "linear":
@@ -99,6 +111,44 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
     coefficients = transform @ (pooled.last.coefficients + step + correction) + offsets
     noise = transform @ noise @ transform.T
     return ModelEstimate(counts, None, terms, coefficients, covariance, noise, dispersion)
+
+
+def _list_biases(pooled: PooledRounds, influence: Array) -> list[tuple[Array, float, str]]:
+    """Return each approximation's error by term, its largest allowed share, and the failure.
+
+    `influence` is the derivative of the terms' coefficients by the score.
+    """
+    formula, biases = pooled.design.formula, []
+
+    def get_excess(item: Sum) -> float:
+        threshold = _LIMIT_DEVIATIONS * pooled.get_deviation(item)
+        return math.sqrt(max(pooled.get_sum(item), threshold) ** 2 - threshold**2)
+
+    if Sum("omitted") in pooled.design.sums:
+        failure = (
+            f"too many values or predictions of {formula.outcome} are outside its bounds: widen "
+            f"bounds.{formula.outcome}, or clamp it in sql if the model is of the clamped value"
+        )
+        # Two deviations cover the omitted residuals even at the worst corner of the bounds.
+        bias = np.abs(influence).sum(1) * get_excess(Sum("omitted")) / 2
+        biases.append((bias, _MAX_BIAS_SHARE, failure))
+    if profile := pooled.last.profile:
+        failure = (
+            "the periods of the baseline hazard are still too coarse for the events: raise "
+            f"`rounds` in [model], narrow bounds.{formula.time} to the follow-up, or, if many "
+            f"times are equal, give {formula.time} in a unit that makes them consecutive integers"
+        )
+        biases.append((influence[:, 1:] @ profile.resolution_errors, _MAX_BIAS_SHARE, failure))
+        failure = (
+            "too many patients stay without an event far longer than the model predicts: raise "
+            f"`rounds` in [model] or epsilon, or lower the upper bound of {formula.time}"
+        )
+        # A patient who outlasts a high limit can outlast it again. Two deviations cover that
+        # residual for each limited patient, at a typical corner of the bounds.
+        residual = get_excess(Sum("limited")) * max(pooled.last.mean_limit / 2, 1)
+        bias = np.linalg.norm(influence, axis=1) * residual / 2
+        biases.append((bias, _MAX_LIMITED_SHARE, failure))
+    return biases
 
 
 def _estimate_dispersion(pooled: PooledRounds, step: Array) -> float:

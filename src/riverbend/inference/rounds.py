@@ -6,9 +6,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from riverbend.inference.baseline import Array, Profile, profile_baseline
+from riverbend.inference.baseline import Profile, profile_baseline, remap_profile
+from riverbend.inference.periods import Array, Baseline, decode_baseline
 from riverbend.model.design import (
     INFORMATION_SCALE,
+    LAST_PERIOD,
     MEAN_LIMIT,
     PERIOD_SCALE,
     RESIDUAL_SCALE,
@@ -22,6 +24,8 @@ from riverbend.privacy.sensitivity import compute_noise_variances
 _SCALE_PARAMETERS = {
     "score": RESIDUAL_SCALE,
     "information": INFORMATION_SCALE,
+    "omitted": MEAN_LIMIT,
+    "mean": INFORMATION_SCALE,
     "earlier_mean": INFORMATION_SCALE,
     "last_mean": PERIOD_SCALE,
 }
@@ -41,8 +45,8 @@ class Round:
     data_version: object
     sums: Array
     variances: Array
-    # A Cox model's cumulative baseline hazards. Its scores in `sums` no longer depend on them.
-    hazards: Array
+    # A Cox model's baseline. Its scores in `sums` no longer depend on it.
+    baseline: Baseline | None
     profile: Profile | None
 
 
@@ -64,27 +68,32 @@ def build_round(
     values = {name: float(str(parameters[name])) for name in design.list_numeric_parameters()}
     scales = {kind: values.get(name, 1) for kind, name in _SCALE_PARAMETERS.items()}
     scales["squares"] = scales["score"] ** 2
+    scales["trend"] = max(scales["last_mean"], 1)
     items, count = [*design.sums, *design.period_sums], len(design.sums)
     units = np.array([scales.get(item.kind, 1) / TERM_UNITS for item in items])
     variances = (np.array(noise_variances[: len(items)], float) + _ROUNDING_VARIANCE) * units**2
     sums = np.array(totals[:count], float) * units[:count]
-    hazards, profile = np.array([values[name] for name in design.list_hazard_parameters()]), None
+    baseline = profile = None
     if design.period_sums:
-        cells = np.array(totals[count : count + hazards.size * len(design.period_sums)], float)
-        period_sums = cells.reshape(-1, hazards.size) * units[count:, None]
+        baseline = decode_baseline(design, values)
+        shape = len(design.period_sums), LAST_PERIOD + 1
+        cells = np.array(totals[count : count + shape[0] * shape[1]], float).reshape(shape)
+        period_sums = cells[:, : baseline.edges.size] * units[count:, None]
         moments = np.tensordot(sums, build_information_basis(design), 1)
         event_count = sums[0] + moments[0, 0]
         moments[0, 0] = max(moments[0, 0], np.sqrt(variances[design.feature_count]))
-        previous = earlier_rounds[-1].profile if earlier_rounds else None
+        previous = None
+        if earlier_rounds and (last := earlier_rounds[-1]).profile and last.baseline:
+            previous = remap_profile(last.profile, last.baseline, baseline)
         profile = profile_baseline(
-            hazards, period_sums, variances[count:], moments, event_count, previous
+            baseline, period_sums, variances[count:], moments, event_count, previous
         )
         sums[1 : design.feature_count] -= profile.score_offsets
         variances[1 : design.feature_count] += profile.score_variances
     coefficients = [values[name] for name in design.list_coefficient_parameters()]
     position = np.array(coefficients or [0.0] * design.feature_count)
     mean_limit = values.get(MEAN_LIMIT, np.inf)
-    return Round(position, mean_limit, data_version, sums, variances[:count], hazards, profile)
+    return Round(position, mean_limit, data_version, sums, variances[:count], baseline, profile)
 
 
 def build_information_basis(design: Design) -> Array:
@@ -120,9 +129,11 @@ class PooledRounds:
         total = information[0, 0]
         # The mean square by which each round's linear predictor differs from the last one's.
         distances = np.array([step @ information @ step / total for step in steps])
-        if design.period_sums:
-            changes = np.array([item.hazards for item in rounds]) - self.last.hazards
-            distances += (changes**2).sum(1) / (self.last.hazards**2).sum() / 10
+        if baseline := self.last.baseline:
+            curves = (item.baseline for item in rounds if item.baseline)
+            hazards = np.array([np.interp(baseline.edges, c.edges, c.hazards) for c in curves])
+            changes = hazards - baseline.hazards
+            distances += (changes**2).sum(1) / (baseline.hazards**2).sum() / 10
         errors = [(total / 2) ** 2 * distance for distance in distances]
         weights = 1 / np.array([item.variances + e for item, e in zip(rounds, errors, strict=True)])
         self.variances = 1 / weights.sum(0)

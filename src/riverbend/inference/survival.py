@@ -11,7 +11,6 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from riverbend.aggregator.implied_ranges import fit_monotonic
-from riverbend.inference.baseline import Array
 from riverbend.inference.cells import (
     Cell,
     Columns,
@@ -24,6 +23,7 @@ from riverbend.inference.cells import (
 )
 from riverbend.inference.estimates import INTERVAL_NOTE, Z_95, Estimates
 from riverbend.inference.intervals import MIN_DIVISOR_DEVIATIONS, Interval, bound_proportion
+from riverbend.inference.periods import Array
 from riverbend.system.errors import InvalidRequestError
 
 

@@ -3,8 +3,8 @@
 A patient has features from -1 to 1: first the constant 1, and then one for each numeric term and
 for each level of a categorical term but its first.
 
-A Cox model also releases sums by the period in which a patient's follow-up ends. Period k ends at
-(k / LAST_PERIOD)**2 of the time's bounds, so period 0 is the first instant.
+A Cox model also releases sums by the period in which a patient's follow-up ends. The periods are
+parameters of a round. Period 0 is the time's lower bound alone.
 """
 
 import itertools
@@ -39,17 +39,25 @@ RESIDUAL_SCALE, INFORMATION_SCALE = f"{FIT_PREFIX}residual_scale", f"{FIT_PREFIX
 # Likewise her expected events in one period.
 PERIOD_SCALE = f"{FIT_PREFIX}period_scale"
 # The most events that are expected of one patient. Past it, a Poisson model reduces her weight,
-# and a Cox model censors her. Neither depends on her outcome, so neither biases the estimate.
+# and a Cox model censors her. Both move the estimate unless the model holds exactly.
 MEAN_LIMIT = f"{FIT_PREFIX}mean_limit"
 MAX_COEFFICIENT_COUNT = 20
 MAX_PARAMETER_MAGNITUDE = 10**6
 LAST_PERIOD = 32
+# The parameters of each period: the time at its end, the cumulative baseline hazard there, and the
+# share of her last TIME_STEP for which a patient with an event is at risk, as in Efron's method.
+PERIOD_FIELDS = ("edge", "hazard", "tie_share")
+# Times in parameters run from 0 to EDGE_UNITS over the time's bounds.
+EDGE_UNITS = MAX_PARAMETER_MAGNITUDE
+# The distance between whole times if all times are whole numbers, and otherwise 0.
+TIME_STEP = f"{FIT_PREFIX}time_step"
 # A patient adds an integer from -TERM_UNITS to TERM_UNITS to each sum.
 TERM_UNITS = 10**8
 
 CountKind = Literal["patients", "incomplete", "clamped", "limited"]
+PeriodSumKind = Literal["events", "last_mean", "earlier_mean", "trend", "mean"]
 SumKind = Literal[
-    "score", "information", "squares", "events", "last_mean", "earlier_mean", CountKind
+    "score", "information", "squares", "omitted", "fractional", PeriodSumKind, CountKind
 ]
 # The shares of a round's cost, by a sum's kind and its number of covariates. The sums of each
 # group divide its share equally. See journal/model-fits.md.
@@ -60,11 +68,15 @@ _SHARES: dict[tuple[SumKind, int], int] = {
     ("information", 1): 1900,
     ("information", 2): 2200,
     ("squares", 0): 300,
+    ("omitted", 0): 500,
     ("events", 0): 1600,
     ("last_mean", 0): 300,
     ("earlier_mean", 0): 800,
-    ("earlier_mean", 1): 1500,
+    ("mean", 1): 1500,
+    ("trend", 0): 200,
+    ("fractional", 0): 50,
     **{(kind, 0): 50 for kind in get_args(CountKind)},
+    ("limited", 0): 300,
 }
 
 
@@ -120,16 +132,22 @@ class Design:
         return [
             *(Sum("score", 0, index) for index in range(self.feature_count)),
             *(Sum("information", *pair) for pair in pairs if not self._is_implied(*pair)),
-            *[Sum("squares")] * (family in ("linear", "poisson")),
+            *[Sum("squares"), Sum("omitted")] * (family in ("linear", "poisson")),
             *[Sum("limited")] * (family in ("poisson", "cox")),
+            *[Sum("fractional")] * (family == "cox"),
             *(Sum("patients"), Sum("incomplete"), Sum("clamped")),
         ]
 
     @cached_property
     def period_sums(self) -> list[Sum]:
-        """A Cox model's sums by last period: events, and expected events in it and before it."""
-        earlier_means = (Sum("earlier_mean", 0, index) for index in range(self.feature_count))
-        return [Sum("events"), Sum("last_mean"), *earlier_means] * (self.model.family == "cox")
+        """A Cox model's sums by last period.
+
+        They are the events, the expected events in that period and before it, the trend of the
+        residual within it, and all expected events times each covariate.
+        """
+        sums = [Sum("events"), Sum("last_mean"), Sum("earlier_mean"), Sum("trend")]
+        sums += [Sum("mean", 0, index) for index in range(1, self.feature_count)]
+        return sums * (self.model.family == "cox")
 
     def _is_implied(self, first_index: int, second_index: int) -> bool:
         if first_index == 0:
@@ -146,16 +164,17 @@ class Design:
         count = self.feature_count * (self.model.family != "linear")
         return [f"{FIT_PREFIX}coefficient_{index}" for index in range(count)]
 
-    def list_hazard_parameters(self) -> list[str]:
-        """Return the parameter for the cumulative baseline hazard at the end of each period."""
+    def list_period_parameters(self, field: str) -> list[str]:
+        """Return each period's parameter for one of PERIOD_FIELDS."""
         count = (LAST_PERIOD + 1) * (self.model.family == "cox")
-        return [f"{FIT_PREFIX}hazard_{index}" for index in range(count)]
+        return [f"{FIT_PREFIX}{field}_{index}" for index in range(count)]
 
     def list_numeric_parameters(self) -> list[str]:
         """Return the parameters that the SQL of a round reads, beside those of the request."""
-        scales = [INFORMATION_SCALE, RESIDUAL_SCALE, MEAN_LIMIT, PERIOD_SCALE]
-        del scales[{"linear": 0, "logistic": 1, "poisson": 3, "cox": 4}[self.model.family] :]
-        return [*self.list_coefficient_parameters(), *self.list_hazard_parameters(), *scales]
+        scales = [INFORMATION_SCALE, RESIDUAL_SCALE, MEAN_LIMIT, PERIOD_SCALE, TIME_STEP]
+        del scales[{"linear": 0, "logistic": 1, "poisson": 3, "cox": 5}[self.model.family] :]
+        periods = itertools.chain(*map(self.list_period_parameters, PERIOD_FIELDS))
+        return [*self.list_coefficient_parameters(), *periods, *scales]
 
     def build_parameter_domains(self) -> dict[str, ParameterDomain]:
         """Return the domains of all parameters that start with FIT_PREFIX."""

@@ -36,6 +36,7 @@ MAX_SQL_LENGTH = 65_536
 MAX_ROWS_PER_PATIENT = 100_000
 MAX_CELLS = 250_000
 MAX_PARAMETERS = 64
+_MAX_FIT_PARAMETERS = 128
 MAX_DOMAIN_VALUES = 10_000
 MAX_LIST_ITEMS = 2_000
 MAX_DECLARATIONS = 128
@@ -157,8 +158,9 @@ def validate_statistic(statistic: Statistic) -> None:
     check_visible_text(statistic.sql, "sql", multiline=True)
     check_count(statistic.max_rows_per_patient, "max_rows_per_patient", MAX_ROWS_PER_PATIENT)
     own_count = len(statistic.own_parameters)
-    for count in (own_count, len(statistic.parameters) - own_count):
-        check_count(count, "the number of parameters", MAX_PARAMETERS, 0)
+    check_count(own_count, "the number of parameters", MAX_PARAMETERS, 0)
+    fit_count = len(statistic.parameters) - own_count
+    check_count(fit_count, "the number of a fit's parameters", _MAX_FIT_PARAMETERS, 0)
     for name, domain in statistic.parameters.items():
         if not _PARAMETER_NAME_PATTERN.fullmatch(name):
             raise InvalidRequestError(

@@ -5,7 +5,6 @@ integer that is clamped to TERM_UNITS. An overflow or a division by zero is NULL
 """
 
 import math
-from collections.abc import Iterable
 from decimal import Decimal
 from typing import NamedTuple
 
@@ -14,14 +13,17 @@ from msgspec.structs import replace
 from sqlglot import exp
 
 from riverbend.model.design import (
+    EDGE_UNITS,
     FIT_ID,
     FIT_ROUND,
     INFORMATION_SCALE,
     LAST_PERIOD,
     MEAN_LIMIT,
+    PERIOD_FIELDS,
     PERIOD_SCALE,
     RESIDUAL_SCALE,
     TERM_UNITS,
+    TIME_STEP,
     Covariate,
     Design,
     Sum,
@@ -236,13 +238,18 @@ def _select_columns(design: Design) -> dict[str, str]:
     for name, levels in design.levels.items():
         tests.append(f'"{name}" IN ({", ".join(map(_format_level, levels))})')
     columns = {"outcome": _clamp_column(design, formula.outcome)}
+    columns["excess"] = f'"{formula.outcome}"::DOUBLE - {columns["outcome"]}'
     if design.model.family == "linear":
         columns["outcome"] = f"{_scale_column(design, formula.outcome)} * 2 - 1"
+        limits = design.bounds[formula.outcome]
+        columns["excess"] = f"({columns['excess']}) * 2 / {limits.high - limits.low:f}"
     if formula.time:
         # Follow-up ends at the upper bound, so a later event is censored there.
         is_observed = f'"{formula.time}"::DOUBLE <= {design.bounds[formula.time].high:f}'
         columns["outcome"] = f"if({is_observed}, {columns['outcome']}, 0)"
-        columns["duration"] = _scale_column(design, formula.time)
+        columns["duration"] = f"{_scale_column(design, formula.time)} * {EDGE_UNITS}"
+        time = f'"{formula.time}"::DOUBLE'
+        columns["fractional"] = f"if({time} = floor({time}), 0, 1)"
     if formula.exposure:
         tests.append(f'"{formula.exposure}"::DOUBLE > 0')
         high = design.bounds[formula.exposure].high
@@ -262,10 +269,14 @@ def _select_columns(design: Design) -> dict[str, str]:
 
 
 def _select_residuals(design: Design) -> list[dict[str, str]]:
-    """Return the steps that give each patient's score, information and squares."""
+    """Return the steps that give each patient's terms.
+
+    `omitted` is the size of the residual that the outcome's bounds and MEAN_LIMIT remove.
+    """
     family = design.model.family
     if family == "linear":
-        return [{"score": "outcome", "information": "1", "squares": "outcome * outcome"}]
+        terms = {"score": "outcome", "information": "1", "squares": "outcome * outcome"}
+        return [terms | {"omitted": "abs(excess)"}]
     coefficients = [f"${name}::DOUBLE" for name in design.list_coefficient_parameters()]
     products = (f"{coefficients[index]} * x{index}" for index in range(1, design.feature_count))
     steps = [{"risk": f"exp(least({' + '.join([coefficients[0], *products])}, 50))"}]
@@ -276,47 +287,58 @@ def _select_residuals(design: Design) -> list[dict[str, str]]:
         return [*steps, {"score": "outcome - mean", "information": information}]
     if family == "poisson":
         score = f"(outcome - mean) * weight / {residual_scale}"
+        omitted = f"abs(excess + (outcome - mean) * (1 - weight)) / ${MEAN_LIMIT}"
         return [
             *steps,
             {"mean": "risk * exposure" if design.formula.exposure else "risk"},
             {"weight": f"${MEAN_LIMIT} / greatest(mean, ${MEAN_LIMIT})"},
             {"score": score, "information": f"mean * weight / {information_scale}"},
             {"squares": "score * score", "limited": f"if(mean > ${MEAN_LIMIT}, 1, 0)"},
+            {"omitted": omitted},
         ]
     return [*steps, *_select_martingale_residuals(design)]
 
 
 def _select_martingale_residuals(design: Design) -> list[dict[str, str]]:
     """The hazard is constant in each period. Follow-up stops at MEAN_LIMIT expected events."""
-    hazards, limit = (
-        [f"${name}::DOUBLE" for name in design.list_hazard_parameters()],
-        f"${MEAN_LIMIT}",
+    edges, hazards, tie_shares = (
+        [f"${name}::DOUBLE" for name in design.list_period_parameters(field)]
+        for field in PERIOD_FIELDS
     )
+    limit, step = f"${MEAN_LIMIT}", f"${TIME_STEP}::DOUBLE"
 
-    def format_case(branches: Iterable[tuple[str, object]], default: object) -> str:
-        return f"CASE {' '.join(f'WHEN {a} THEN {b}' for a, b in branches)} ELSE {default} END"
+    def find_period(column: str, ends: list[str]) -> str:
+        branches = (f"WHEN {column} <= {end} THEN {index}" for index, end in enumerate(ends[:-1]))
+        return f"CASE {' '.join(branches)} ELSE {LAST_PERIOD} END"
 
-    def select_hazard(offset: int) -> str:
-        pairs = enumerate(hazards[: len(hazards) - offset], offset)
-        return format_case(((f"period = {index}", hazard) for index, hazard in pairs), 0)
+    def select_by_period(values: list[str]) -> str:
+        branches = (f"WHEN period = {index} THEN {values[index]}" for index in range(LAST_PERIOD))
+        return f"CASE {' '.join(branches)} ELSE {values[LAST_PERIOD]} END"
 
-    stops = ((f"max_hazard <= {hazard}", index) for index, hazard in enumerate(hazards))
-    elapsed = f"(duration * {LAST_PERIOD**2} - (period - 1) * (period - 1)) / (2 * period - 1)"
+    periods = find_period("midpoint", edges), find_period("max_hazard", hazards)
+    elapsed = f"duration - outcome * (1 - tie_share) * {step} - start_time"
     return [
+        {"midpoint": f"duration - {step} / 2", "max_hazard": f"{limit} / risk"},
+        {"period": f"least({', '.join(periods)})"},
         {
-            "end_period": f"ceil(sqrt(duration) * {LAST_PERIOD})::INTEGER",
-            "max_hazard": f"{limit} / risk",
+            "start_time": select_by_period([f"-{step}", *edges]),
+            "end_time": select_by_period(edges),
+            "start_hazard": select_by_period(["0", *hazards]),
+            "end_hazard": select_by_period(hazards),
+            "tie_share": select_by_period(tie_shares),
         },
-        {"period": f"least(end_period, {format_case(stops, LAST_PERIOD)})"},
-        {"start_hazard": select_hazard(1), "end_hazard": select_hazard(0)},
-        {"fraction": f"if(period = 0, 1, least({elapsed}, 1))"},
+        {"fraction": f"least(coalesce(({elapsed}) / (end_time - start_time), 1), 1)"},
         {"hazard": "start_hazard + (end_hazard - start_hazard) * fraction"},
-        {"mean": f"least(hazard * risk, {limit})", "limited": "if(hazard >= max_hazard, 1, 0)"},
-        {"events": "outcome * (1 - limited)"},
+        {"expected": f"least(hazard * risk, {limit})", "limited": "if(hazard >= max_hazard, 1, 0)"},
+        {"events": "outcome * (1 - limited)", "last_expected": "expected - start_hazard * risk"},
         {
-            "score": f"(events - mean) / ${RESIDUAL_SCALE}",
-            "information": f"mean / ${INFORMATION_SCALE}",
+            "score": f"(events - expected) / ${RESIDUAL_SCALE}",
+            "information": f"expected / ${INFORMATION_SCALE}",
+            "mean": f"expected / ${INFORMATION_SCALE}",
             "earlier_mean": f"start_hazard * risk / ${INFORMATION_SCALE}",
-            "last_mean": f"(mean - start_hazard * risk) / ${PERIOD_SCALE}",
+            "last_mean": f"last_expected / ${PERIOD_SCALE}",
+            # The residual, weighted from -1 at the period's start to 1 at its end.
+            "trend": "(events * (2 * fraction - 1) + last_expected * (1 - fraction))"
+            f" / greatest(${PERIOD_SCALE}, 1)",
         },
     ]
