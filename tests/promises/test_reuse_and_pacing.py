@@ -218,3 +218,15 @@ def test_a_quote_knows_what_its_researcher_has_spent_of_the_library_cap(cluster,
     assert list(map(float, limits)) == pytest.approx([0.02, 0.04 * 1.25**0.5], rel=1e-3)
     assert execute_run(rika, request_id, limits[0]).state == "complete"
     owner.set_policy(dataset, library_cap="default")
+
+
+def test_a_researcher_at_her_daily_cap_is_refused_before_any_charge(cluster, rika, owner):
+    """The audit in the teardown of cluster must accept these debits."""
+    request_id = integrate_request(cluster, paced=True, collaborators="all")
+    balance, total = owner.get_budget(cluster.datasets[0]).paced_balance, 0
+    epsilon = round(rika.quote_margin(request_id, 1).max_epsilon * Decimal("0.9"), 9)
+    with cluster.connect(COLLEAGUE) as client, pytest.raises(ConflictError, match="pace_limit"):
+        for _ in range(100):
+            total += execute_run(client, request_id, epsilon).charges["hospital-01"]
+    assert balance / 7 < total < balance / 5
+    assert execute_run(rika, request_id, epsilon).state == "complete"

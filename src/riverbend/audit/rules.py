@@ -427,6 +427,9 @@ class LedgerRules:
             budget, debit_count=budget.debit_count + 1
         )
         self._add_to_totals(debit, 1)
+        if entry.options.is_paced:
+            scope = pacing.get_daily_scope(budget)
+            self._spending[entry.dataset, entry.year, scope, entry.researcher] += entry.charge
         if entry.charge and not record.is_recovered:
             self._check_totals(entry)
 
@@ -591,8 +594,6 @@ class LedgerRules:
         if entry.options.is_paced:
             self._budgets[key] = pacing.add_paced_charge(self._budgets[key], amount)
             self._spending[*key, "paced_researcher", entry.researcher] += amount
-            scope = pacing.get_daily_scope(self._budgets[key])
-            self._spending[*key, scope, entry.researcher] += max(amount, 0)
 
     def _check_verdict(self, run_id: str, state: str) -> None:
         debit, previous_states = self._debits.get(run_id), _PREVIOUS_STATES[state]
