@@ -183,3 +183,29 @@ def test_nodes_and_plain_clients_load_no_estimator():
         "assert not {'scipy', 'matplotlib'} & sys.modules.keys()"
     )
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+@pytest.mark.parametrize(
+    ("time", "last_key", "outer", "message"),
+    [
+        ("month", 35, "SELECT * FROM ({})", "keys.period can drop"),
+        ("month", 35, "SELECT * REPLACE (period * 30 AS period) FROM ({})", "keys.period can drop"),
+        ("month", 59, "SELECT * FROM ({}) WHERE period < 36", "selects cells by period"),
+        ("month", 59, "SELECT * FROM ({})", None),
+        ("least(month, 35)", 35, "SELECT * FROM ({})", None),
+    ],
+)
+def test_life_table_must_keep_long_follow_up(time, last_key, outer, message):
+    sql = f"""SELECT treated, {time} AS period, count_if(died) AS deaths, count(*) AS patients
+        FROM {PATIENTS} GROUP BY ALL"""
+    keys = {"period": {"min": 0, "max": last_key}}
+    release = compile_sql(outer.format(sql), 1, keys=keys).release
+    result = release_values(release, np.repeat([1, 10], release.value_count // 2))
+    if not message:
+        curve = inference.estimate_survival(result, "period", *COUNTS)
+        assert curve.rows[0]["at_risk"] == 20 * (last_key + 1)
+        return
+    with pytest.raises(InvalidRequestError, match=message):
+        inference.estimate_survival(result, "period", *COUNTS)
+    with pytest.raises(InvalidRequestError, match=message):
+        inference.compute_log_rank(result, "period", *COUNTS, "treated")

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, Literal, NamedTuple, Protocol
 
 from riverbend.inference.estimates import Z_95
-from riverbend.model.expressions import Column, Expression
+from riverbend.model.expressions import Column, Expression, list_distinct_nodes
 from riverbend.model.relations import Project, Scan, UnionAll, list_column_sources, walk_relation
 from riverbend.model.release import Component, Measure, ReleaseSpec
 from riverbend.system.errors import InvalidRequestError
@@ -122,6 +122,18 @@ def _trace_measures(
                         yield from _trace_measures(release, expression)
                     return
     yield None
+
+
+def trace_keys(release: ReleaseSpec, source: Column) -> set[str]:
+    """Return the names of the keys and measures from which a column is computed."""
+    names = set()
+    for node in walk_relation(release.output):
+        if isinstance(node, Scan) and source in node.columns:
+            names.add(node.sources[node.columns.index(source)])
+        for item in list_distinct_nodes(*dict(list_column_sources(node)).get(source, ())):
+            if isinstance(item, Column) and item != source:
+                names |= trace_keys(release, item)
+    return names
 
 
 def split_cells(cells: Iterable[Cell], keys: Sequence[str]) -> dict[tuple[Any, ...], list[Cell]]:

@@ -244,6 +244,9 @@ class ReleaseSpec(msgspec.Struct, frozen=True):
     assumed_term_ranges: tuple[ColumnRange, ...] | msgspec.UnsetType = msgspec.UNSET
     # The ranges of those `columns` that derive from a noised quotient.
     column_ranges: tuple[ColumnRange, ...] | msgspec.UnsetType = msgspec.UNSET
+    # If the statistic declares keys, the names of those that can drop a row whose value is 0 or
+    # more, or above a declared one. A life table by such a key lacks patients at risk.
+    truncated_keys: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # As in Statistic.
     noise: Literal["gaussian"] | msgspec.UnsetType = msgspec.UNSET
 

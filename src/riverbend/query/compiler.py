@@ -300,6 +300,7 @@ def build_release(
     ranges = OutputRanges(relation, [item for _, item in compilation.aggregations.values()])
     output = optimizer.prune_columns(lower_output_joins(relation, compilation), names)
     output = ranges.clamp_text_conversions(output)
+    truncated_keys = tuple(name for item in aggregations for name in item.truncated_keys)
     return ReleaseSpec(
         apply_weights(tables, statistic, column_measures),
         output,
@@ -313,6 +314,7 @@ def build_release(
         term_ranges=tuple(ranges.term_ranges) or UNSET,
         assumed_term_ranges=ranges.list_assumed_term_ranges() or UNSET,
         column_ranges=ranges.list_column_ranges(sources) or UNSET,
+        truncated_keys=truncated_keys if statistic.keys and not statistic.model else UNSET,
         noise=statistic.noise,
     )
 

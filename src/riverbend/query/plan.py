@@ -114,6 +114,8 @@ class Aggregation(msgspec.Struct, frozen=True):
 
     # Whether a row's keys can be outside the declared values.
     may_lack_cells: bool = True
+    # As in ReleaseSpec.
+    truncated_keys: tuple[str, ...] = ()
 
     def find_bounded_join(self) -> Join | None:
         """Return the join of whose pairs it reads only `max_rows` for each patient, if any."""

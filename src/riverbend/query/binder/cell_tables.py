@@ -110,6 +110,7 @@ class CellTableBuilder:
         self._samples: list[Sample] = []
         self._measures: dict[tuple[object, ...], tuple[Measure, Column]] = {}
         self._may_lack_cells = False
+        self._truncated_key_indexes: list[int] = []
         self._row_count_index: int | None = None
         for group_key in group_keys:
             with locate_refusals(group_key.node):
@@ -153,6 +154,8 @@ class CellTableBuilder:
             possible = domain.list_values(value_type)
             is_covered = possible is not None and set(possible) <= set(values)
             self._may_lack_cells |= not is_covered or (domain.is_nullable and not has_null)
+            if not is_covered and _is_truncated(domain, values, value_type):
+                self._truncated_key_indexes.append(len(self._keys))
             if value_type == DOUBLE and not (is_covered or domain.is_integral):
                 self._rounded_keys[key.expression] = _round_key(key.expression, values)
         else:
@@ -448,6 +451,7 @@ class CellTableBuilder:
             max_cells=self._max_cells,
             counts_without_cell=self._may_lack_cells,
             may_lack_cells=self._may_lack_cells,
+            truncated_keys=tuple(self._keys[index].name for index in self._truncated_key_indexes),
             samples=tuple(self._samples),
         )
         aggregations = self._compilation.aggregations
@@ -516,6 +520,15 @@ def _convert_key_value(value: Scalar, value_type: ValueType, label: str) -> Valu
             f"({value_type.kind} with {value_type.scale} decimal places) cannot hold"
         )
     return encoded
+
+
+def _is_truncated(domain: Domain, values: Sequence[Value], value_type: ValueType) -> bool:
+    """Tell whether a key with the declared `values` is one of ReleaseSpec.truncated_keys."""
+    if value_type.kind == "text":
+        return False
+    low = min([0, *(value for value in values if isinstance(value, int | float))])
+    possible = domain.restrict_range(low, math.inf).list_values(value_type)
+    return possible is None or not set(possible) <= set(values)
 
 
 def _round_key(key: Expression, values: Sequence[Value]) -> Expression:
