@@ -38,7 +38,7 @@ worst for that: a run at the limit lowers the limit, so its free repetition look
 | Report the stored questions to the hub | It grows with the ledger, and the hub would have to repeat the hospital's rules. |
 | Make the whole run free-only | It fails whenever one hospital is new to the question, although that one could pay. |
 | Ask the hospitals that cannot pay, with a free-only run | The first design. It refused a refinement whose total passed the limit, although its increment fitted. |
-| Ask them with a run that they always decline, as `affordable` or for the real reason | Chosen. It costs one more of `max_runs`, and only when the full price may not fit. |
+| Ask them with a run that they always decline, as `affordable` or for the real reason | Chosen. It costs one more round trip, and only when the full price may not fit. |
 
 The first check also knew each cap but not its use, so a researcher at her library cap made every other hospital pay.
 

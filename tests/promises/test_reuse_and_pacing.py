@@ -187,6 +187,7 @@ def test_a_refinement_needs_only_its_increment_to_fit(cluster, rika):
     assert refined.state == "complete" and min(refined.epsilons.values()) > limit * Decimal("1.2")
     with pytest.raises(ConflictError, match="pace_limit"):
         execute_run(rika, request_id, 2 * limit)
+    assert rika.get_request(request_id).run_count == 2
 
 
 @pytest.mark.parametrize("larger_request_count", [0, MAX_LISTED_KEY_COUNT])

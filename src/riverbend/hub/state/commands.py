@@ -81,7 +81,7 @@ class Admission(_Record, frozen=True):
             admitted_at,
             document.deadline_milliseconds,
             waited_milliseconds,
-            is_counted=is_counted_run(document.parameters),
+            is_counted=is_counted_run(document.parameters) and not document.is_check,
         )
 
 

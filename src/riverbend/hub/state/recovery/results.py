@@ -137,7 +137,8 @@ class ResultRecovery:
         attempt = replace(run, partials=[None] * len(run.owners))
         if (entry := self._runs.find_entry(run.id)) is None:
             quota = self._requests.load_quota(returned.request_id)
-            if is_counted_run(decode(decode(run.signed, Signed).payload, RunDocument).parameters):
+            submitted = decode(decode(run.signed, Signed).payload, RunDocument)
+            if is_counted_run(submitted.parameters) and not submitted.is_check:
                 quota.add_run(run.researcher)
             self._requests.save_quota(quota)
             self._runs.add_run(attempt, quota.sequence, returned.fingerprint)
