@@ -81,6 +81,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 
 - [Blobs that grow](appended-blobs.md)
 - [The hub's batch period](hub-batching.md)
+- [The hub's CPU time per run](hub-cost-per-run.md)
+- [A year of history at the hub](hub-history.md)
 - [The hub's followers, verification and admissions](hub-followers.md)
 - [Scaling the hub out](hub-scale-out.md)
 - [Provisional results](provisional-results.md)

@@ -1,0 +1,42 @@
+# A year of history at the hub
+
+## Problem
+
+A year has 1,825,000 runs and 110,000 requests. That is 4.2 GB of state and 36 GB of archives, and copying it all takes about 7 minutes.
+A replica should vote within 60 s. Lists run on the replica's thread, so a slow one also stalls runs.
+
+`benchmarks.hub_history` writes such rows and archives directly. All figures are from 8 oversubscribed cores, loopback and the page cache.
+
+## Lists
+
+These have a whole year's rows, with `--document-bytes 1`. Each range is three calls.
+
+| List | Before, ms | After | Change |
+|---|--:|--:|---|
+| A frequent user's runs of one request | 718 to 961 | 4 to 5 | An index by request and researcher |
+| A hospital's requests by decision | 236 to 442 | 3 to 4 | A partial index, without approvals |
+| The preview's 109,480 approvals | 1,600, without its arithmetic | 921 to 1,017, with it | A call with five columns, and one computation per distinct charge |
+| The inbox, a search, and a page of requests or runs | 8 to 94 | 10 to 108 | None |
+
+The preview's figure omits the hospital's spending by request, and 100 documents. Sums at the hub would be faster, but
+a request cap needs each request's spending, which only the hospital has.
+
+## Catch-up
+
+A vote needs only the state, and did before. It cannot endanger a result: a new blob counts only the stores that have synced it, and the replica
+stays unhealthy until it has the old ones. A recent blob may have been on two disks only, so the repair now starts with the smallest.
+
+| Runs | State, MB | Archives, MB | Restart, s | Votes from an empty disk, s | Healthy, s |
+|---|--:|--:|--:|---|---|
+| 182,500, under the heaviest load | 416 | 490 | 3.3 | 15.0 | 25.8 |
+| 1,825,000, without documents | 1,196 | 490 | 2.6 | 14.0 | 19.8 |
+| 365,000 | 832 | 196 | 3.2 | 16.5, 12.4, 9.9 | 21.3, 15.6, 11.9 |
+| The same, alternately, with three chunks outstanding | | | | 14.0, 9.3, 7.1 | 17.4, 12.3, 9.5 |
+
+**Extrapolated,** five times the last row gives a vote after 35 to 70 s, which counts the process's start five times. A link of 1 Gbit/s needs 34 s
+for the state. The archives still take about 7 minutes, at 85 MB/s.
+
+Documents and approvals are 3 of the 4.2 GB. Moving them into archives would give the target a real margin, and was not built.
+
+The benchmark's first version showed 0.3 s, because the empty replica replayed a log that had never been compacted, and got no history.
+It now fills the log, and prints the size that the replica has.
