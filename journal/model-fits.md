@@ -2,8 +2,8 @@
 
 Researchers who wrote Newton steps in SQL spent epsilon 4 and diverged, and a Cox model on noised cells gave a significant
 hazard ratio of 2 to 3 where the truth was 1. The target was a logistic or Cox model of 250,000 patients within one pooled
-standard error (SE), for 1% of a year's rho. `python -m benchmarks.models --fits 400 --seed 1` gives 0.63 and 0.64 SE, with 94.3%
-and 95.3% coverage. All tuning used seed 0, with the same generator and formula.
+standard error (SE), for 1% of a year's rho. `python -m benchmarks.models --fits 400 --seed 1` gives 0.63 SE for both, with 94.3%
+and 96.1% coverage. All tuning used seed 0, with the same generator and formula.
 
 ## A round is an ordinary statistic
 
@@ -68,6 +68,11 @@ Adapting under noise went wrong in four ways, on `TIME_PATTERNS` with 250,000 pa
 | The carried prior kept a hazard near 0, against 14,000 observed events | Errors of 7 total SE | Outliers widen the prior |
 | Leavers were assumed to stay for half of a period | Drifts of -8,000, then an overflow | Estimate that share |
 | Doubling every carried prior, to repair hard cohorts | 98% coverage on the target cohort with Laplace noise | Widen in proportion to the drift |
+
+`python -m benchmarks.models --time-patterns --sizes 250000 --fits 40 --seed 1` measures 12 such cohorts, on which the variance was also
+calibrated. With `_DRIFT_VARIANCE_FACTOR` at 2.5, coverage was 96 to 99.5% with Gaussian noise, but three cohorts had 88 to 92% with Laplace
+noise. At 6, Laplace noise gives 96 to 99.8%, except 91% for `wide_bound`, and 40 to 100% of those fits give an estimate. Intervals on cohorts
+with strong effects are thus wider than needed.
 
 ## Limits must not move the estimate
 

@@ -28,7 +28,7 @@ _VARIANCE_FACTOR = 1.5
 _DRIFT_GROWTH = 0.7
 # Under noise both factors of a score offset are underestimated. These two allow for that in
 # proportion to the drift, and are calibrated on benchmarks.models.TIME_PATTERNS.
-_DRIFT_VARIANCE_FACTOR, _OFFSET_ERROR = 2.5, 0.25
+_DRIFT_VARIANCE_FACTOR, _OFFSET_ERROR = 6, 0.25
 # A sum beyond this many deviations of its noise overrides the prior from neighboring periods.
 _OUTLIER_DEVIATIONS = 3
 # The relative error of the first-order correction for the trends.
