@@ -246,6 +246,18 @@ def test_a_late_acceptance_of_a_transferred_debit_charges_its_value_once(owner):
     assert deliver_run(owner, "third").options.reused_run_ids == ("second",)
 
 
+def test_a_takeover_is_not_sent_once_the_request_of_its_source_is_revoked(owner):
+    reserve_run(owner, "late")
+    source_request_id = owner.request_id
+    owner.integrate(shared=True)
+    assert owner.apply_command(plan_hold(owner, "second")) == "held"
+    (debit,) = owner.state.debits.outbox.values()
+    assert debit.entry.options.reserved_run_id and debit.entry.request_id != source_request_id
+    owner.decide(source_request_id, "revoke")
+    claim = owner.state.release.build_claim(debit, owner.state.ledger.position, debit.sender)
+    assert (claim.partial, claim.decline_reason) == (b"", "revoked")
+
+
 def test_a_takeover_counts_toward_the_cap_of_another_researcher(owner):
     reserve_run(owner, "late")
     owner.set_policy(**{"named_caps.other": EPSILON - 1})

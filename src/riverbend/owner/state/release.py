@@ -102,12 +102,22 @@ class ReleaseRule:
     def find_prohibition(self, run: RunTerms | DebitEntry) -> str | None:
         """Return why no partial of run may leave, whether or not it has its debit."""
         request = self._governance.requests[run.request_id, run.dataset]
-        if request.block_position:
+        if request.block_position or self._has_revoked_source(run):
             return "revoked"
         # Lost records may have spent the budget, also that of a debit which this ledger has.
         if self._budgets.needs_confirmation(run.dataset):
             return "budget_unconfirmed"
         return "needs_approval" if self._governance.needs_approval(request) else None
+
+    def _has_revoked_source(self, run: RunTerms | DebitEntry) -> bool:
+        """A takeover sends the values of an earlier debit, which may never have left."""
+        while isinstance(run, DebitEntry) and (source_id := run.options.reserved_run_id):
+            if not (source := self._debits.find_debit(source_id)) or not source.is_transferred:
+                break
+            run = source.entry
+            if self._governance.requests[run.request_id, run.dataset].block_position:
+                return True
+        return False
 
     def find_obstacle(self, run: RunTerms) -> str | None:
         """Return why run cannot be debited now, or None if it can."""
