@@ -93,17 +93,22 @@ def test_largest_categories_keep_the_order_of_the_result():
     assert chart.x_labels == [row["code"] for row in rows if row["visits"] >= 10]
 
 
-def test_check_warns_of_a_condition_that_no_code_meets(cluster, open_console):
+def test_check_refuses_a_condition_that_no_code_meets(cluster, open_console):
     rika = open_page(cluster, open_console, "new", "rika")
     editor = rika.get_by_label("Request file")
     template = editor.input_value()
-    for condition, warning_count in (("LIKE 'E11%'", 0), ("= 'E11%'", 1), ("LIKE '$a'", 1)):
+    for condition, expected, warning_count in (
+        ("LIKE 'E11%'", "Expected noise", 0),
+        ("IN ('E11.9', 'E11%')", "Expected noise", 1),
+        ("= 'E11%'", "matches no value", 0),
+        ("LIKE '$a'", "matches no value", 0),
+    ):
         editor.fill(
             template.replace("FROM visits", f"FROM visits WHERE diagnosis_code {condition}")
         )
         with rika.expect_navigation():
             click_button(rika, "Check")
-        expect(rika.locator("#processed")).to_contain_text("Expected noise")
+        expect(rika.locator("#processed")).to_contain_text(expected)
         warnings = rika.locator("#processed .warning", has_text="diagnosis_code")
         expect(warnings).to_have_count(warning_count)
 
