@@ -17,7 +17,7 @@ deadline has passed. The reserves are those of three seeds.
 | Window 0.5, twice that held | 387, 572 | 0.49, 0.49, 0.50 | 0.49, 0.53, 0.50 |
 | Window 1, twice that held | 246, 275 | 0.72, 0.87, 0.84 | 0.89, 0.87, 0.93 |
 | No window | 251, 280 | 0.60, 0.92, 0.74 | 0.71, 0.92, 0.74 |
-| **A window that grows from 0.5 to 1, and a second for unsent debits** | 247, 289 | 0.75, 0.82, 0.57 | 0.89, 0.95, 0.73 |
+| A window that grows from 0.5 to 1, and a second for unsent debits | 247, 289 | 0.75, 0.82, 0.57 | 0.89, 0.95, 0.73 |
 | The same with [early debits](early-debits.md) | 202, 254 | 0.51, 0.99, 0.75 | 0.58, 0.99, 0.96 |
 | Early debits and no window | 204, 232 | | |
 
@@ -25,10 +25,10 @@ With 100 runs in the second, the first four designs all reserved 0.11 to 0.31.
 
 ## Decision
 
-The default allowance is a tenth of the budget, of which a leader uses half. When the hub accepts a report, the window becomes twice what was
-in flight with it, for 0.25 s and up to the allowance. That costs the burst 15 to 25 ms of p99 at its start. In return the worst case stays a twentieth unless the
-hub has just accepted envelopes while over a fortieth of the year's budget was in flight. That covers a backlog behind a link that loses only envelopes,
-where a fixed window would fill completely.
+The default stays a twentieth, and a data owner can raise it. For a while it was a tenth (commit 679a0cf6), of which a leader used half
+until the hub had just accepted that much. That halved the p99, but doubled the promised worst case and the limits of two checkers. An independent test
+then had one delayed link reserve 1.0 of 10. Budget comes before speed, so the growth was deleted. Burst's busiest hospital is therefore still
+limited by its window when the hub is distant. The table's last three rows were measured with the larger window.
 
 Debits whose envelope has not left, early ones included, must fit in a second window of the same size. A power loss can reserve both.
 

@@ -60,8 +60,8 @@ def test_forecast_follows_the_recent_rate(by_day, today, expected_text):
 
 def test_the_hint_states_the_default_escrow_allowance():
     template = importlib.resources.files("riverbend.console") / "templates" / "policy.html"
-    assert "Empty: a tenth of the budget" in template.read_text()
-    assert Policy(budget=400).get_escrow_window() == 40
+    assert "Empty: a twentieth of the budget" in template.read_text()
+    assert Policy(budget=400).get_escrow_window() == 20
 
 
 def test_policy_is_set_in_the_console_and_limits_the_cost(

@@ -74,7 +74,7 @@ def _convert_entry(record, dataset, requests):
             return history.PolicyChange(
                 year=entry.year,
                 limit=entry.policy.budget,
-                escrow_window=entry.policy.budget // 10 if allowance is None else allowance,
+                escrow_window=entry.policy.budget // 20 if allowance is None else allowance,
                 request_cap=entry.policy.request_cap,
                 researcher_cap=entry.policy.researcher_cap,
                 **common,

@@ -1,8 +1,6 @@
 """The order of holds and envelopes, and the size of the escrow window."""
 
-from riverbend.owner.leader.escrow_window import EscrowWindow
 from riverbend.owner.leader.fair_queue import Demand, FairQueue
-from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
 
 
 def serve_first_item(queue):
@@ -43,14 +41,3 @@ def test_batches_are_small_only_beside_small_items_and_while_no_large_one_is_ove
         queue.demands["count"] = Demand(submitted_at, "rika", 700)
         assert serve_first_item(queue) == "count"
         assert (queue.choose_batch_bytes(now, 2**20) < 2**20) == is_small
-
-
-def test_the_window_passes_half_of_the_allowance_only_while_the_hub_accepts_as_much():
-    owner, now = OwnerHarness(), 0
-    owner.integrate()
-    window = EscrowWindow(owner.state, lambda: now)
-    for sent_charge, expected in [(0.2, 0.5), (0.4, 0.8), (0.1, 0.8), (0.9, 1)]:
-        window.record_acceptance(DATASET, round(sent_charge * UNIT))
-        assert window.compute_size(DATASET) == round(expected * UNIT)
-    now = 0.3
-    assert window.compute_size(DATASET) == UNIT // 2

@@ -50,7 +50,7 @@ async def open_stream(window_size):
     state = mock.Mock(debits=SimpleNamespace(outbox={}))
     needs_report = asyncio.Event()
     queue = mock.Mock(needs_report=needs_report, resume_work=needs_report.set, verdicts={})
-    queue.window = EscrowWindow(state, link.get_time)
+    queue.window = EscrowWindow(state)
     receipts = mock.Mock(position=0, is_awaited=False, is_behind=lambda: False)
     receipts.build_report = lambda session, number, _: Report(session, number, budgets=["any"])
     with mock.patch.object(reports, "_RETRY_SECONDS", 3600):
@@ -98,7 +98,7 @@ def test_no_envelope_overtakes_one_that_waits_for_the_window():
     for run_id, epsilon in {"first": 1000, "large": UNIT * 6 // 10, "later": 1000}.items():
         assert owner.hold(run_id, epsilon) == "held"
     link = mock.Mock(get_time=lambda: 0.0, estimator=LinkEstimator())
-    queue = mock.Mock(verdicts={}, window=EscrowWindow(owner.state, link.get_time))
+    queue = mock.Mock(verdicts={}, window=EscrowWindow(owner.state))
     queue.sender.id = SENDER
     queue.sender.may_have_left.return_value = False
     position = owner.state.ledger.position

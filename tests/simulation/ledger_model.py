@@ -69,7 +69,7 @@ def are_covered(entries, budget):
 
 
 def _get_window(policy):
-    return policy.budget // 10 if policy.escrow_allowance is None else policy.escrow_allowance
+    return policy.budget // 20 if policy.escrow_allowance is None else policy.escrow_allowance
 
 
 class LedgerModel:

@@ -195,7 +195,7 @@ def list_debits(
 @click.option(
     "--escrow-allowance",
     metavar="EPSILON",
-    help='The most epsilon in flight to the hub. "default" is a tenth of the budget.',
+    help='The most epsilon in flight to the hub. "default" is a twentieth of the budget.',
 )
 @click.option("--request-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')
 @click.option("--researcher-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')

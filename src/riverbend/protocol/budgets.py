@@ -44,7 +44,7 @@ class Policy(msgspec.Struct, frozen=True):
 
     budget: Count = DEFAULT_BUDGET
     accountant: Literal["basic", "zcdp"] = "basic"
-    # The escrow window. None is a tenth of the budget.
+    # The escrow window. None is a twentieth of the budget.
     escrow_allowance: Count | None = None
     # The most that one request, or one researcher, may spend. None is no cap.
     request_cap: Count | None = None
@@ -112,7 +112,7 @@ class Policy(msgspec.Struct, frozen=True):
 
     def get_escrow_window(self) -> int:
         """Return the most epsilon in envelopes that have been sent and have no verdict."""
-        return self.budget // 10 if self.escrow_allowance is None else self.escrow_allowance
+        return self.budget // 20 if self.escrow_allowance is None else self.escrow_allowance
 
 
 class PrivacyLoss(msgspec.Struct, frozen=True, array_like=True):

@@ -74,7 +74,7 @@ class DebitQueue:
         self._receipted_position = self._last_refused_position = 0
         self._settlement_time = math.inf
         self._get_time = asyncio.get_running_loop().time
-        self.window = EscrowWindow(state, self._get_time)
+        self.window = EscrowWindow(state)
         self._is_due = asyncio.Event()
         # While a run waits for another's verdict: an event that the next commit sets.
         self._settlement: asyncio.Event | None = None
@@ -113,7 +113,7 @@ class DebitQueue:
         """Drop the replies to an earlier session, whose positions may be of another history."""
         self._session_id, self._receipted_position = session_id, 0
         self.verdicts, self.run_records = {}, {}
-        self.window = EscrowWindow(self._state, self._get_time)
+        self.window = EscrowWindow(self._state)
 
     def add_verdicts(self, verdicts: dict[int, bool], position: int, is_urgent: bool) -> None:
         """Queue the reply to a report with receipts up to position."""

@@ -5,40 +5,22 @@ a restore can also reserve the debits whose envelope has not left. Each kind may
 """
 
 import collections
-import math
-from collections.abc import Callable
 
 from riverbend.owner.state.machine import OwnerState
 from riverbend.privacy.charges import compute_window
 
-# After an acceptance, the window is for this long a multiple of what was then in flight.
-_GROWTH_SECONDS, _GROWTH_FACTOR = 0.25, 2
-
 
 class EscrowWindow:
-    """Half of an allowance is always usable, and the rest while the hub accepts as much."""
+    """What one session has in flight."""
 
-    def __init__(self, state: OwnerState, get_time: Callable[[], float]) -> None:
+    def __init__(self, state: OwnerState) -> None:
         self._state = state
-        self._get_time = get_time
         # The charges of the first envelopes in outstanding reports, by dataset.
         self.sent_charges = collections.Counter[str]()
-        # By dataset: the size that recent acceptances justify, and until when.
-        self._growths: dict[str, tuple[int, float]] = {}
 
     def compute_size(self, dataset: str) -> int:
-        """Return the most charges that may be in flight now, which also bounds the unsent ones."""
-        max_size = compute_window(self._state.budgets.get_budget(dataset))
-        return min(max(self._get_grown_size(dataset), max_size // 2), max_size)
-
-    def _get_grown_size(self, dataset: str) -> int:
-        size, expiry_time = self._growths.get(dataset, (0, -math.inf))
-        return size if self._get_time() < expiry_time else 0
-
-    def record_acceptance(self, dataset: str, sent_charge: int) -> None:
-        """Note the acceptance of a report with which sent_charge of dataset was in flight."""
-        if (size := _GROWTH_FACTOR * sent_charge) >= self._get_grown_size(dataset):
-            self._growths[dataset] = size, self._get_time() + _GROWTH_SECONDS
+        """Return the most charges that may be in flight, which also bounds the unsent ones."""
+        return compute_window(self._state.budgets.get_budget(dataset))
 
     def may_send(self, dataset: str, charge: int) -> bool:
         """Tell whether an envelope fits beside those in flight. One above the window goes alone."""

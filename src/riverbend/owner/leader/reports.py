@@ -269,13 +269,10 @@ class ReportStream:
     ) -> None:
         """Repeat a report until the hub answers, and queue its verdicts for their commit."""
         window = self._queue.window
-        sent_charges = {dataset: window.sent_charges[dataset] for dataset in charges}
         outcomes = await self._measure_report(report, claims)
         del self._has_failed[report.number], self._retry_events[report.number]
         self._allow_retry(report.number + 1)
         window.sent_charges -= charges
-        for dataset in charges if Outcome.ACCEPTED in outcomes else ():
-            window.record_acceptance(dataset, sent_charges[dataset])
         if report.is_complete:
             self.is_complete.set()
         self.receipted_position = max(self.receipted_position, last_position)
