@@ -18,7 +18,7 @@ demo: install
 
 test: .venv/installed-test
 	@$(COMPILE)
-	$(BIN)/pytest --numprocesses=auto --maxprocesses=8 --dist=loadfile --no-loadscope-reorder \
+	$(BIN)/pytest --numprocesses=auto --maxprocesses=12 --dist=loadfile --no-loadscope-reorder \
 		$(PYTEST_ARGUMENTS)
 
 lint: .venv/installed-test
