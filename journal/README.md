@@ -43,6 +43,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Early debits](early-debits.md)
 - [Counts beside large results](fair-holds.md)
 - [A hospital's CPU time per partial](leader-cost.md)
+- [First-use and per-result costs](result-cost.md)
 - [Which exceptions remain, and why](unavoidable-exceptions.md)
 - [Old logs replay in frozen code, up to one Migrate entry](state-migrations.md)
 - [Audit exports](audit.md)
