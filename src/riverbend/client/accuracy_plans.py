@@ -32,6 +32,8 @@ _SAFETY_FACTOR = 1.15
 _MAX_INFORMATIVE_MARGIN = 0.5
 # Such a result is assumed to need at most this multiple of its epsilon.
 _MAX_ASSUMED_FACTOR = 5
+# But not even a mean is assumed to have a smaller margin than this, while noise hides its rows.
+_MIN_HIDDEN_MARGIN = 0.05
 # Its refinement has up to this fraction of the largest epsilon, unless doubling rho takes more.
 _SECOND_PROBE_FRACTION = 1 / 4
 # A margin that doubling rho leaves above this share of itself is not due to noise.
@@ -197,7 +199,7 @@ class RefinementPlan:
         # The relative margin if the true value is at the far end of its interval.
         low_margin = 1 - 1 / (1 + margin)
         if margin > _MAX_INFORMATIVE_MARGIN:
-            low_margin = min(low_margin, target * _MAX_ASSUMED_FACTOR)
+            low_margin = min(low_margin, max(target * _MAX_ASSUMED_FACTOR, _MIN_HIDDEN_MARGIN))
         if margin <= target:
             self.stop_reason = "met"
         elif find_epsilon(low_margin) > self._max_epsilon or is_last_step(self.epsilon):
