@@ -9,6 +9,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [What one patient's time includes](patient-time.md)
 - [Regression in noised rounds](model-fits.md)
 - [Catalogs and the library](catalog.md)
+- [The Year benchmark](year.md)
 - [Reuse, refinement and takeover](reuse.md)
 - [Pacing, and the committed day](pacing.md)
 - [Composition](composition.md)
