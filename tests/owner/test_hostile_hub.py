@@ -22,6 +22,8 @@ from riverbend.protocol.documents import (
 )
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import read_values
+from riverbend.protocol.schema import load_default_schema
+from riverbend.storage.array_groups import list_array_groups
 from riverbend.system.configuration import Profile, load_config
 from riverbend.transport import sockets
 from riverbend.transport.group import GroupClient
@@ -270,6 +272,7 @@ def compute_partials(scenario, runs, noise_secret=bytes(32), **fields):
     config = scenario.cluster.load_node_config(f"{TARGET}-1")
     (snapshot_path,) = config.snapshot_directory.glob("?" * 64)
     fields |= {"max_cpu_seconds": 30, "timeout_seconds": 30}
+    fields.setdefault("array_groups", tuple(range(len(list_array_groups(load_default_schema())))))
     task = tasks.ComputePartials(
         f"{TARGET}/visits", snapshot_path.name, runs, noise_secret, **fields
     )
@@ -290,6 +293,11 @@ def read_value(candidate):
 def test_noise_secret_of_another_length_is_refused(scenario):
     with pytest.raises(riverbend.InvalidRequestError, match="length"):
         compute_partials(scenario, [scenario.released_run], noise_secret=b"")
+
+
+def test_a_task_without_the_array_groups_of_its_plan_is_refused(scenario):
+    with pytest.raises(tasks.ExecutionError, match="array_groups"):
+        compute_partials(scenario, [scenario.create_run("12")], array_groups=())
 
 
 def test_each_run_of_a_batch_gets_its_own_partial_and_its_own_noise(scenario):
