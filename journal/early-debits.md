@@ -35,8 +35,9 @@ The method is that of [the escrow window](escrow-window.md), with and without `-
 | 20 runs a second | 216, 242 | 173, 199 | 1.16 | 2.00 |
 | 400 runs within a second | 247, 302 | 202, 254 | 0.27 | 0.32 |
 
-There are two new ways to be excluded, both uncharged. A new leader does not compute an early debit whose rows an import has replaced meanwhile, and after a power loss that debit stays reserved.
-Computing it from the replaced snapshot, while that is retained, would avoid this and is not built. And a run that was
+There are two new ways to be excluded, both uncharged. A new leader cannot compute an early debit if an import has replaced its rows and that leader has no copy of them.
+At first it always scanned the current rows, so any import together with a failover excluded the hospital, and with a power loss also reserved the debit.
+It now finds the pinned import in the ledger and scans its snapshot, which is retained for ten minutes. And a run that was
 scanning when the hub was interrupted is refunded after 10 s like any held run, so a later resumption omits that hospital.
 
 ## What the tests taught

@@ -8,13 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from riverbend.owner import dataset_api
+from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.compute.tasks import ExecutionError
 from riverbend.owner.leader import runs
 from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.state.debits import NO_SENDER
 from riverbend.owner.state.recovery import Recovery
 from riverbend.owner.state.release import ReleaseRule
-from tests.simulation.fakes import SNAPSHOT_IDS
+from tests.simulation.fakes import SNAPSHOT_IDS, FakeSnapshotStore
 from tests.simulation.injection import Injection, inject_bug, limit_to_caller, replace_result
 from tests.simulation.network_campaign import wait_until
 from tests.simulation.network_scenario import DATASET, OWNER, has_envelope, open_scenario
@@ -83,6 +84,30 @@ def check_import_during_the_scan(scenario, gate):
     assert scenario.finish() == ("delivered", False)
 
 
+def check_import_and_fault(scenario, gate, loses_power):
+    def record_snapshot_id(compute_partial, driver, task, *arguments):
+        if task.dataset == DATASET:
+            scanned_ids.add(task.snapshot_id)
+        return compute_partial(driver, task, *arguments)
+
+    scanned_ids = set()
+    start_early_debit(scenario, gate)
+    scenario.import_rows(SNAPSHOT_IDS[1])
+    group = scenario.deployment.groups[OWNER]
+    if loses_power:
+        for replica in group.replicas.values():
+            replica.lose_power()
+        for replica in group.replicas.values():
+            replica.start()
+    else:
+        group.find_leader().pause()
+    gate.is_closed = False
+    with inject_bug(Injection(ComputeDriver, "compute_partial", record_snapshot_id)):
+        scenario.outlast_deadline()
+    assert scanned_ids == {SNAPSHOT_IDS[0]}
+    assert scenario.finish() == ("delivered", False)
+
+
 def check_revocation_during_the_scan(scenario, gate):
     start_early_debit(scenario, gate)
     workload, request_id = scenario.workload, get_debit(scenario).entry.request_id
@@ -94,7 +119,7 @@ def check_revocation_during_the_scan(scenario, gate):
     assert scenario.finish() == ("revoked", False)
 
 
-def check_restore(scenario, gate, is_backup_older, has_import=False, is_late=False):
+def check_restore(scenario, gate, is_backup_older, has_import=False, expected="delivered"):
     """The value of the debit has left in a history whose CommitmentEntry is lost."""
     backup = scenario.deployment.create_backup(OWNER)
     start_early_debit(scenario, gate)
@@ -103,12 +128,18 @@ def check_restore(scenario, gate, is_backup_older, has_import=False, is_late=Fal
         scenario.import_rows(SNAPSHOT_IDS[1])
     scenario.is_lost, gate.is_closed = has_envelope, False
     wait_until(scenario.simulation, scenario.has_lost_envelope, "the envelope")
-    gate.is_closed = is_late
-    scenario.deployment.restore_backup(OWNER, backup)
-    scenario.stop_losing_calls()
-    scenario.outlast_deadline()
+    gate.is_closed = expected == "deadline"
+    # The run fails only if the pinned snapshot has been deleted.
+    stored_ids = SNAPSHOT_IDS[1:] if expected == "failed" else SNAPSHOT_IDS
+
+    def has_snapshot(_store, snapshot_id):
+        return snapshot_id in stored_ids
+
+    with mock.patch.object(FakeSnapshotStore, "has_snapshot", has_snapshot):
+        scenario.deployment.restore_backup(OWNER, backup)
+        scenario.stop_losing_calls()
+        scenario.outlast_deadline()
     gate.is_closed = False
-    expected = "failed" if has_import else "deadline" if is_late else "delivered"
     assert scenario.finish() == (expected, expected != "delivered")
 
 
@@ -124,11 +155,20 @@ SCENARIOS = {
     "late scan of a lost leader": check_late_scan_of_a_lost_leader,
     "new leader": check_new_leader,
     "import during the scan": check_import_during_the_scan,
+    "import and new leader": functools.partial(check_import_and_fault, loses_power=False),
+    "import and power loss": functools.partial(check_import_and_fault, loses_power=True),
     "revocation during the scan": check_revocation_during_the_scan,
     "restore": functools.partial(check_restore, is_backup_older=True),
     "restore and import": functools.partial(check_restore, is_backup_older=True, has_import=True),
-    "adoption and deadline": functools.partial(check_restore, is_backup_older=True, is_late=True),
-    "restore and deadline": functools.partial(check_restore, is_backup_older=False, is_late=True),
+    "restore and deleted rows": functools.partial(
+        check_restore, is_backup_older=True, has_import=True, expected="failed"
+    ),
+    "adoption and deadline": functools.partial(
+        check_restore, is_backup_older=True, expected="deadline"
+    ),
+    "restore and deadline": functools.partial(
+        check_restore, is_backup_older=False, expected="deadline"
+    ),
     "mixed versions": check_mixed_versions,
 }
 
@@ -150,9 +190,9 @@ def _require_a_sender(is_only_sender, rule, position, sender):
 
 # For each bug: its scenario, a pattern of the violation that it must cause, and its injections.
 BUGS = {
-    "ignoring the pinned inputs": ("restore and import", "second value", ACCEPT_ANY_VALUE),
+    "ignoring the pinned inputs": ("restore and deleted rows", "second value", ACCEPT_ANY_VALUE),
     "pinning no publication": (
-        "restore and import",
+        "restore and deleted rows",
         "second value",
         Injection(ReleaseRule, "compute_inputs_id", _omit_publication),
     ),

@@ -188,6 +188,11 @@ class ComputeDriver:
             self._published_ids = snapshot_ids
             self.needs_planning.set()
 
+    def is_snapshot_retained(self, snapshot_id: str) -> bool:
+        """Tell whether this replica has a snapshot, which after a reboot may await verification."""
+        snapshots = self._snapshots
+        return snapshots.has_snapshot(snapshot_id) or snapshot_id in snapshots.list_stored_ids()
+
     def cancel_obsolete_work(self) -> None:
         """Fail the work of revoked requests and of deleted snapshots with UnavailableError."""
         for source, works in self._works_by_source.items():

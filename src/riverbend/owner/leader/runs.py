@@ -21,6 +21,7 @@ from riverbend.owner.state import release
 from riverbend.owner.state.commands import Candidate, Hold, Resume, ReusePlan, RunTerms
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
+from riverbend.owner.state.publications import Publication
 from riverbend.protocol.documents import (
     AFFORDABLE,
     RequestDocument,
@@ -76,6 +77,8 @@ class _Offer(NamedTuple):
     # The last times for the hold and for the envelope.
     deadline: float
     expiry_time: float
+    # The snapshot to scan, or "" for the dataset's current one.
+    snapshot_id: str = ""
 
 
 @dataclass
@@ -269,9 +272,19 @@ class RunServer:
                     debit.entry.epsilon, options.reused_run_ids, options.reserved_run_id
                 )
                 offer = offer._replace(terms=replace(terms, plan=plan))
-            publication_id = state.governance.datasets[terms.dataset].publication_id
+            publication = self._choose_publication(debit)
+            offer = offer._replace(snapshot_id=publication.snapshot_id)
+            publication_id = publication.publication_id
             candidate = await self._build_candidate(offer)
         return Resume(terms, offer.signed, signer, self._queue.sender.id, candidate, publication_id)
+
+    def _choose_publication(self, debit: Debit) -> Publication:
+        """Return the import that an early debit pins while it is retained, or the current one."""
+        governance, entry = self._state.governance, debit.entry
+        pinned = None if entry.commitment else governance.find_debited_publication(entry)
+        if pinned and self._compute.is_snapshot_retained(pinned.snapshot_id):
+            return pinned
+        return governance.datasets[entry.dataset]
 
     async def _build_candidate(self, offer: _Offer) -> Candidate | None:
         """Return None if a draw of the run's plan is lost, or stems from other software."""
@@ -290,7 +303,7 @@ class RunServer:
 
     async def _compute_candidate(self, offer: _Offer) -> Candidate:
         state, dataset = self._state, offer.terms.dataset
-        snapshot_id = state.governance.datasets[dataset].snapshot_id
+        snapshot_id = offer.snapshot_id or state.governance.datasets[dataset].snapshot_id
         task = tasks.ComputePartials(dataset, snapshot_id, [offer.signed], state.noise_secret)
         if plan := offer.terms.plan:
             task = replace(task, draw_epsilons={offer.terms.run_id: plan.epsilon})

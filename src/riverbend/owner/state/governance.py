@@ -56,6 +56,10 @@ def _read_terms(request: RequestDocument) -> dict[str, object]:
     }
 
 
+def _get_publication_key(entry: entries.PublicationEntry | entries.DebitEntry) -> str:
+    return f"published_at/{entry.dataset}/{entry.publication_id}"
+
+
 class Governance:
     """Only apply_record changes the tables. The other methods check an entry, or read."""
 
@@ -89,6 +93,7 @@ class Governance:
             case entries.PublicationEntry():
                 self.retire_snapshot(entry.dataset)
                 self.publications[entry.dataset] = entry
+                self._ledger.values[_get_publication_key(entry)] = record.position
                 self._load_dataset(entry)
             case DecisionEntry():
                 decision = decode(entry.decision.payload, DecisionDocument)
@@ -105,6 +110,14 @@ class Governance:
                     if self.requests[key].approval_position:
                         self._update_request(key, **_read_terms(request))
                         self._update_request(key, integration_position=record.position)
+
+    def find_debited_publication(self, debit: entries.DebitEntry) -> Publication | None:
+        """Return the import that debit names, even if a later one has replaced it."""
+        if not (position := self._ledger.values.get(_get_publication_key(debit))):
+            return None
+        entry = self._ledger.read_record(position).get_content()
+        assert isinstance(entry, entries.PublicationEntry)
+        return decrypt_publication(entry, self.read_noise_secret())
 
     def retire_snapshot(self, dataset: str) -> None:
         """Remove dataset from datasets, and let its rows be deleted unless they are published."""
