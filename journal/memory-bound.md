@@ -77,3 +77,13 @@ the vectors of the largest admitted patient before each scan, and glibc keeps th
 
 DuckDB and Python's text objects have allocators of their own, which cannot use those pages. That part is open, with an expected failure in
 `tests/privacy/test_large_patients.py`. The tests limit the address space; the kernel's out-of-memory killer was not tested.
+
+## A share can shrink after the leader has read it
+
+One full-size Burst declined a run of a pair plan as `failed`, without any fault. The plan needs 2,001 MiB, and is the only one of the 40 that needs over
+384. Burst leaves about 26 GiB available, so the first three workers of a node get 8 GiB each and the fourth gets about 2. The hospital had four. The leader
+assigns jobs by shares that are up to 5 s old, and a node measures them again when a job starts. Two refusals by fourth workers then made a majority,
+although nine workers had the memory. That run's log was not kept, but a later run under memory pressure had the same refusal: "2,001 MiB, and a worker has at most 384".
+
+Now only a failure on a replica's first worker counts against the replica. Treating the refusal as a lost attempt was rejected, since that marks the
+peer as down and makes the others load its segments.

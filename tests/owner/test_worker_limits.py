@@ -153,6 +153,23 @@ def test_plan_runs_only_on_the_workers_that_have_its_memory():
     assert {attempt.worker.worker_index for attempt in hospital.attempts} == {0}
 
 
+@pytest.mark.parametrize("large_worker_count", [0, 1])
+def test_shrunken_shares_fail_a_run_only_if_no_worker_has_its_memory(large_worker_count):
+    hospital, statistic = HospitalModel(worker_count=4), create_statistic()
+    hospital.schedule.memory_shares = dict.fromkeys("abc", divide_memory(128 * GIB, 4))
+    hospital.low_memory_workers = {
+        worker for worker in hospital.workers if worker.worker_index >= large_worker_count
+    }
+    statistic.min_memory_bytes = 2 * GIB
+    works = [hospital.submit_run(statistic, 0.1) for _ in range(40)]
+    hospital.run_for(30)
+    outcomes = [hospital.releases[work][1] for work in works]
+    if large_worker_count:
+        assert outcomes == [work.task.runs[0] for work in works]
+    else:
+        assert all(isinstance(outcome, tasks.ExecutionError) for outcome in outcomes)
+
+
 def test_leader_refuses_a_plan_for_which_no_worker_has_the_memory():
     async def compute_partial():
         slots = Mock(get_slot=lambda *_: (0, 0))

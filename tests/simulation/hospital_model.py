@@ -79,6 +79,8 @@ class HospitalModel:
         self.extra_seconds = {}
         self.crashing_workers = set()
         self.refusing_replicas = set()
+        # The workers whose memory share has shrunk since the leader learned of it.
+        self.low_memory_workers = set()
         # The time that a job takes besides its scan and OVERHEAD_SECONDS, by its first Work.
         self.other_seconds = {}
         # Whether a run that ends with UnavailableError is submitted again, as a leader does.
@@ -179,6 +181,8 @@ class HospitalModel:
             outcome = UnavailableError("the worker crashed")
         elif attempt.worker.replica in self.refusing_replicas:
             outcome, cpu_seconds = PermissionDeniedError("the certificate has expired"), 0.0
+        elif attempt.worker in self.low_memory_workers and not task.exact_parts:
+            outcome, cpu_seconds = tasks.ExecutionError("the plan may need more memory"), 0.0
         elif any(run.is_invalid for run in task.runs):
             outcome, cpu_seconds = tasks.ExecutionError("the run is invalid"), 0.0
         time += cpu_seconds * slowdown

@@ -121,6 +121,8 @@ class Job:
     lost_attempt_count: int = 0
     # The replicas that have answered with an error.
     failed_replicas: set[str] = field(default_factory=set)
+    # By replica, the first worker that may lack the plan's memory. No later one has more.
+    worker_index_limits: dict[str, int] = field(default_factory=dict)
     # The replicas that lack the plan, and could not compile it within a short job.
     slow_replicas: set[str] = field(default_factory=set)
     # The highest limit that a compilation has exceeded.

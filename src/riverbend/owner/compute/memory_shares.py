@@ -11,7 +11,7 @@ _DEFAULT_BYTES_PER_WORKER = 1 << 30
 # What a plan needs whose patient takes MAX_PATIENT_BYTES.
 _LARGE_PLAN_BYTES = 6 << 30
 # Every worker gets this much if possible, which is enough for an ordinary plan.
-_ORDINARY_PLAN_BYTES = 384 << 20
+ORDINARY_PLAN_BYTES = 384 << 20
 # The rest is for the node itself and for its arrays.
 _WORKERS_SHARE = 7 / 8
 # The address space of the libraries that a worker loads only when a plan needs them.
@@ -38,7 +38,7 @@ def divide_memory(memory_bytes: int, worker_count: int) -> tuple[int, ...]:
     """Return each worker's bytes. Up to a quarter is divided equally; the rest fills the first."""
     spare_bytes = int(memory_bytes * _WORKERS_SHARE)
     max_equal_bytes = (spare_bytes - _LARGE_PLAN_BYTES) // max(worker_count - 1, 1)
-    min_bytes = max(min(spare_bytes // 4 // worker_count, max_equal_bytes), _ORDINARY_PLAN_BYTES)
+    min_bytes = max(min(spare_bytes // 4 // worker_count, max_equal_bytes), ORDINARY_PLAN_BYTES)
     shares = [min(min_bytes, spare_bytes // worker_count, MAX_WORKER_BYTES)] * worker_count
     for index in range(worker_count):
         shares[index] = min(shares[index] + spare_bytes - sum(shares), MAX_WORKER_BYTES)
@@ -56,7 +56,7 @@ def divide_available_memory(
     spare_bytes = int(min(available_bytes, 2 * memory_bytes)) // _STEP_BYTES * _STEP_BYTES
     shares = []
     for share in divide_memory(memory_bytes, worker_count):
-        shares.append(min(share, max(spare_bytes, _ORDINARY_PLAN_BYTES)))
+        shares.append(min(share, max(spare_bytes, ORDINARY_PLAN_BYTES)))
         spare_bytes -= shares[-1]
     return tuple(shares)
 
@@ -65,7 +65,7 @@ def choose_worker_count(memory_bytes: int, core_count: int) -> int:
     """Return the default worker_count. Beyond two, the first worker keeps enough for any plan."""
     max_count = min(core_count, max(memory_bytes // _DEFAULT_BYTES_PER_WORKER, 1))
     spare_bytes = int(memory_bytes * _WORKERS_SHARE) - _LARGE_PLAN_BYTES
-    return min(max_count, max(1 + spare_bytes // _ORDINARY_PLAN_BYTES, 2))
+    return min(max_count, max(1 + spare_bytes // ORDINARY_PLAN_BYTES, 2))
 
 
 def describe_shortage(min_bytes: int, memory_bytes: int) -> str:

@@ -10,6 +10,7 @@ from riverbend.owner.compute.job_limits import (
     JobLimits,
 )
 from riverbend.owner.compute.jobs import Attempt, Job, WorkerId
+from riverbend.owner.compute.memory_shares import ORDINARY_PLAN_BYTES
 from riverbend.owner.compute.schedule import Schedule
 from riverbend.system.errors import RiverbendError, UnavailableError
 
@@ -54,7 +55,11 @@ class Retries:
         may_compile = (padding and padding.statistic.is_measured) or self._limits.may_compile(work)
         if job.attempts and (not may_compile or (padding and not padding.noise_scale)):
             return None
-        workers = self._schedule.list_idle_workers(work)
+        workers = [
+            worker
+            for worker in self._schedule.list_idle_workers(work)
+            if worker.worker_index < job.worker_index_limits.get(worker.replica, math.inf)
+        ]
         if untried_replicas := self._list_untried_replicas(job):
             workers = [worker for worker in workers if worker.replica in untried_replicas]
         if job.slow_replicas and not self._limits.may_compile_slowly(get_compilation_seconds(job)):
@@ -77,6 +82,12 @@ class Retries:
                 job.slow_replicas.add(worker.replica)
                 return None
             error = UnavailableError(str(error))
+        statistic = job.works[0].statistic
+        is_large_plan = statistic and statistic.min_memory_bytes > ORDINARY_PLAN_BYTES
+        if is_large_plan and worker.worker_index and isinstance(error, tasks.ExecutionError):
+            # Its share may have shrunk since the leader learned of it. Worker 0's shrinks last.
+            job.worker_index_limits[worker.replica] = worker.worker_index
+            return None
         if isinstance(error, UnavailableError):
             self._schedule.idle_times[worker] = self._schedule.now + _LOSS_BACKOFF_SECONDS
             job.lost_attempt_count += 1
