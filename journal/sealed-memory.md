@@ -71,3 +71,12 @@ take 0.5 CPU s. The nodes used about 7 s more than when healthy, which suggests 
   two bursts took 14.2 and 12.9 s. Dividing the segments anew gives two parts. The padding changed between those measurements too, so the gain is not
   that change's alone. In the earlier measurement all 1,500 partials were checked against the engine.
 - Not tried: order a replica's jobs by segment, so that all queued batches use a loaded chunk before it is evicted. That is the way to the roofline.
+
+## Hedges on contended cores
+
+On contended cores a job is first hedged after over a second, which was also the time after which it could leave its replica. So the hedge went straight to
+a replica that had to load its segments. A full-size Burst on an overloaded machine had 213 hedges in two bursts. During the first, shared memory rose from 69 to
+80 GB, and the nodes used 156 CPU s, against 62 in a run with 14 hedges. The loads were not counted, so they are the likely cause and not a proven one.
+
+A part now stays on its replica for 3 s more while the hospital is contended. In the scheduler's model, both late hedges of a saturated hospital then stayed, and the longest wait
+was 6.05 s either way. The cost is that a replica whose workers are all slow or stuck, while its node answers, holds its parts 3 s longer in a burst.

@@ -70,3 +70,21 @@ def test_local_cluster_holds_its_preferred_segments_within_the_machine(memory_by
         assert share >= (1 if segment_count < 3 else 1 / 3)
         used_bytes += 3 * min(share, 1) * 36 * row_count
     assert used_bytes + 123 * (250 << 20) < memory_bytes
+
+
+def test_late_parts_on_contended_cores_cause_no_load_on_another_replica():
+    hospital, placement = HospitalModel(worker_count=4), Placement(MEMBERS)
+    hospital.slowdowns, hospital.shares_cores = dict.fromkeys(hospital.workers, 15), True
+    statistics, works = [create_statistic(0.02, 0.05) for _ in range(40)], []
+    for index in range(200):
+        statistic = statistics[index % len(statistics)]
+        statistic.placement = placement
+        hospital.slowdowns[hospital.workers[0]] = 250 if 40 <= index < 100 else 15
+        works.append(hospital.submit_run(statistic, 0.03, f"researcher-{index}"))
+        hospital.run_for(0.05)
+    hospital.run_for(30)
+    assert max(map(hospital.get_wait, works)) < 10
+    hedges = [attempt for attempt in hospital.attempts if attempt.is_hedge]
+    assert any(attempt.start_time > 2 for attempt in hedges)
+    for attempt in hedges:
+        assert attempt.worker.replica == attempt.job.batch.find_replica(attempt.task.part_index)

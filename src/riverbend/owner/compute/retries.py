@@ -17,6 +17,9 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 # A job is hedged when it is overdue by this long plus this many times the mean delay of jobs.
 _HEDGE_SECONDS, _HEDGE_FACTOR, _DELAY_SMOOTHING = 0.06, 4, 0.2
 _LATE_HEDGE_SECONDS, _MAX_ATTEMPT_COUNT = 1.0, 3
+# On contended cores, a part stays on the replica that holds its segments this much longer. A load
+# elsewhere takes many times the scan's CPU time, which would make further jobs late.
+_CONTENDED_LOAD_SECONDS = 3.0
 # A worker gets no job for this long after it has lost one.
 _LOSS_BACKOFF_SECONDS = 0.2
 # The same after a hedge has overtaken it. Each overrun that it causes spends evidence, and so
@@ -124,6 +127,8 @@ class Retries:
         if replica is not None and job.attempts:
             seconds = padding.get_expected_seconds() + _LATE_HEDGE_SECONDS
             seconds += padding.statistic.load_seconds / padding.part_count
+            if job.attempts[0].start_time < self._schedule.contention.expiry_time:
+                seconds += _CONTENDED_LOAD_SECONDS
             if self._schedule.has_passed(job.attempts[0].start_time + seconds):
                 return None
         return replica
