@@ -43,6 +43,9 @@ DATA_OWNERS_PER_HOSPITAL = 2
 # More workers than cores, because a worker serves only its own hospital, and is idle while its
 # scan is padded.
 _WORKERS_PER_CORE = 4
+# If the replicas divide a hospital's segments, every run's margin occupies a worker of each, so
+# each gets this many more. See journal/divided-hospital-workers.md.
+_MARGIN_WORKER_COUNT = 3
 # A replica with fewer rows per worker gains less from a further worker than it costs in memory.
 _MIN_ROWS_PER_WORKER = 2_000_000
 _MAX_GATEWAY_COUNT = 2
@@ -162,10 +165,11 @@ def provision_network(
 ) -> None:
     """Write authority/, keys/, nodes/ and profiles/. members gives addresses by node name."""
     node_groups = settings.get_node_groups()
-    # Nodes on other machines derive their worker count from their own CPU count.
-    worker_counts = {} if members else plan_worker_counts(settings, row_counts, count_cores())
-    data_bytes = {} if members else plan_data_memory(settings, row_counts, read_memory_bytes())
+    # Nodes on other machines derive both from their own machine.
+    worker_counts, data_bytes = {}, {}
     if members is None:
+        data_bytes = plan_data_memory(settings, row_counts, read_memory_bytes())
+        worker_counts = plan_worker_counts(settings, row_counts, count_cores(), data_bytes)
         addresses = iter(choose_addresses(2 * len(node_groups)))
         members = {name: Member(name, next(addresses), next(addresses)) for name in node_groups}
     groups: dict[str, list[Member]] = {}
@@ -206,9 +210,15 @@ def provision_network(
 
 
 def plan_worker_counts(
-    settings: ClusterSettings, row_counts: list[int], core_count: int
+    settings: ClusterSettings,
+    row_counts: list[int],
+    core_count: int,
+    data_bytes: dict[str, int] | None = None,
 ) -> dict[str, int]:
-    """Return worker_count for the nodes of each group, when all share core_count cores."""
+    """Return worker_count for the nodes of each group, when all share core_count cores.
+
+    data_bytes is the result of plan_data_memory. Without it, every node holds all its segments.
+    """
     gateway_count = min(
         _MAX_GATEWAY_COUNT,
         core_count // _CORES_PER_GATEWAY,
@@ -216,10 +226,17 @@ def plan_worker_counts(
     )
     worker_counts = {HUB_GROUP: max(1, gateway_count)}
     workers_per_row = _WORKERS_PER_CORE * core_count / max(1, sum(row_counts))
+    segment_bytes = count_nominal_bytes(list_array_groups(settings.schema))
     for hospital, row_count in zip(settings.get_hospital_names(), row_counts, strict=True):
         share = round(workers_per_row * row_count / settings.replica_count)
+        if data_bytes and data_bytes[hospital] < _count_segments(row_count) * segment_bytes:
+            share += _MARGIN_WORKER_COUNT
         worker_counts[hospital] = max(1, min(share, math.ceil(row_count / _MIN_ROWS_PER_WORKER)))
     return worker_counts
+
+
+def _count_segments(row_count: int) -> int:
+    return max(math.ceil(row_count / SEGMENT_ROW_COUNT), 1)
 
 
 def plan_data_memory(
@@ -237,7 +254,7 @@ def plan_data_memory(
     # From here on, the unit is a full segment on each replica of one hospital.
     capacity = spare_bytes / (_REAL_SIZE_SHARE * segment_bytes * replica_count)
     for row_count, name in sorted(zip(row_counts, settings.get_hospital_names(), strict=True)):
-        count = max(math.ceil(row_count / SEGMENT_ROW_COUNT), 1)
+        count = _count_segments(row_count)
         parts = (list_part_segments(count, index, replica_count) for index in range(replica_count))
         preferred_count = count if count < replica_count else max(map(len, parts))
         sizes[name] = preferred_count, count, row_count / SEGMENT_ROW_COUNT / count
