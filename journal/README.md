@@ -23,6 +23,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Workers for a hospital that divides its segments](divided-hospital-workers.md)
 - [The fixed cost of a job](job-fixed-cost.md)
 - [Noise](noise.md)
+- [Empty cells](empty-cells.md)
+- [Ranges that the SQL implies](implied-ranges.md)
 - [Gaussian noise and partials of several draws](gaussian-noise.md)
 - [Paying the least for a margin](accuracy-first.md)
 - [Proposed row bounds and L2 clipping](l2-clipping.md)

@@ -234,3 +234,10 @@ def test_the_monotonic_fit_equals_that_of_scipy(is_increasing):
         expected = isotonic_regression(values, weights=1 / variances, increasing=is_increasing).x
         actual = fit_monotonic(values, variances, is_increasing=is_increasing)
         assert actual == pytest.approx(expected)
+
+
+@pytest.mark.xfail(strict=True, reason="an estimate of at most 1 is biased where the truth is 1")
+def test_a_curve_without_deaths_has_no_bias():
+    release = compile_life_table(CURVES[0], "sum(e) OVER (ORDER BY k DESC)", 100)
+    estimates = np.array(list(simulate_estimates(release, [0] * 100 + [30] * 99 + [2_000], 60)))
+    assert 1 - estimates[:, 90].mean() < 0.002

@@ -1,5 +1,6 @@
 """Reuse, refinement and pacing through the client, on real processes."""
 
+import asyncio
 import json
 import secrets
 from decimal import Decimal
@@ -231,3 +232,22 @@ def test_a_researcher_at_her_daily_cap_is_refused_before_any_charge(cluster, rik
             total += execute_run(client, request_id, epsilon).charges["hospital-01"]
     assert balance / 7 < total < balance / 5
     assert execute_run(rika, request_id, epsilon).state == "complete"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check ignores open runs")
+def test_nobody_pays_for_concurrent_runs_that_pass_one_cap_together(cluster, rika, owner):
+    request_id = integrate_request(cluster, paced=True)
+
+    async def submit_runs():
+        submit_run = rika.asynchronous.submit_run
+        calls = [submit_run(request_id, PARAMETERS, epsilon="0.002") for _ in range(8)]
+        return await asyncio.gather(*calls, return_exceptions=True)
+
+    charge = execute_run(rika, request_id, "0.002").charges["hospital-01"]
+    owner.set_policy(cluster.datasets[0], request_cap=2 * charge)
+    try:
+        runs = [run for run in rika.run_coroutine(submit_runs()) if not isinstance(run, Exception)]
+        states = [rika.wait_for_result(run.id).state for run in runs]
+    finally:
+        owner.set_policy(cluster.datasets[0], request_cap=None)
+    assert "incomplete" not in states
