@@ -55,7 +55,10 @@ def write_patient(directory, row_count):
 
 @pytest.mark.parametrize(("name", "seconds"), MEASURED_SECONDS.items())
 def test_padding_covers_the_largest_patient_in_an_ordinary_statistic(name, seconds):
-    [path] = ROOT.glob(f"benchmarks/*/*/{name}.toml")
+    pattern = f"*/{name}.toml"
+    # MEASURED_SECONDS does not describe benchmarks/evaluation, which reuses one of the names.
+    excluded_paths = set(ROOT.glob(f"benchmarks/evaluation/{pattern}"))
+    [path] = set(ROOT.glob(f"benchmarks/*/{pattern}")) - excluded_paths
     plan = compile_statistic(load_request_draft(path).statistic, SCHEMA)
     assert plan.patient_seconds >= seconds
 
