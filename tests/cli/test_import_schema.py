@@ -1,4 +1,7 @@
+import pytest
+
 from riverbend.deploy.backup import create_backup, restore_backup
+from riverbend.storage import writer
 from tests.data.samples import UNLIMITED_SCHEMA, format_csv, generate_records
 
 
@@ -34,6 +37,57 @@ def test_import_requires_a_schema_until_a_restored_hospital_has_recovered(
     command = ("dataset", "import", tmp_path / "rows.csv", "--dataset", "hospital-01/visits")
     operator = cluster.get_profile_path("hospital-01-operator")
     assert "pass --schema" in cli.read_error(7, *command, "--profile", operator)
+
+
+@pytest.fixture
+def secrets(monkeypatch):
+    """The threshold_secret of each snapshot that this process writes."""
+    recorded_secrets = []
+
+    def record_secret(secret, create_key=writer.ThresholdKey):
+        recorded_secrets.append(secret)
+        return create_key(secret)
+
+    monkeypatch.setattr(writer, "ThresholdKey", record_secret)
+    return recorded_secrets
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it precedes the hospital's secret")
+def test_first_import_of_a_local_cluster_has_the_secret_of_later_ones(
+    cli, create_cluster, tmp_path, secrets
+):
+    path = tmp_path / "rows.csv"
+    path.write_text(format_csv(generate_records(200)))
+    cluster = create_cluster(hospital_count=1, total_rows=None, data_files=[str(path)])
+    profile = cluster.get_profile_path("hospital-01-operator")
+    cli.read_json("dataset", "import", path, "--profile", profile)
+    first_secret, second_secret = secrets
+    assert first_secret == second_secret
+
+
+def test_each_dataset_keeps_its_own_threshold_secret_across_a_restore(
+    cli, create_cluster, tmp_path, secrets
+):
+    cluster = create_cluster(hospital_count=2, total_rows=100)
+    (tmp_path / "rows.csv").write_text(format_csv(generate_records(200)))
+
+    def import_rows(hospital, name):
+        options = ("--dataset", f"{hospital}/{name}", "--schema", "visits")
+        profile = cluster.get_profile_path(f"{hospital}-operator")
+        cli.read_json("dataset", "import", tmp_path / "rows.csv", *options, "--profile", profile)
+        return secrets.pop()
+
+    secret = import_rows("hospital-01", "visits")
+    others = import_rows("hospital-01", "other"), import_rows("hospital-02", "visits")
+    assert len(secret) == 32 and secret not in others
+    names = cluster.get_node_names("hospital-01")
+    for name in names:
+        create_backup(cluster.load_node_config(name), tmp_path / f"{name}.tar")
+    cluster.stop(*names)
+    for name in names:
+        restore_backup(cluster.load_node_config(name), tmp_path / f"{name}.tar")
+        cluster.start(name)
+    assert import_rows("hospital-01", "visits") == secret
 
 
 def test_only_a_new_dataset_gets_the_row_limit_of_the_shipped_schema(cli, create_cluster, tmp_path):

@@ -179,6 +179,7 @@ class CallGenerator:
             owner_calls.AddDataOwner(nonce, self._credentials["data_owner"].certificate, ()),
             owner_calls.RemoveDataOwner(nonce, "hospital-02-owner-2"),
             owner_calls.WriteSnapshotChunk(snapshot_id, "manifest.json", 0, b"{}"),
+            owner_calls.GetThresholdSecret(DATASET),
             owner_calls.InstallSnapshot(snapshot_id),
             owner_calls.PublishDataset(nonce, DATASET, snapshot_id, 10**9),
         ]

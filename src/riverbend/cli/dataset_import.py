@@ -152,8 +152,10 @@ def import_dataset(
             schema = load_schema(schema_name)
         else:
             dataset, schema = _find_current_dataset(client, dataset)
+        threshold_secret = b""
         if client and not dry_run:
             dataset = _check_target(client, dataset or f"{client.group}/{schema.table}")
+            threshold_secret = client.get_threshold_secret(dataset)
         if client and schema_name:
             name = dataset or f"{client.group}/{schema.table}"
             schema = _keep_settings(client, name, schema, _is_shipped_schema(schema_name))
@@ -165,6 +167,7 @@ def import_dataset(
             dry_run=dry_run,
             on_invalid=on_invalid,
             expected_rows=expected_rows,
+            threshold_secret=threshold_secret,
             on_progress=lambda phase, *counts: on_progress(_PHASES[phase], *counts),
         )
         # Files without any row need --allow-empty instead. A refusal precedes the upload, so that

@@ -187,6 +187,10 @@ class OperatorClient(BaseClient):
         finally:
             installation.cancel()
 
+    async def get_threshold_secret(self, dataset: str) -> bytes:
+        """Return the threshold_secret for import_files. Never show it to a researcher."""
+        return await self.call_hospital(owner_calls.GetThresholdSecret(dataset))
+
     async def check_row_counts(
         self, dataset: str, table_row_counts: Mapping[str, int], snapshot_id: str | None = None
     ) -> None:

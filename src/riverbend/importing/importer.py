@@ -55,6 +55,7 @@ def import_files(
     on_invalid: Literal["stop", "skip"] = "stop",
     expected_rows: int | None = None,
     on_progress: ProgressCallback | None = None,
+    threshold_secret: bytes = b"",
     pools: WriterPools | None = None,
 ) -> ImportReport:
     """Write the rows of all paths to output_directory/<snapshot_id>.
@@ -64,6 +65,8 @@ def import_files(
     work and discards the snapshot. on_progress receives a phase with its completed and total
     amount: "reading" in bytes, then "writing" in rows. expected_rows is the source's row count, of
     all tables and with invalid rows. Files with another count raise InvalidRequestError.
+    threshold_secret is the hospital's reply to GetThresholdSecret. Without it, the thresholds that
+    decide how rows are stored are public.
     """
     mapping = mapping or Mapping()
     validate_mapping(mapping, schema)
@@ -109,6 +112,7 @@ def import_files(
                 on_progress=lambda completed, total: report_progress("writing", completed, total),
                 checked_identifiers=list_identifier_names(mapping, schema, is_verbatim=False),
                 limits_own_texts=True,
+                threshold_secret=threshold_secret,
                 pools=pools,
             )
             _, manifest = read_manifest(directory / snapshot_id)

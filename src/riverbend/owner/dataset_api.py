@@ -1,6 +1,7 @@
 """The calls that upload, publish, copy and compute on a hospital's snapshots."""
 
 import contextlib
+import hmac
 import os
 import time
 from dataclasses import dataclass
@@ -24,6 +25,7 @@ from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
 from riverbend.owner.state.publications import Publication
 from riverbend.protocol import owner_calls
+from riverbend.protocol.encoding import encode
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import Member
 from riverbend.system.errors import ConflictError, UnavailableError
@@ -48,6 +50,7 @@ class DatasetApi:
         """Let service answer the calls."""
         register = service.register
         register(owner_calls.GetDatasetSchema, ["operator", "data_owner"], self._get_schema)
+        register(owner_calls.GetThresholdSecret, ["operator"], self._get_threshold_secret)
         register(owner_calls.WriteSnapshotChunk, ["operator"], self._write_chunk)
         register(owner_calls.InstallSnapshot, ["operator"], self._install_snapshot)
         register(owner_calls.PublishDataset, ["operator"], self._publish_dataset)
@@ -129,6 +132,17 @@ class DatasetApi:
             return owner_calls.DatasetSchema(entry.schema, may_be_stale)
         # A recovery may still add the dataset.
         return owner_calls.DatasetSchema(load_default_schema(), True) if may_be_stale else None
+
+    async def _get_threshold_secret(
+        self, caller: Identity, call: owner_calls.GetThresholdSecret
+    ) -> bytes:
+        check_own_dataset(caller, call.dataset)
+        await self._replica.read_barrier()
+        if not self._state.noise_secret:
+            raise UnavailableError(f"{self._name} has not yet started a session with the hub")
+        # A debit's recomputation needs noise_secret too, so a restore keeps both or neither.
+        message = encode(("riverbend/4/thresholds", call.dataset))
+        return hmac.digest(self._state.noise_secret, message, "sha256")
 
     async def _write_chunk(self, _caller: Identity, call: owner_calls.WriteSnapshotChunk) -> None:
         await self._snapshots.write_chunk(call)

@@ -262,6 +262,12 @@ class GetDatasetSchema(Call[DatasetSchema | None], frozen=True):
     dataset: Name
 
 
+class GetThresholdSecret(Call[bytes], frozen=True):
+    """Read the secret that keys the storage thresholds of every import of a dataset."""
+
+    dataset: Name
+
+
 class WriteSnapshotChunk(Call[None], frozen=True):
     """Write part of a snapshot file into the receiving replica's staging directory."""
 

@@ -28,6 +28,7 @@ from riverbend.storage.format import (
 )
 from riverbend.storage.layout import Layout
 from riverbend.storage.sorting import mark_changes, sort_rows
+from riverbend.storage.thresholds import ThresholdKey
 from riverbend.storage.trees import build_tree, compute_ranks, find_coarse_leaves
 from riverbend.system.threads import ThreadPool
 
@@ -97,10 +98,13 @@ class _ArrayWriter:
 class _TableBuilder:
     """Builds the arrays of one table of a segment."""
 
-    def __init__(self, layout: Layout, blocks: list[TableBlock], pool: ThreadPool) -> None:
+    def __init__(
+        self, layout: Layout, blocks: list[TableBlock], pool: ThreadPool, key: ThresholdKey
+    ) -> None:
         """Take the codes out of blocks, to bound the memory."""
         self._layout = layout
         self._pool = pool
+        self._key = key.derive_key(layout.schema.table)
         self.row_counts = np.concatenate([block.row_counts for block in blocks])
         self.increasing_identifiers = frozenset.intersection(
             *(b.increasing_identifiers for b in blocks)
@@ -155,7 +159,7 @@ class _TableBuilder:
     def _build_column(self, name: str) -> dict[str, Array]:
         stored, codes = self._layout.columns[name], self.codes[name]
         column_type = self._layout.schema.get_column(name.removesuffix(MONTH_SUFFIX)).type
-        arrays = build_column_arrays(stored, codes, len(codes))
+        arrays = build_column_arrays(stored, codes, len(codes), self._key.derive_key(name))
         # Text is rarely tested for a range, and a sparse array already takes few bits per row.
         if len(codes) and not (
             column_type in ("text", "identifier")
@@ -170,17 +174,17 @@ class _TableBuilder:
         return {name + suffix: values for suffix, values in arrays.items()}
 
     def _copy_column(self, projection: Projection, name: str, rows: Array) -> dict[str, Array]:
-        codes = self.codes[name]
-        arrays = build_column_arrays(self._layout.columns[name], codes.take(rows), len(codes))
+        codes, key = self.codes[name], self._key.derive_key(f"{projection.column}/{name}")
+        arrays = build_column_arrays(self._layout.columns[name], codes.take(rows), len(codes), key)
         return {f"{projection.column}/{name}{suffix}": values for suffix, values in arrays.items()}
 
 
 def write_segment(
-    path: Path, layout: Layout, blocks: list[PatientBlock], pool: ThreadPool
+    path: Path, layout: Layout, blocks: list[PatientBlock], pool: ThreadPool, key: ThresholdKey
 ) -> WrittenSegment:
     """Write and sync the file at path. It consumes the codes of blocks."""
     tables = [
-        _TableBuilder(table, [block.tables[index] for block in blocks], pool)
+        _TableBuilder(table, [block.tables[index] for block in blocks], pool, key)
         for index, table in enumerate(layout.list_tables())
     ]
     row_counts = np.sum([table.row_counts for table in tables], axis=0)

@@ -21,7 +21,6 @@ import pyarrow as pa
 
 from riverbend.model.schema import Schema
 from riverbend.storage.arrow_columns import Array
-from riverbend.storage.column_arrays import draw_threshold_factor
 from riverbend.storage.format import (
     FORMAT_VERSION,
     IMPORTER_VERSION,
@@ -35,6 +34,7 @@ from riverbend.storage.segment import WrittenSegment
 from riverbend.storage.shared_identifiers import SharedIdentifierCheck, verify_comparisons
 from riverbend.storage.spill import BUCKET_COUNT, RowSpill, read_spilled_rows
 from riverbend.storage.spilled_segments import SpilledSegment, write_spilled_segment
+from riverbend.storage.thresholds import ThresholdKey
 from riverbend.storage.values import EncodedRows
 from riverbend.system.cores import count_cores
 from riverbend.system.files import lock_directory, replace_file, sync_path
@@ -82,6 +82,7 @@ def write_snapshot(
     segment_row_count: int = SEGMENT_ROW_COUNT,
     checked_identifiers: frozenset[str] = frozenset(),
     limits_own_texts: bool = False,
+    threshold_secret: bytes = b"",
     pools: WriterPools | None = None,
 ) -> str:
     """Write the rows of batches to output_directory/<snapshot_id>, and return snapshot_id.
@@ -90,7 +91,7 @@ def write_snapshot(
     the id. Once batches is exhausted, on_progress receives the written and the total row count.
     In the columns checked_identifiers, spellings such as 7 and 007 are refused, since they may be
     one identifier. limits_own_texts applies check_own_texts. Without pools, the calling thread does
-    all the work.
+    all the work. threshold_secret keys the thresholds of thresholds.py, and so can change the id.
 
     The snapshot's schema lacks belongs_to_patient where patients share an identifier's values.
     """
@@ -117,7 +118,8 @@ def write_snapshot(
         row_counts = np.sum([spill.bucket_row_counts for spill in spills], axis=0)
         total_row_count = int(row_counts.sum())
         block_row_count = max(_BLOCK_ROW_COUNT, total_row_count // _MAX_BLOCK_COUNT)
-        groups = _divide_buckets(row_counts, segment_row_count)
+        key = ThresholdKey(threshold_secret)
+        groups = _divide_buckets(row_counts, segment_row_count, key)
         thread_count = min(max(3, count_cores() // max(len(groups), 1)), _MAX_SEGMENT_THREAD_COUNT)
 
         def read_rows(table: Schema) -> Iterator[EncodedRows]:
@@ -137,6 +139,7 @@ def write_snapshot(
                 [[spill.locate_buckets(block) for spill in spills] for block in blocks],
                 checked_identifiers,
                 thread_count if pools else 1,
+                key.derive_key(f"segment/{index}"),
             )
             return write_spilled_segment(task, row_counts[buckets.start : buckets.stop].sum())
 
@@ -222,14 +225,14 @@ def _build_manifest(layout: Layout, segments: list[WrittenSegment]) -> Manifest:
     )
 
 
-def _divide_buckets(row_counts: Array, segment_row_count: int) -> list[range]:
+def _divide_buckets(row_counts: Array, segment_row_count: int, key: ThresholdKey) -> list[range]:
     """Return equal ranges of buckets with at most segment_row_count rows on average, if not empty.
 
     Only their number follows from the rows. If their ends did, one large patient would move others
     between segments, and so between the parts of a scan, by more time than padding hides.
     """
     row_count = int(row_counts.sum())
-    count = math.ceil(row_count * draw_threshold_factor(row_count) / segment_row_count)
+    count = math.ceil(row_count * key.derive_factor("segments", row_count) / segment_row_count)
     count = min(max(count, 1), BUCKET_COUNT)
     ends = itertools.pairwise(BUCKET_COUNT * index // count for index in range(count + 1))
     return [range(start, end) for start, end in ends if row_counts[start:end].any()]
