@@ -96,12 +96,21 @@ def test_queued_runs_of_one_statistic_share_scans_up_to_its_limit():
     assert len(hospital.attempts) < 15 and max(map(hospital.get_wait, works)) < 0.2
 
 
-def test_runs_with_equal_parameters_take_the_time_of_one():
+RESERVES_EVIDENCE = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the first batch's reservation widens the second's margin",
+)
+
+
+@pytest.mark.parametrize("tolerance", [0.02, pytest.param(0.01, marks=RESERVES_EVIDENCE)])
+def test_runs_with_equal_parameters_take_the_time_of_one(tolerance):
     hospital, statistic = HospitalModel(), create_statistic(seconds=0.004)
     works = [hospital.submit_run(statistic, 0.0, parameters=b"equal") for _ in range(90)]
     hospital.run_for(1)
-    # The second batch's margin is slightly wider, since the first has reserved evidence.
-    assert max(map(hospital.get_wait, works)) == pytest.approx(0.004 + OVERHEAD_SECONDS, rel=0.02)
+    assert max(map(hospital.get_wait, works)) == pytest.approx(
+        0.004 + OVERHEAD_SECONDS, rel=tolerance
+    )
 
 
 def test_no_two_overruns_have_the_same_noise_scale_although_their_batches_are_concurrent():

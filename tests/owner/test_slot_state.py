@@ -1,8 +1,11 @@
 """Slots in the replicated state."""
 
+import pytest
+
 from riverbend.owner.state.commands import OpenYear, RaiseSlot
 from riverbend.protocol.encoding import encode
-from tests.owner.state_harness import OwnerHarness
+from tests.owner.restore_harness import RestoreHarness
+from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
 
 
 def test_slot_only_rises_survives_a_restart_and_ends_with_its_year():
@@ -18,3 +21,15 @@ def test_slot_only_rises_survives_a_restart_and_ends_with_its_year():
     assert state.slots.get_slot(2030, "h/visits", b"code") == (0.008, 2)
     assert state.slots.get_slot(2030, "h/visits", b"other") == (0, 0)
     assert state.slots.get_slot(2031, "h/visits", b"code") == (0, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hub returns only the ledger")
+def test_restored_hospital_recovers_the_timing_evidence_that_its_backup_lacks():
+    harness = RestoreHarness()
+    backup, year = harness.owner.copy(), harness.owner.state.budgets.year
+    harness.owner.apply(RaiseSlot, DATASET, b"evidence/long/", 10**11)
+    expected_slot = harness.owner.state.slots.get_slot(year, DATASET, b"evidence/long/")
+    harness.release_partial("run", UNIT)
+    harness.restore_hospital(backup)
+    harness.run_session()
+    assert harness.owner.state.slots.get_slot(year, DATASET, b"evidence/long/") == expected_slot

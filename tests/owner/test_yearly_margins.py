@@ -119,12 +119,28 @@ def test_burst_is_fast_after_a_minute_in_which_every_replica_was_overloaded():
     assert measure_burst(hospital, statistics) < 8
 
 
-def test_one_researcher_cannot_make_sorted_pairs_miss_the_default_deadline():
+SPENDS_EVIDENCE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="spent evidence widens margins until the year ends"
+)
+
+
+@SPENDS_EVIDENCE
+def test_bursts_of_new_statistics_do_not_slow_later_bursts():
+    hospital = HospitalModel(0, 4)
+    waits = [
+        measure_burst(hospital, [create_unmeasured_statistic(0.00022) for _ in range(20)])
+        for _ in range(13)
+    ]
+    assert min(waits[-3:]) < 1.25 * max(waits[:2])
+
+
+@pytest.mark.parametrize("researcher", ["other", pytest.param("rika", marks=SPENDS_EVIDENCE)])
+def test_one_researcher_cannot_make_sorted_pairs_miss_the_default_deadline(researcher):
     hospital = HospitalModel(0, 4)
     for _ in range(5):
         statistic = create_unmeasured_statistic(0.013)
         for seconds in (1, 4, 16):
             measure_wait(hospital, statistic, seconds)
-    work = hospital.submit_run(create_unmeasured_statistic(SORTED_PAIR_SECONDS), 1, "other")
+    work = hospital.submit_run(create_unmeasured_statistic(SORTED_PAIR_SECONDS), 1, researcher)
     hospital.run_for(31)
     assert hospital.get_wait(work) < math.inf

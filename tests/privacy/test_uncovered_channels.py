@@ -11,6 +11,7 @@ from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.operators.storage import get_storage
 from riverbend.engine.recovery import execute_with_recovery
 from riverbend.engine.synthetic import generate_batches
+from riverbend.owner.compute.arrays.load_padding import LoadPadding
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.limits import MAX_OWN_TEXT_COUNT
 from riverbend.storage import own_texts
@@ -133,14 +134,26 @@ def test_padding_covers_a_small_patient_who_changes_the_method_of_her_block(tmp_
     assert_is_covered(plan, *(write_patients(tmp_path, [1] * 200_000 + [n]) for n in (1, 60)))
 
 
-@pytest.mark.parametrize("column_name", ["visit_id", "total_cost"])
-def test_one_patient_does_not_change_how_a_segment_stores_a_column(tmp_path, column_name):
+@pytest.mark.parametrize(
+    ("column_name", "patient_count"),
+    [
+        ("visit_id", 100),
+        ("visit_id", 500),
+        pytest.param("total_cost", 100, marks=mark_uncovered("her outliers pass a threshold")),
+        ("total_cost", 500),
+    ],
+)
+def test_one_patient_does_not_change_how_a_segment_stores_a_column(
+    tmp_path, column_name, patient_count
+):
     array_names = []
     for own_values in ([], [70_000, 70_000]):
         values = list(
-            map(int if column_name == "visit_id" else Decimal, [*range(500), *own_values])
+            map(int if column_name == "visit_id" else Decimal, [*range(patient_count), *own_values])
         )
-        snapshot = write_patients(tmp_path, [1] * 500 + [len(own_values)], **{column_name: values})
+        snapshot = write_patients(
+            tmp_path, [1] * patient_count + [len(own_values)], **{column_name: values}
+        )
         arrays = snapshot.manifest.segments[0].arrays
         array_names.append({name for name in arrays if name.startswith(column_name)})
     assert array_names[0] == array_names[1]
@@ -152,3 +165,13 @@ def test_padding_covers_the_recovery_from_an_engine_error(tmp_path, monkeypatch)
     seconds = measure_seconds(plan, snapshot)
     inject_kernel_error(monkeypatch, snapshot, ValueError())
     assert measure_seconds(plan, snapshot) - seconds < plan.patient_seconds
+
+
+@mark_uncovered("late loads are neither stored nor charged as evidence")
+def test_load_padding_that_has_grown_survives_a_restart():
+    padding = LoadPadding(0.02, 0)
+    for _ in range(20):
+        padding.pad_duration(1000, 0.1)
+    # A restart builds the padding from its two constants alone.
+    durations = {LoadPadding(0.02, 0).pad_duration(1000, seconds) for seconds in (0.05, 0.1)}
+    assert durations == {padding.pad_duration(1000, 0.1)}

@@ -54,8 +54,8 @@ CASES = COVERED_CASES | {
     "mean over pairs, left out": Case(_PAIRS.format("avg"), 0.006),
     "linear, cores 2 times slower": Case(_LINEAR, 0.00015, slowdown=2),
     "linear, a replica 2 times slower": Case(_LINEAR, 0.00015, replica_slowdown=2),
-    "linear, 4 times the cost": Case(_LINEAR, 0.0006),
-    "linear, 24 times the cost": Case(_LINEAR, 0.0036),
+    "linear, 2.6 times p": Case(_LINEAR, 0.0006),
+    "linear, 16 times p": Case(_LINEAR, 0.0036),
 }
 # "plain" repeats a scan of 20 ms. The others choose parameters that set the scan's cost to a
 # threshold: that of an overrun, of the CPU limit, of the deadline or of the hedge.
