@@ -23,6 +23,19 @@ the hub's sequence numbers change with the order in which runs return. A hub clo
 After a power loss, the hub withholds the cells of a hospital until it has reconnected. Serving them would be more available, but a rollback to machine images
 looks like a reboot and can lose a revocation.
 
+## Consent after a double loss
+
+Reconnecting was first taken as proof of consent. That is wrong if the hospital has lost the revocation too: it declined runs until a new approval,
+but the hub served its cells in 554 of 554 queries. A rule that hospitals enforce on runs needs a counterpart at the hub, since no hospital takes part in a query.
+
+| Option | Outcome |
+|---|---|
+| Withhold cells while the budget needs confirmation | Confirming the budget would renew every catalog, also a revoked one. |
+| Compare the stored approval's position with the loss | The hub keeps the first approval, which another hospital can return from a lost history with a higher position. |
+| **Store renewals separately** | Chosen. Each report has the position of the last `LossEntry`, and only a later approval in the hospital's own reports renews. |
+
+The hub can learn of a double loss first, from another hospital. It then withholds the cells until the hospital has recorded every origin in the roster.
+
 ## SQL over cells
 
 Putting the catalog's SQL in a CTE would need the schema of the time, and the compiler may add counts that were never released. So the binder scans

@@ -1,6 +1,8 @@
 """The starter library in the browser: its submission, its review, and a colleague's use."""
 
 from tests.console.actions import click_button, click_link
+from tests.console.studies import erase_hub, restore_hospital_afterward
+from tests.hub.test_catalogs import execute_run, integrate_request
 
 COUNT = "SELECT sum(n) AS patients FROM cells"
 
@@ -48,3 +50,25 @@ def test_the_library_serves_a_colleague(create_cluster, open_console, check_page
     colleague.get_by_label("conditions").fill("E11")
     click_button(colleague, "Start run")
     check_page(colleague, "library-run", "1 of 1 hospital contributed")
+
+
+def test_a_data_owner_renews_a_catalog_after_a_double_loss(
+    create_cluster, open_console, check_page, tmp_path
+):
+    cluster = create_cluster(hospital_count=1)
+    request_id = integrate_request(cluster, catalog=True, max_runs=1)
+    execute_run(cluster, request_id)
+    with restore_hospital_afterward(cluster, tmp_path):
+        with cluster.connect("hospital-01-owner-1") as client:
+            client.revoke_request(request_id)
+        cluster.stop(*cluster.get_node_names("hospital-01"))
+        erase_hub(cluster)
+    with cluster.connect("hospital-01-operator") as operator:
+        operator.add_data_owner(cluster.directory / "keys/hospital-01-owner-1.pem")
+    owner = open_console(cluster.get_profile_path("hospital-01-owner-1"))
+    click_link(owner, "Requests")
+    click_link(owner, "Visits")
+    check_page(owner, "catalog-renewal", "A revocation may have been lost")
+    click_button(owner, "Approve")
+    with cluster.connect("rika") as rika:
+        assert rika.get_request(request_id).decisions["hospital-01/visits"].state == "approved"

@@ -46,7 +46,7 @@ class ScriptedHospital:
         # What it returns in a sync, by id. A record has its partial only once that is accepted.
         self.requests, self.records = {}, {}
         self.partials = {}
-        self._acknowledged_position = self._report_number = 0
+        self._acknowledged_position = self._report_number = self._loss_position = 0
 
     def call(self, call):
         return self._hub.call(self.credentials, call)
@@ -79,7 +79,7 @@ class ScriptedHospital:
     def report(self, **fields):
         self._report_number += 1
         version = self.network_records.version
-        number = self._report_number
+        number, fields["loss_position"] = self._report_number, self._loss_position
         return self.call(
             hub_calls.Report(self.session.number, number, records_version=version, **fields)
         )
@@ -99,6 +99,10 @@ class ScriptedHospital:
         self.ledger.append(record)
         if self.session:
             self._send_receipt(len(self.ledger))
+
+    def append_loss(self):
+        self._loss_position = len(self.ledger) + 1
+        self.append_record(None)
 
     def build_endorsement(self, kind, dataset=None):
         request_id, position = self._network.request_id, len(self.ledger) + 1

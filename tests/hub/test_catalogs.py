@@ -1,5 +1,6 @@
 """Catalogs and library requests on real processes, also after a loss of the hub's disks."""
 
+import contextlib
 import itertools
 
 import pytest
@@ -11,10 +12,12 @@ from riverbend import (
     NotFoundError,
     PermissionDeniedError,
 )
+from riverbend.deploy.backup import create_backup, restore_backup
 from riverbend.protocol.catalogs import CatalogDocument, GetCatalogRun, ListCatalogs, PublishCatalog
 from riverbend.protocol.documents import PartialDocument
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.envelope import open_envelope
+from tests.console.studies import restore_hospital_afterward
 from tests.deploy.waiting import wait_until
 from tests.hub.test_erased_hub import erase_hub
 
@@ -191,3 +194,56 @@ def test_hospitals_return_catalogs_revocations_and_run_counts_to_an_erased_hub(c
     cluster.stop(*(node for group in cluster.hospitals for node in cluster.get_node_names(group)))
     with cluster.connect(name) as reader:
         assert reader.query_catalog(catalog_id, TOTAL).rows == expected
+
+
+def restore_hub(cluster, backup_directory):
+    names = cluster.get_node_names("hub")
+    cluster.stop(*names)
+    for name in names:
+        restore_backup(cluster.load_node_config(name), backup_directory / name)
+        cluster.start(name)
+    with cluster.connect("admin") as admin:
+        for address in [cluster.wait_until_reachable(name).address for name in names][:2]:
+            # A replica that has already recovered refuses a vouch.
+            with contextlib.suppress(ConflictError):
+                admin.vouch(address)
+
+
+def test_a_double_loss_withholds_cells_until_a_new_approval(create_cluster, tmp_path):
+    cluster = create_cluster(hospital_count=2)
+    revoked_id, renewed_id = (integrate_request(cluster, catalog=True) for _ in range(2))
+    results = {key: execute_run(cluster, key) for key in (revoked_id, renewed_id)}
+
+    def assert_withheld(client, request_id):
+        result, answer = results[request_id], client.query_catalog(request_id, TOTAL)
+        assert answer.excluded == {"hospital-01": "unknown"}
+        assert answer.rows == [{"n": sum_counts(result, "hospital-02")}]
+        call = GetCatalogRun(request_id, result.run.id, result.generation, cluster.datasets)
+        with pytest.raises(ConflictError):
+            call_hub(client, call)
+
+    with (
+        cluster.connect(cluster.researchers[1]) as reader,
+        cluster.connect("hospital-01-owner-1") as owner,
+    ):
+        for request_id in results:
+            assert reader.query_catalog(request_id, TOTAL).state == "complete"
+        for name in cluster.get_node_names("hub"):
+            create_backup(cluster.load_node_config(name), tmp_path / name)
+        with restore_hospital_afterward(cluster, tmp_path):
+            owner.revoke_request(revoked_id)
+            cluster.stop(*cluster.get_node_names("hospital-01"))
+            restore_hub(cluster, tmp_path)
+        # This returns only after the hospital has synced and the hub has the receipt.
+        with cluster.connect("hospital-01-operator") as operator:
+            operator.add_data_owner(cluster.directory / "keys" / f"{owner.name}.pem")
+        owner.confirm_budget(cluster.datasets[0], 1)
+        wait_until(lambda: "hospital-02" in reader.query_catalog(revoked_id, TOTAL).contributors)
+        with cluster.connect("rika") as new_reader:
+            for client, request_id in itertools.product((reader, new_reader), results):
+                assert_withheld(client, request_id)
+            owner.approve_request(renewed_id)
+            expected = [{"n": sum_counts(results[renewed_id], *cluster.hospitals)}]
+            for client in (reader, new_reader):
+                assert client.query_catalog(renewed_id, TOTAL).rows == expected
+                assert_withheld(client, revoked_id)

@@ -24,13 +24,22 @@ from riverbend.system.errors import (
 from riverbend.system.text import quote_value
 from riverbend.transport.identity import Identity
 
-# Replaces the table by what the hub can vouch for. It binds :uncertain_owners.
+# Replaces the table by what the hub can vouch for. It binds :uncertain_owners and :loss_positions.
+# A hospital enforces the renewal of approvals on runs itself, but only the hub can on catalogs.
 _KNOWN_DECISIONS = """
 WITH decisions AS NOT MATERIALIZED (
     SELECT request, owner, dataset, data_owner, reason, iif(
         state IN ('pending', 'approved')
-        AND owner IN (SELECT value FROM json_each(:uncertain_owners)), 'unknown', state
-    ) AS state FROM main.decisions
+        AND owner IN (SELECT value FROM json_each(:uncertain_owners))
+        OR state = 'approved' AND :loss_positions != '{}' AND EXISTS (
+            SELECT 1 FROM requests CROSS JOIN json_each(:loss_positions) AS loss
+            WHERE sequence = stored.request AND is_catalog AND loss.key = stored.owner
+            AND NOT EXISTS (
+                SELECT 1 FROM decision_records WHERE request_id = requests.id
+                AND dataset = stored.dataset AND kind = 'renewal' AND position > loss.value
+            )
+        ), 'unknown', state
+    ) AS state FROM main.decisions AS stored
 )
 """
 _UNAPPROVED = """sequence IN (
@@ -88,7 +97,8 @@ class Listings:
 
     def _query_known_decisions(self, query: str, parameters: dict[str, object]) -> Any:
         owners = msgspec.json.encode(sorted(self._state.owners.unsynced_names)).decode()
-        parameters = parameters | {"uncertain_owners": owners}
+        positions = msgspec.json.encode(self._state.owners.get_loss_positions()).decode()
+        parameters = parameters | {"uncertain_owners": owners, "loss_positions": positions}
         return self._state.store.execute(_KNOWN_DECISIONS + query, parameters)
 
     def get_request_status(self, sequence: int) -> hub_calls.RequestStatus:
@@ -140,7 +150,8 @@ class Listings:
         rows = self._query_known_decisions(
             "SELECT id, title, author, requests.state, epsilon, max_runs, run_count, dataset_count,"
             " (SELECT count(*) FROM decisions WHERE request = sequence AND state = 'approved'),"
-            " submitted_at, own.dataset, own.state, iif(:uncertain_owners = '[]', 0,"
+            " submitted_at, own.dataset, own.state,"
+            " iif(:uncertain_owners = '[]' AND :loss_positions = '{}', 0,"
             " (SELECT count(*) FROM decisions WHERE request = sequence AND state = 'unknown')),"
             " study, ethics_reference, is_library, is_catalog FROM requests"
             " LEFT JOIN decisions AS own ON own.request = sequence AND own.owner = :group"

@@ -29,6 +29,7 @@ REPORT_INTERVAL_SECONDS, OWNER_SILENCE_SECONDS = 0.75, 2.0
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
 RequestState = Literal["pending", "integrated", "rejected", "withdrawn"]
 # "unknown" is the state of a hospital that has not reported since the hub may have lost decisions.
+# It is also that of a catalog's approval that precedes the hospital's last LossEntry.
 DecisionState = Literal["pending", "approved", "rejected", "revoked", "unknown"]
 # A run is "interrupted" if its generation of the hub ended before it had a closure.
 RunState = Literal["running", "interrupted", FinalRunState]
@@ -521,6 +522,10 @@ class Report(Call[list[Outcome]], frozen=True):
     # The NetworkRecords.version that the owner has committed in this session.
     records_version: Count = 0
     load: OwnerLoad = OwnerLoad()
+    # The position of the ledger's last LossEntry, even if no receipt has carried it yet, or 0.
+    loss_position: Count = 0
+    # With is_complete: the origins of all of the ledger's LossEntry records.
+    lost_origins: list[Digest] = []
 
 
 class ReturnedRequest(msgspec.Struct, frozen=True, array_like=True):

@@ -350,9 +350,14 @@ class HubState:
             self.owners.set_publication_id(owner, dataset, publication_id)
         for budget in report.budgets:
             self.owners.set_budget(owner, budget.dataset, budget)
+        owner_record = self.owners.records[owner]
+        owner_record.loss_position = report.loss_position
         for record in records:
             self.votes.add_record(record)
+            if record.kind == "approval" and 0 < report.loss_position < record.position:
+                self.votes.add_renewal(record)
         if report.is_complete:
+            owner_record.acknowledged_origins = [report.ledger_origin, *report.lost_origins]
             self.owners.set_copy_state(owner, "confirmed")
             self.owners.add_origins(owner, [report.ledger_origin])
             self.votes.recount_votes(owner)

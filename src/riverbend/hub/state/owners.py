@@ -13,6 +13,9 @@ from riverbend.protocol.network_records import MembershipDocument, NetworkRecord
 from riverbend.system.errors import ConflictError
 from riverbend.transport.identity import Identity
 
+# Exceeds the position of every ledger record.
+_FUTURE_POSITION = 2**62
+
 
 class OwnerRecord(msgspec.Struct, array_like=True):
     """An owner's latest session, and the state of the hub's copy of its ledger."""
@@ -38,6 +41,10 @@ class OwnerRecord(msgspec.Struct, array_like=True):
     # Empty unless one of its removals is provisional. Then it has every competing
     # MembershipDocument, each with its admin if it is provisional.
     membership_candidates: list[tuple[Signed, Identity | None]] = []
+    # The last Report.loss_position.
+    loss_position: int = 0
+    # The ledger_origin and lost_origins of the last Report with is_complete.
+    acknowledged_origins: list[bytes] = []
 
 
 def rank_membership(membership: MembershipDocument) -> tuple[int, bool]:
@@ -91,6 +98,16 @@ class OwnerTable:
             record.origins = sorted(new_origins.union(record.origins))
             self.unsaved_names.add(owner)
             self.advance_records_version()
+
+    def get_loss_positions(self) -> dict[str, int]:
+        """Return the position of the last LossEntry of each owner that has or must append one."""
+        positions = {}
+        for name, record in self.records.items():
+            if set(record.origins).difference(record.acknowledged_origins):
+                positions[name] = _FUTURE_POSITION
+            elif record.loss_position:
+                positions[name] = record.loss_position
+        return positions
 
     # Sessions
 

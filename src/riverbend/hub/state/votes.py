@@ -99,6 +99,16 @@ class VoteTable:
         self._insert_record(record)
         self.update_decisions(record.request_id, [record.dataset])
 
+    def add_renewal(self, approval: DecisionRecord) -> None:
+        """Store the position of an approval that follows a LossEntry in its owner's own report.
+
+        The first approval cannot show that: it may have its position from a lost history.
+        """
+        self._execute(
+            "INSERT OR REPLACE INTO decision_records VALUES (?, ?, ?, 'renewal', ?, '', '', NULL)",
+            (get_owner(approval.dataset), approval.request_id, approval.dataset, approval.position),
+        )
+
     def _insert_record(self, record: DecisionRecord) -> bool:
         query = "INSERT OR IGNORE INTO decision_records VALUES (?, ?, ?, ?, ?, ?, ?, ?) RETURNING 1"
         return bool(self._execute(query, (get_owner(record.dataset), *record)).fetchall())
@@ -137,7 +147,10 @@ class VoteTable:
     def _update_decision(
         self, request_id: str, dataset: str, sequence: int, request_state: str
     ) -> None:
-        query = "SELECT * FROM decision_records WHERE request_id = ? AND dataset = ? ORDER BY rowid"
+        query = (
+            "SELECT * FROM decision_records WHERE request_id = ? AND dataset = ?"
+            " AND kind != 'renewal' ORDER BY rowid"
+        )
         rows = [DecisionRecord(*row) for _, *row in self._execute(query, (request_id, dataset))]
         records: dict[str, DecisionRecord] = {record.kind: record for record in rows}
         vote, is_integrated = derive_vote(records), request_state == "integrated"

@@ -47,7 +47,8 @@ class ReceiptBuilder:
 
     def build_report(self, session: int, number: int, may_defer: bool = False) -> Report:
         """Return what is new since the last call. may_defer omits a receipt that can wait."""
-        report, self.is_awaited = Report(session, number), False
+        loss_position = self._state.ledger.values.get("loss_position", 0)
+        report, self.is_awaited = Report(session, number, loss_position=loss_position), False
         if self._state.budgets.year:
             self._add_dataset_changes(report)
         chain = self._state.ledger

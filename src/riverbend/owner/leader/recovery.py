@@ -88,12 +88,9 @@ class LedgerSync:
     def list_lost_origins(self) -> list[bytes]:
         """Return the hospital's other chains that the roster has, and no LossEntry names."""
         ledger, roster = self._state.ledger, self._state.read_network_records().roster
-        return [
-            origin
-            for origin in roster.get(self._credentials.identity.group, ())
-            if origin not in (b"", ledger.find_origin())
-            and f"origin/{origin.hex()}" not in ledger.values
-        ]
+        known_origins = {b"", ledger.find_origin(), *ledger.list_recorded_origins()}
+        origins = roster.get(self._credentials.identity.group, ())
+        return [origin for origin in origins if origin not in known_origins]
 
     async def _compare_copies(
         self, session: hub_calls.Session

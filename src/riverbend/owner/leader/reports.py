@@ -149,8 +149,12 @@ class ReportStream:
             self._receipt_time = math.inf
             if not self._has_sent_ledger:
                 self._has_sent_ledger = True
-                origin = self._state.ledger.find_origin()
-                report = replace(report, is_complete=True, ledger_origin=origin)
+                report = replace(
+                    report,
+                    is_complete=True,
+                    ledger_origin=self._state.ledger.find_origin(),
+                    lost_origins=self._state.ledger.list_recorded_origins(),
+                )
         claims, charges = self._build_claims()
         report = replace(report, answers=self._declines, records_version=self.records_version)
         contents = (report.receipt, report.schemas, report.budgets, report.answers, claims)

@@ -87,6 +87,11 @@ class Ledger:
         """Return the hash of the chain's first record, by which the hub tells chains apart."""
         return self.find_record_hash(self.start_position)
 
+    def list_recorded_origins(self) -> list[bytes]:
+        """Return the origins of the other chains that a LossEntry names."""
+        names = sorted(name for name in self.values if name.startswith("origin/"))
+        return [bytes.fromhex(name.removeprefix("origin/")) for name in names]
+
     def has_record(self, position: int, record_hash: bytes) -> bool:
         """Tell whether the record at position has the given hash."""
         return bool(record_hash) and self.find_record_hash(position) == record_hash
