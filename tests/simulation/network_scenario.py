@@ -37,7 +37,8 @@ def require_outcome(actual, expected):
 
 
 def is_call(name, body):
-    return body.startswith(encode(name), 1)
+    # The MessagePack header of an array of over 15 elements is 0xDC and a 2-byte length.
+    return body.startswith(encode(name), 3 if body.startswith(b"\xdc") else 1)
 
 
 is_report = functools.partial(is_call, "Report")
