@@ -40,3 +40,17 @@ partition. So an ordinary fault reserves one round trip of traffic whatever the 
 ## What remains
 
 With scans of 100 ms, early debits fill the second window. Later runs are then debited after their scan, and the p99 is 301 ms in place of 266.
+
+## The capacity of an allowance of 0
+
+With `escrow_allowance` 0 a hospital holds one debit at a time. Each run then takes three commits in a row: its debit, the receipt and the envelope.
+The power-loss test of `tests/faults/test_storage_faults.py` offers such a hospital 20 runs a second, and failed three times on an overloaded machine.
+The first record of calls showed no pause over 6 s. The hospital delivered 3 to 13 runs a second, so its queue grew until a run passed its deadline of 120 s.
+The best rate in the second run was 24 a second.
+
+Holding the next debit while an envelope is in flight would overlap two of the three commits. It is not built, because a power loss could then
+reserve two runs of a hospital that asked for the least reserve.
+
+The backlog also lowered that rate, because the leader ranked every waiting hold after each pull, reply and commit. It now ranks them only when
+the first one or a new one can proceed. In a loop over `DebitQueue` with 1,200 waiting holds and five events per run, the CPU time per run
+fell from 8.0, 4.4 and 4.5 ms to 1.1, 1.0 and 1.2 ms. That is about a tenth of the best cycle, so the three commits remain the limit. The third failure followed this change.

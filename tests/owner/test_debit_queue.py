@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import math
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
+from riverbend.owner.leader.fair_queue import FairQueue
 from riverbend.owner.state.commands import OwnerCommand, RaiseSlot
 from riverbend.protocol.encoding import decode_union, encode
 from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
@@ -91,5 +93,28 @@ def test_large_parameters_count_toward_the_size_of_an_entry():
         async with submit_holds(50, 1, {"codes": ["x" * 100_000]}) as (_, _, results, batches):
             assert await asyncio.gather(*results) == ["held"] * 50
             assert max(len(encode(batch)) for batch in batches) < 1.2 * 2**20
+
+    asyncio.run(check())
+
+
+def test_a_backlog_behind_a_full_window_is_ranked_only_when_a_hold_can_proceed():
+    async def check():
+        async with submit_holds(3, UNIT, {}, 0) as (_, queue, results, batches):
+            await results[0]
+            hold = batches[0].holds[0]
+
+            def submit_hold(**terms):
+                return queue.submit_hold(
+                    replace(hold, terms=replace(hold.terms, **terms)), 0, math.inf
+                )
+
+            with mock.patch.object(FairQueue, "list_items") as list_items:
+                blocked_result = submit_hold(run_id="blocked")
+                queue.resume_work()
+                await asyncio.sleep(0.01)
+            list_items.assert_not_called()
+            blocked_result.cancel()
+            declined_result = submit_hold(run_id="declined", epsilon=10**6 * UNIT)
+            assert await asyncio.wait_for(declined_result, 10) == "invalid_run"
 
     asyncio.run(check())

@@ -67,6 +67,10 @@ class DebitQueue:
         self._deferred_commit: asyncio.Future[object] | None = None
         self._deferred_commands: list[Command] = []
         self._holds = FairQueue[_QueuedHold]()
+        # By dataset, the first hold that did not fit, if all ranked holds wait behind these.
+        self._blocking_holds: dict[str, _QueuedHold] = {}
+        # The holds since the last attempt at a batch, while _blocking_holds is not empty.
+        self._unchecked_holds: list[_QueuedHold] = []
         # By run id, oldest first: the holds without a partial, whose scans are running.
         self._early_holds: dict[str, Hold] = {}
         # The result of _sum_held_charges, if the current batch has needed it.
@@ -87,6 +91,10 @@ class DebitQueue:
         queued = _QueuedHold(hold, deadline, asyncio.Future())
         demand = Demand(submitted_at, hold.terms.researcher, len(encode(hold)))
         self._holds.demands[queued] = demand
+        if hold.terms.dataset in self._blocking_holds:
+            self._unchecked_holds.append(queued)
+        else:
+            self._blocking_holds = {}
         self._is_due.set()
         return queued.result
 
@@ -185,24 +193,47 @@ class DebitQueue:
 
     def _take_holds(self, added_charges: collections.Counter[str]) -> list[_QueuedHold]:
         """Remove and return the holds that fit in the escrow window, or need not."""
-        taken, full_datasets, byte_count = [], set[str](), 0
+        first_holds = [*self._blocking_holds.values(), *self._unchecked_holds]
+        self._unchecked_holds.clear()
+        # Ranking on every event would lower the throughput as the backlog grows.
+        if self._blocking_holds and all(map(self._is_blocked, first_holds)):
+            return []
+        taken, blocking_holds, byte_count = [], dict[str, _QueuedHold](), 0
+        self._blocking_holds = {}
         max_byte_count = self._holds.choose_batch_bytes(self._get_time(), _MAX_BATCH_BYTES)
         for queued in self._list_holds():
             terms = queued.hold.terms
-            # Only a new draw adds to what one fault can reserve.
-            is_new = isinstance(queued.hold, Hold) and terms.get_new_epsilon()
-            if is_new and not self._state.debits.find_early_debit(terms.run_id):
-                if terms.dataset in full_datasets:
+            if self._needs_window(queued.hold):
+                if terms.dataset in blocking_holds:
                     continue
-                fits = self._add_held_charge(terms, added_charges)
-                if not (fits or self._state.release.find_obstacle(terms)):
+                if not self._admit_run(terms, added_charges):
                     # Later, smaller charges would keep the window from ever having room for it.
-                    full_datasets.add(terms.dataset)
+                    blocking_holds[terms.dataset] = queued
                     continue
             taken.append(queued)
             if (byte_count := byte_count + self._holds.serve_item(queued)) >= max_byte_count:
-                break
+                return taken
+        self._blocking_holds = blocking_holds
         return taken
+
+    def _needs_window(self, hold: Hold | Resume) -> bool:
+        """Only a new draw without a debit adds to what one fault can reserve."""
+        is_new = isinstance(hold, Hold) and hold.terms.get_new_epsilon()
+        return bool(is_new) and not self._state.debits.find_early_debit(hold.terms.run_id)
+
+    def _admit_run(self, terms: RunTerms, added_charges: collections.Counter[str]) -> bool:
+        """Like _add_held_charge, but also True for a run that will be declined."""
+        fits = self._add_held_charge(terms, added_charges)
+        return fits or bool(self._state.release.find_obstacle(terms))
+
+    def _is_blocked(self, queued: _QueuedHold) -> bool:
+        """Tell whether a hold would wait for the escrow window even as the first of a batch."""
+        return (
+            self._get_time() < queued.deadline
+            and not queued.result.done()
+            and self._needs_window(queued.hold)
+            and not self._admit_run(queued.hold.terms, collections.Counter())
+        )
 
     def _take_early_holds(self, added_charges: collections.Counter[str]) -> list[Hold]:
         """Remove and return the early holds that fit in what the others leave of the window."""
