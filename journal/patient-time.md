@@ -31,10 +31,34 @@ The old 0.6 ms had also hidden the time of a join's searches and a union's merge
 The median p of the examples and `benchmarks/unseen` is now 0.24 ms for a single pass and 0.36 ms otherwise. With a patient of 16,384 rows, on a machine with a load of about twice its cores, the highest share of p
 was 1.29 and the next 0.91. The statistics at the top differed between runs, so that is probably noise, but it was not repeated on an idle machine.
 
+## Costly kernels
+
+Charging 2 ns per row for every window function and range aggregate was wrong. The lower row limit exposed it, since p for 100,000 rows had hidden part of the error. We measured 118 statistics with five
+functions each, and sums of 20 scalar expressions, as the CPU time that a patient of 16,384 rows adds on a loaded machine. `kernel_costs.py` now charges the times below. Only padding reads them, since row limits would change releases.
+
+| Kernel | Highest share of p before | Charge per row |
+|---|--:|---|
+| Framed or ranged minimum and maximum | 8.1 | 30 ns, and 4 ns for other functions |
+| Ends of distinct `RANGE` frames | 3.8 | 12 ns each |
+| A `FILTER` that reads the outer row | 8.7 | Twice a search and its sort |
+| `<>` in a searched join | 2.1 | 14 ns for each aggregate, or 30 ns for `EXISTS` |
+| Pairs that a large bound keeps | 1.8 | 40 ns for each pair |
+| Integer division and modulo, also within `ntile` and `stddev` | 21 | 45 ns by a column, 26 ns by a constant, 1 ns for an unsigned quotient |
+| `CASE`, `coalesce`, `greatest`, and casts of doubles | 3.0 | 3 to 6 ns |
+
+Groups, ranks, `lag` and running sums were already covered. The highest share afterwards was 1.04, and 1.31 in a run with more load. Nine of 134 example and benchmark statistics got a larger p, none of them an example.
+Two guesses were wrong: a power of 2 is no cheaper as a divisor, and charging every quotient alike made p for a patient's standard deviations eight times as large.
+
 ## Stored forms
 
 One outlier used to double the width of her segment's column. Widths from the schema alone would add about 2 bytes per row, by calculation. So a narrow array lists its outliers, and only a block that has one decodes the array.
 The remaining thresholds, for outliers, sparse arrays and the number of segments, are multiplied by a secret factor from 1 to 1.25. A declared row count was the alternative for segments, but operators would copy it from the data.
+
+Drawing the factors at each import was a mistake: four writes of the same 7.5 million rows gave two snapshot ids, a debit's recomputation needs the same id, and the probabilities added up over imports.
+Factors from a hash of the rows would all change with one patient, and a secret in an operator's profile would differ between operators. So they derive from the hospital's noise secret, which a recomputation needs anyway.
+A local cluster imports its files before that secret exists, and so has public factors at first.
+
+A stride sample used to choose the default code and the base. One more row shifted it, and on periodic data changed three columns, by up to 2.5 p. Now a random sample only rules out distant candidates, and exact counts decide.
 
 ## What remains
 

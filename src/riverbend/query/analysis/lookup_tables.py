@@ -33,6 +33,7 @@ class LookupTables:
             column: node for node in walk_relation(relation) for column in get_columns(node)
         }
         self._result_counts: dict[Expression, float] = {}
+        self._lower_bounds: dict[Expression, float] = {}
         self._sources: dict[Expression, frozenset[Column]] = {}
 
     def find_sources(self, expression: Expression) -> frozenset[Column]:
@@ -102,6 +103,27 @@ class LookupTables:
             count = min(count, sum(map(self.count_results, variables)) or count)
             self._result_counts[expression] = min(count, 3) if expression.type == BOOLEAN else count
         return self._result_counts[expression]
+
+    def find_lower_bound(self, expression: Expression) -> float:
+        """Return a number at or below the base of the kernels' codes of an integer `expression`."""
+        if expression not in self._lower_bounds:
+            bound = -math.inf
+            match expression:
+                case Constant(int(value)):
+                    bound = value
+                case Column() if isinstance(origin := self._origins[expression], Project):
+                    definitions = {item.output: item.expression for item in origin.definitions}
+                    bound = self.find_lower_bound(definitions[expression])
+                case Column():
+                    bound = self._inference.infer_domain(expression, self._origins[expression]).low
+                case Operation("subtract", (minuend, Constant(int(value)))):
+                    bound = self.find_lower_bound(minuend) - value
+                case Operation("add" | "multiply" | "integer_divide" | "cast", arguments) if all(
+                    item.type != DOUBLE and self.find_lower_bound(item) >= 0 for item in arguments
+                ):
+                    bound = 0
+            self._lower_bounds[expression] = bound
+        return self._lower_bounds[expression]
 
     def _count_values(self, column: Column) -> float:
         if isinstance(origin := self._origins[column], Values):

@@ -8,6 +8,8 @@ import math
 import re
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from riverbend.model.expressions import (
     DOUBLE,
     TEXT,
@@ -35,6 +37,7 @@ from riverbend.model.relations import (
 )
 from riverbend.model.schema import Schema
 from riverbend.query import limits
+from riverbend.query.analysis import kernel_costs
 from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis, evaluate_bound
 from riverbend.query.analysis.constant_matches import count_constant_matches
 from riverbend.query.analysis.costs import sorts_rows
@@ -67,6 +70,10 @@ _READ_SECONDS, _DUCKDB_READ_SECONDS = 0.0004, 0.02
 _METHOD_SECONDS, _OPERATOR_METHOD_SECONDS = 0.00009, 0.00002
 # The binary searches of a join, for each of its left rows. A union's merge takes half of this.
 _SEARCH_SECONDS = 16e-9
+# A FILTER that reads the left row sorts and searches again, by the join's keys and by its own.
+_FILTER_SEARCH_FACTOR = 2
+# The search for each pair that the bound on rows keeps.
+_RANKED_PAIR_SECONDS = 40e-9
 # An idle hospital pads a run to this many times the estimate, and needs this much time besides.
 _MIN_PADDING_RATIO, _RUN_OVERHEAD_SECONDS = 43, 2
 # All times are in nanoseconds. These are per row.
@@ -240,7 +247,7 @@ class _PatientTime:
         return (time + sum(map(self._estimate_operator_time, walk_relation(relation)))) / 1e9
 
     def estimate_method_seconds(self) -> float:
-        """Return the time of her searches, and of the methods that she can change in her block."""
+        """Return the time of her costly kernels, and of the block methods that she can change."""
         nodes = list(walk_relation(self._aggregation.input))
         count = sum(isinstance(node, Group | Join | UnionAll | Window) for node in nodes)
         # A block that has an outlier of a narrow array decodes that array.
@@ -254,14 +261,63 @@ class _PatientTime:
             }
         )
         seconds = (count + len(self._aggregation.samples)) * _OPERATOR_METHOD_SECONDS
-        for join in (node for node in nodes if isinstance(node, Join)):
-            if not isinstance(join.right, Values) and self._count_rows(join.right) > 1:
-                seconds += self._count_rows(join.left) * _SEARCH_SECONDS
-                if self._count_rows(join.left) > 1:
-                    sort_time = self._sorts.estimate_search_time(list_search_keys(join), join.right)
-                    seconds += _weigh_rows(self._count_rows(join.right)) * sort_time / 1e9
-        unions = (node for node in nodes if isinstance(node, UnionAll))
-        return seconds + sum(map(self._count_rows, unions)) * _SEARCH_SECONDS / 2
+        for node in nodes:
+            match node:
+                case Join() if not isinstance(node.right, Values):
+                    seconds += self._estimate_join_seconds(node)
+                case UnionAll():
+                    seconds += self._count_rows(node) * _SEARCH_SECONDS / 2
+                case Window():
+                    time = kernel_costs.estimate_window_time(node)
+                    seconds += self._count_rows(node) * time / 1e9
+        return seconds + sum(map(self._estimate_arithmetic_seconds, (self._aggregation, *nodes)))
+
+    def _estimate_join_seconds(self, join: Join) -> float:
+        left_count, right_count = map(self._count_rows, get_inputs(join))
+        if right_count <= 1:
+            return 0
+        if left_count <= 1:
+            return left_count * _SEARCH_SECONDS
+
+        def estimate_search_seconds(condition: Expression | None) -> float:
+            keys = list_search_keys(replace(join, condition=condition))
+            sort_time = self._sorts.estimate_search_time(keys, join.right)
+            return left_count * _SEARCH_SECONDS + _weigh_rows(right_count) * sort_time / 1e9
+
+        seconds = estimate_search_seconds(join.condition)
+        if is_searched(join):
+            conditions = kernel_costs.list_filter_conditions(join)
+            seconds += _FILTER_SEARCH_FACTOR * sum(map(estimate_search_seconds, conditions))
+            time = kernel_costs.estimate_aggregate_time(join)
+            seconds += max(left_count, right_count) * time / 1e9
+        elif join is self.ranked_join:
+            pair_count = min(self._aggregation.max_rows, self._count_pairs(join))
+            seconds += pair_count * _RANKED_PAIR_SECONDS
+        return seconds
+
+    def _estimate_arithmetic_seconds(self, part: Aggregation | Relation) -> float:
+        is_bound = isinstance(part, Join) and _binds_constant_rows(part)
+        if isinstance(part, Join) and not is_searched(part):
+            row_count = self._count_pairs(part)
+        else:
+            inputs = (part.input,) if isinstance(part, Aggregation) else get_inputs(part)
+            row_count = sum(map(self._count_grouped_rows, inputs))
+        time = 0
+        for node in set(list_distinct_nodes(*list_expressions(part))):
+            row_time = kernel_costs.estimate_arithmetic_time(node, self._tables)
+            sources = self._tables.find_sources(node) if row_time else ()
+            if sources and not self._tables.has_table(node, is_bound):
+                # The kernels evaluate the equal rows of a join once.
+                time += row_time * min(row_count, self._row_count ** len(sources))
+        return time / 1e9
+
+    def _count_grouped_rows(self, relation: Relation) -> int:
+        """Like _count_rows, but a group has one row for each value of its keys, and for NULL."""
+        count = self._count_rows(relation)
+        keys = [key.expression for key in relation.keys] if isinstance(relation, Group) else []
+        if not keys or not all(isinstance(key, Column) and key.type != TEXT for key in keys):
+            return count
+        return int(min(count, math.prod(self._tables.count_results(key) + 1 for key in keys)))
 
     def count_listed_pairs(self) -> int:
         """Return the most pairs of her rows that any join may list."""
