@@ -90,10 +90,20 @@ def run_command(arguments: list[str]) -> None:
 def _handle_unraisable(unraisable: "sys.UnraisableHookArgs") -> None:
     """Send a signal again if a finalizer has discarded its exception."""
     import threading
+    import time
+    import traceback
+
+    thread_id, hook_frame = threading.get_ident(), sys._getframe()
+
+    def send_signal(number: int) -> None:
+        # An exception within this hook would be discarded too.
+        while hook_frame in dict(traceback.walk_stack(sys._current_frames()[thread_id])):
+            time.sleep(0.01)
+        signal.pthread_kill(thread_id, number)
 
     if unraisable.exc_type in (KeyboardInterrupt, SystemExit):
         number = signal.SIGINT if unraisable.exc_type is KeyboardInterrupt else signal.SIGTERM
-        threading.Timer(0.01, signal.pthread_kill, (threading.get_ident(), number)).start()
+        threading.Timer(0.01, send_signal, (number,)).start()
     else:
         sys.__unraisablehook__(unraisable)
 
