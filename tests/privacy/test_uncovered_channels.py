@@ -29,17 +29,16 @@ def mark_uncovered(reason):
 
 
 def measure_seconds(plan, snapshot):
-    """Return the least CPU time of a scan, with its lookup tables."""
-    durations = []
-    for _ in range(20):
-        statistic, start_time = prepare_statistic(plan, snapshot), time.thread_time()
-        execute_with_recovery(statistic, [{}])
-        durations.append(time.thread_time() - start_time)
-    return min(durations)
+    """Return the CPU time of a scan, with its lookup tables."""
+    statistic, start_time = prepare_statistic(plan, snapshot), time.thread_time()
+    execute_with_recovery(statistic, [{}])
+    return time.thread_time() - start_time
 
 
-def assert_is_covered(plan, snapshot, other_snapshot):
-    durations = [measure_seconds(plan, item) for item in (snapshot, other_snapshot)]
+def assert_is_covered(plan, *snapshots):
+    """The snapshots alternate, so that a change of the machine's load affects both."""
+    pairs = [[measure_seconds(plan, item) for item in snapshots] for _ in range(20)]
+    durations = list(map(min, zip(*pairs, strict=True)))
     assert abs(durations[1] - durations[0]) < plan.patient_seconds
 
 
@@ -162,9 +161,9 @@ def test_one_patient_does_not_change_how_a_segment_stores_a_column(
 @mark_uncovered("the estimate omits the bisection and DuckDB")
 def test_padding_covers_the_recovery_from_an_engine_error(tmp_path, monkeypatch):
     plan, snapshot = compile_plan("SELECT sum(age) FROM visits"), write_patients(tmp_path, [5] * 40)
-    seconds = measure_seconds(plan, snapshot)
+    seconds = min(measure_seconds(plan, snapshot) for _ in range(20))
     inject_kernel_error(monkeypatch, snapshot, ValueError())
-    assert measure_seconds(plan, snapshot) - seconds < plan.patient_seconds
+    assert min(measure_seconds(plan, snapshot) for _ in range(20)) - seconds < plan.patient_seconds
 
 
 @mark_uncovered("late loads are neither stored nor charged as evidence")
