@@ -102,7 +102,7 @@ def test_new_leader_continues_from_the_evidence_that_another_statistic_has_spent
 
     async def overrun_padding():
         """Return the evidence that a new leader stores after the first overrun of a statistic."""
-        replies = [tasks.PlanLimits(0.03, 1), tasks.Computed([], b"", 1.3, 1.3)]
+        replies = [tasks.PlanLimits(0.03, 1), tasks.Computed([], b"", 4, 4)]
         _, call, commands = start_run("new", {"new"}, replies, state.slots)
         while not commands:
             assert not (await asyncio.wait([call], timeout=0.01))[0]
