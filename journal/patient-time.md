@@ -71,3 +71,6 @@ Take two datasets that differ in one patient, whom the bound on rows cuts off, o
 it is at most exp(epsilon) times as likely with her as without her, and exp(k × epsilon) times for k such patients. A notice that is rare on clean data is
 therefore rare for a few affected patients, however many rows they lose. Noised counts are the most that a result can carry. Only a public
 `patient_row_limit` at or below the request's bound rules the first error out.
+
+The first times for frames and range extremes had too little slack. On a busy machine, the largest patient added up to 1.2 p to an `EXISTS`
+with `<>`, and passed p in two windows. Those times are now 2.5 times as large, and that `EXISTS` counts both of its extremes.

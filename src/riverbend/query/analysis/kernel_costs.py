@@ -1,7 +1,7 @@
 """The time per row, in nanoseconds, of kernels that take far longer than a simple operator.
 
 Only padding reads these times, so they change no row limit and no release. They were measured in
-journal/timing-evidence.md.
+journal/patient-time.md.
 """
 
 from riverbend.model.expressions import (
@@ -18,9 +18,9 @@ from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.builders import make_and, split_connective
 
 # The search for one end of a RANGE frame.
-_FRAME_BOUND_TIME = 12
+_FRAME_BOUND_TIME = 30
 # A minimum or maximum of a range, and any other function of one, which reads its two ends.
-_RANGE_EXTREME_TIME, _RANGE_FUNCTION_TIME = 30, 4
+_RANGE_EXTREME_TIME, _RANGE_FUNCTION_TIME = 75, 10
 # A test for inequality subtracts a second range.
 _EXCLUDED_RANGE_TIME = 14
 # An integer division or modulo by a column and by a constant, and the kernel that divides values
@@ -47,7 +47,7 @@ def estimate_aggregate_time(join: Join) -> int:
     """Return the time of the aggregates of a searched join, without its searches and sorts."""
     if not join.aggregates:
         # A match that must differ in a value is found from the extremes of its range.
-        return _RANGE_EXTREME_TIME * _has_inequality(join.condition)
+        return 2 * _RANGE_EXTREME_TIME * _has_inequality(join.condition)
     return sum(
         _get_range_time(item.function)
         + _EXCLUDED_RANGE_TIME * _has_inequality(make_and(join.condition, item.condition))
