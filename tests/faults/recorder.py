@@ -55,7 +55,9 @@ def build_run_document(researcher, request_id, idempotency_key, datasets):
 
 def _convert_request(request):
     decisions = {dataset: decision.state for dataset, decision in request.decisions.items()}
-    return history.RequestView(request.state, decisions, request.run_count)
+    return history.RequestView(
+        request.state, decisions, request.run_count, request.is_run_count_exact
+    )
 
 
 def _convert_run(run):
@@ -78,7 +80,8 @@ def _combine_contributors(result):
 
 
 def _list_draws(result, owner):
-    return read_draws(result.openings[owner][1], result.run.id, parse_epsilon(result.run.epsilon))
+    epsilon = parse_epsilon(result.run.owner_epsilons.get(owner, result.run.epsilon))
+    return read_draws(result.openings[owner][1], result.run.id, epsilon)
 
 
 def _is_single_count(release):
@@ -189,7 +192,9 @@ class Recorder:
         try:
             reply = await invoke(client)
             operation.view = convert(reply)
-            if isinstance(operation, history.BudgetOperation):
+            if isinstance(operation, history.RunRead):
+                operation.is_published = bool(getattr(reply, "is_published", False))
+            elif isinstance(operation, history.BudgetOperation):
                 operation.is_confirmed = reply.is_confirmed
                 operation.reserved = parse_epsilon(reply.reserved, allow_zero=True)
         except (Exception, asyncio.CancelledError) as error:
@@ -207,6 +212,8 @@ class Recorder:
             max_runs=source["max_runs"],
             is_shared=source.get("shared", False),
             is_paced=source.get("paced", False),
+            is_catalog=source.get("catalog", False),
+            collaborators=source.get("collaborators", []),
         )
 
         def convert(request):
@@ -298,6 +305,30 @@ class Recorder:
 
         operation = history.RunRead(run_id=run.id)
         return await self._record(operation, run.researcher, address, invoke, _convert_result, True)
+
+    async def read_foreign_run(self, name, run, address=""):
+        """Read run as name, who is not its researcher."""
+
+        def invoke(client):
+            return client.get_run(run.id)
+
+        operation = history.ForeignRead(run_id=run.id)
+        return await self._record(operation, name, address, invoke, _convert_run)
+
+    async def read_catalog(self, name, request_id, address=""):
+        """Query a catalog that has the statistic of build_request_source."""
+        operation = history.CatalogRead(request_id=request_id)
+
+        def invoke(client):
+            sql = "SELECT patient_count FROM cells"
+            return client.query_catalog(request_id, sql, by_hospital=True)
+
+        def convert(result):
+            operation.run_id = result.run.id
+            counts = {row["hospital"]: row["patient_count"] for row in result.rows}
+            return history.CatalogView(counts, result.excluded)
+
+        return await self._record(operation, name, address, invoke, convert)
 
     async def read_listing(self, name, subject, address=""):
         """List name's latest requests or runs."""

@@ -11,6 +11,7 @@ import signal
 import socket
 import sys
 import threading
+from collections.abc import Sequence
 from typing import NoReturn
 
 import msgspec
@@ -33,7 +34,7 @@ class Combination(msgspec.Struct, frozen=True):
     """The arguments of combine_partials, with the parameters in their encoded form."""
 
     release: ReleaseSpec
-    partials: list[list[int]]
+    partials: Sequence[Sequence[int]]
     epsilons: int | list[int]
     domains: dict[str, ParameterDomain]
     parameters: EncodedParameters
@@ -53,6 +54,9 @@ class Combiner:
 
     def fork_child(self) -> None:
         """Fork a child, unless that is unsafe or gains nothing. close() must follow."""
+        # The system libraries of macOS are not safe in a forked child.
+        if sys.platform != "linux" or not hasattr(os, "fork"):
+            return
         if count_cores() < 2 or "numpy" in sys.modules or threading.active_count() > 1:
             return
         self._connection, child_connection = socket.socketpair()
@@ -75,7 +79,8 @@ class Combiner:
             return None
         with connection, contextlib.suppress(OSError, InvalidRequestError):
             if not find_plain_scan(combination.release):
-                connection.sendall(encode(combination))
+                partials = list(map(list, combination.partials))
+                connection.sendall(encode(msgspec.structs.replace(combination, partials=partials)))
                 connection.shutdown(socket.SHUT_WR)
                 return decode(_receive_message(connection), list[ResultColumn])
         return None

@@ -32,6 +32,8 @@ class Comparison(NamedTuple):
     usual_epsilon: Decimal
     expected_run_count: int
     capacities: dict[Accountant, Capacity]
+    # Whether capacities are those of the paced share, if the budget has one.
+    is_paced: bool
 
 
 def find_usual_run(debits: Sequence[Debit]) -> tuple[str, Decimal]:
@@ -42,7 +44,11 @@ def find_usual_run(debits: Sequence[Debit]) -> tuple[str, Decimal]:
 
 
 def compare_accountants(
-    spending: Spending, epsilon: Decimal, release: ReleaseSpec | None, today: datetime.date
+    spending: Spending,
+    epsilon: Decimal,
+    release: ReleaseSpec | None,
+    today: datetime.date,
+    is_paced: bool = False,
 ) -> Comparison:
     """Compare them for runs of release, at the number of debits a day that the year has had."""
     budget = spending.budget
@@ -51,14 +57,17 @@ def compare_accountants(
     expected_count = max(math.ceil(runs_per_day * count_days_left(today)), 1)
 
     def compute_capacity(accountant: Accountant) -> Capacity:
+        def count_runs(candidate: Decimal) -> int:
+            return budget.count_runs(candidate, release, accountant, is_paced=is_paced)
+
         def is_too_large(candidate: Decimal) -> bool:
-            return budget.count_runs(candidate, release, accountant) < expected_count
+            return count_runs(candidate) < expected_count
 
         index = bisect.bisect_left(_EPSILONS, True, key=is_too_large)
         largest = _EPSILONS[index - 1] if index else Decimal(0)
-        return Capacity(budget.count_runs(epsilon, release, accountant), largest)
+        return Capacity(count_runs(epsilon), largest)
 
     accountants: list[Accountant] = ["basic", "zcdp"] if budget.accountant == "basic" else ["zcdp"]
     return Comparison(
-        epsilon, expected_count, {name: compute_capacity(name) for name in accountants}
+        epsilon, expected_count, {name: compute_capacity(name) for name in accountants}, is_paced
     )

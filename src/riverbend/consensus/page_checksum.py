@@ -7,15 +7,16 @@ nothing, like a page beyond the end of the file.
 import itertools
 import os
 import struct
-import zlib
 from array import array
 from dataclasses import dataclass
+
+from zlib_ng.zlib_ng import crc32
 
 from riverbend.consensus.files import DamagedStorageError
 
 PAGE_BYTES = 4096
 CHECKSUM_MODULUS = 2**64
-_ZERO_PAGE_CRC = zlib.crc32(bytes(PAGE_BYTES))
+_ZERO_PAGE_CRC = crc32(bytes(PAGE_BYTES))
 _BLOCK_PAGE_COUNT = 256
 # See "WAL File Format" and "WAL-Index Format" in https://www.sqlite.org/fileformat2.html.
 _WAL_HEADER_BYTES = 32
@@ -50,7 +51,7 @@ def read_page_numbers(wal_descriptor: int) -> set[int]:
 
 def compute_page_checksum(page: bytes | memoryview) -> int:
     """Return the 32-bit checksum of one page, which is 0 for a page of zeros."""
-    return zlib.crc32(page) ^ _ZERO_PAGE_CRC
+    return crc32(page) ^ _ZERO_PAGE_CRC
 
 
 def _weigh_page(page_number: int, page_checksum: int) -> int:
@@ -75,7 +76,9 @@ def compute_checksum(page_checksums: "array[int]") -> int:
 
 
 def _set_element(values: "array[int]", index: int, value: int) -> None:
-    values.extend([0] * (index + 1 - len(values)))
+    if index >= len(values):
+        # A page of zeros counts like one beyond the end, so the array may grow ahead of the file.
+        values.frombytes(bytes(values.itemsize * (index + _BLOCK_PAGE_COUNT - len(values))))
     values[index] = value
 
 
@@ -95,7 +98,7 @@ class PageVerifier:
     def record_wal_write(self, data: bytes, offset: int) -> None:
         """Record the write of the WAL's header, of a frame's header or of a frame's page."""
         index, start = divmod(offset - _WAL_HEADER_BYTES, _FRAME_BYTES)
-        if index != self._pending_index:
+        if self._pending_index not in (None, index):
             self._finish_frame()
         if index < 0:
             return
@@ -104,7 +107,7 @@ class PageVerifier:
             _set_element(self._frame_checksums, index, compute_page_checksum(data))
             self._pending_index = index
         else:
-            _set_element(self._frame_page_numbers, index, *_FRAME_HEADER.unpack(data))
+            _set_element(self._frame_page_numbers, index, _FRAME_HEADER.unpack(data)[0])
 
     def _finish_frame(self) -> None:
         if (index := self._pending_index) is not None:

@@ -1,0 +1,1 @@
+"""The delivery of queued events by email and webhook."""
