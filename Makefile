@@ -19,7 +19,7 @@ demo: install
 test: .venv/installed-test
 	@$(COMPILE)
 	$(BIN)/pytest --numprocesses=auto --maxprocesses=12 --dist=loadfile --no-loadscope-reorder \
-		-rfEs $(PYTEST_ARGUMENTS)
+		$(PYTEST_ARGUMENTS)
 
 lint: .venv/installed-test
 	$(BIN)/ruff check .

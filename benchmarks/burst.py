@@ -9,13 +9,7 @@ import msgspec
 
 from benchmarks import options
 from benchmarks.deployment import run_cluster
-from benchmarks.faults import (
-    DEFAULT_DURATION_SECONDS,
-    FAULT_KINDS,
-    PARTITION_KINDS,
-    FaultPlan,
-    plan_fault,
-)
+from benchmarks.faults import DEFAULT_DURATION_SECONDS, FAULT_KINDS, FaultPlan, plan_fault
 from benchmarks.measurement import print_result, summarize_bursts
 from benchmarks.rows_read import print_cpu_per_row
 from benchmarks.series import check_bursts, run_bursts
@@ -41,13 +35,7 @@ def _build_parser() -> argparse.ArgumentParser:
         help="create or reuse the cluster here, and leave it running until `cluster down`",
     )
     parser.add_argument("--fsync-delay", type=float, default=0.0, help="seconds added to each")
-    parser.add_argument(
-        "--fault",
-        nargs="+",
-        choices=FAULT_KINDS,
-        default=["none"],
-        help="one per burst, in turn; a partition needs root and nft",
-    )
+    parser.add_argument("--fault", choices=FAULT_KINDS, help="inject this into every burst")
     parser.add_argument("--fault-at", type=float, help="seconds; default: half of --window")
     parser.add_argument(
         "--fault-duration", type=float, help=f"seconds; default: {DEFAULT_DURATION_SECONDS}"
@@ -55,9 +43,11 @@ def _build_parser() -> argparse.ArgumentParser:
     return parser
 
 
-def _build_fault_plans(arguments: argparse.Namespace) -> list[FaultPlan | None]:
+def _build_fault_plan(arguments: argparse.Namespace) -> FaultPlan | None:
+    if not arguments.fault:
+        return None
     offset_seconds = arguments.window / 2 if arguments.fault_at is None else arguments.fault_at
-    return [plan_fault(kind, offset_seconds, arguments.fault_duration) for kind in arguments.fault]
+    return plan_fault(arguments.fault, offset_seconds, arguments.fault_duration)
 
 
 def main(argument_list: Sequence[str] | None = None) -> int:
@@ -69,13 +59,9 @@ def main(argument_list: Sequence[str] | None = None) -> int:
     schema = load_schema(arguments.schema)
     settings = msgspec.structs.replace(options.build_settings(arguments), schema=schema)
     with run_cluster(
-        settings,
-        arguments.cluster_directory,
-        arguments.data_directory,
-        arguments.fsync_delay,
-        has_own_gids=any(kind in PARTITION_KINDS for kind in arguments.fault),
+        settings, arguments.cluster_directory, arguments.data_directory, arguments.fsync_delay
     ) as cluster:
-        records = run_bursts(cluster, arguments, _build_fault_plans(arguments))
+        records = run_bursts(cluster, arguments, _build_fault_plan(arguments))
         print_cpu_per_row(cluster, records)
         problems = check_bursts(cluster, arguments, records)
     return print_result(summarize_bursts(records), problems)

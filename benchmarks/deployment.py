@@ -16,7 +16,6 @@ from typing import Any
 
 import riverbend
 from benchmarks.duckdb_cache import create_cache_file
-from benchmarks.partitions import start_node
 from benchmarks.workload import EXAMPLES_DIRECTORY, ApprovedStatistic, find_request_files
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.deploy.local.cluster import LocalCluster
@@ -128,7 +127,6 @@ def run_cluster(
     data_directory: Path | None = None,
     fsync_delay_seconds: float = 0.0,
     edit_config: ConfigEditor | None = None,
-    has_own_gids: bool = False,
 ) -> Iterator[LocalCluster]:
     """Run a local cluster. One in directory is reused and left running; any other is deleted."""
     with contextlib.ExitStack() as stack:
@@ -151,25 +149,20 @@ def run_cluster(
         if fsync_delay_seconds:
             if any(map(cluster.get_pid, cluster.get_node_names())):
                 raise InvalidRequestError(f"stop the cluster in {directory} to delay its fsyncs")
-            delay_fsyncs(cluster, fsync_delay_seconds)
-        _start_cluster(cluster, data_directory, has_own_gids)
+            library_path = compile_library(directory)
+            cluster.environment = build_slow_sync_environment(library_path, fsync_delay_seconds)
+            print(f"every fsync of a node takes a further {fsync_delay_seconds * 1000:g} ms")
+        _start_cluster(cluster, data_directory)
         yield cluster
 
 
-def delay_fsyncs(cluster: LocalCluster, delay_seconds: float) -> None:
-    """Add delay_seconds to every fsync of the nodes that cluster starts from now on."""
-    library_path = compile_library(cluster.directory)
-    cluster.environment = build_slow_sync_environment(library_path, delay_seconds)
-    print(f"every fsync of a node takes a further {delay_seconds * 1000:g} ms")
-
-
-def _start_cluster(cluster: LocalCluster, data_directory: Path | None, has_own_gids: bool) -> None:
+def _start_cluster(cluster: LocalCluster, data_directory: Path | None) -> None:
     names = cluster.get_node_names()
     snapshot_ids = install_snapshots(cluster, names, data_directory)
     stopped_names = [name for name in names if cluster.get_pid(name) is None]
     started_at = time.monotonic()
     for name in stopped_names:
-        start_node(cluster, name, has_own_gids)
+        cluster.start(name)
     cluster.wait_until_ready()
     if stopped_names:
         cluster.initialize(snapshot_ids)

@@ -12,7 +12,6 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.machine import ProcessUsage, sample_processes
-from benchmarks.partitions import Partition, is_gid_exclusive, start_node
 from benchmarks.workload import PlannedRun
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.protocol.documents import get_owner
@@ -21,15 +20,14 @@ from tests.faults.disk_faults import FaultyDisk, compile_library
 
 _OUTAGE_SECONDS = {"pause-hospital": 180.0, "power-loss": 2.0}
 _PAUSE_KINDS = ("pause-owner-leader", "pause-hub-leader", "silent-hub-machine", "pause-hospital")
-PARTITION_KINDS = ("partition-owner-leader", "partition-hub-leader", "partition-owner-uplink")
 DEFAULT_DURATION_SECONDS = {
-    **dict.fromkeys((*_PAUSE_KINDS, *PARTITION_KINDS, "pause-worker", "slow-replica"), 5.0),
+    **dict.fromkeys((*_PAUSE_KINDS, "pause-worker", "slow-replica"), 5.0),
     "restart-hospital": 1.0,
     **_OUTAGE_SECONDS,
 }
 # A silent hub machine is gone from this long before the burst.
 _SILENCE_LEAD_SECONDS = 2.0
-FAULT_KINDS = ("none", "kill-owner-leader", "kill-hub-leader", *DEFAULT_DURATION_SECONDS)
+FAULT_KINDS = ("kill-owner-leader", "kill-hub-leader", *DEFAULT_DURATION_SECONDS)
 # A slow replica's processes run for the first duration, and are then paused for the second.
 _SLOW_RUN_SECONDS, _SLOW_PAUSE_SECONDS = 0.002, 0.018
 _DISK_STATE_NAME = "disk-faults"
@@ -54,10 +52,8 @@ class FaultPlan(msgspec.Struct, frozen=True):
 
 def plan_fault(
     kind: str, offset_seconds: float, duration_seconds: float | None = None
-) -> FaultPlan | None:
+) -> FaultPlan:
     """Return the plan of a fault, with its default duration unless one is given."""
-    if kind == "none":
-        return None
     if kind == "silent-hub-machine":
         offset_seconds = -_SILENCE_LEAD_SECONDS
     return FaultPlan(
@@ -87,14 +83,8 @@ class Fault:
             is_follower = plan.kind in ("slow-replica", "silent-hub-machine")
             names = [min({*names} - {leader}) if is_follower else leader]
         self.node_names = list(filter(cluster.get_pid, names))
-        self._has_own_gids = all(is_gid_exclusive(cluster, name) for name in self.node_names)
         self._disks = self._record_writes() if plan.kind == "power-loss" else []
         self._pids = [pid for name in self.node_names if (pid := cluster.get_pid(name))]
-        self._partitions = [
-            self._prepare_partition(name)
-            for name in self.node_names
-            if plan.kind in PARTITION_KINDS
-        ]
 
     def inject_fault(self, start_time: float) -> dict[int, ProcessUsage]:
         """Apply the fault on schedule, and return the last CPU times of the processes it hit.
@@ -109,15 +99,6 @@ class Fault:
                 time.sleep(self.plan.duration_seconds)
             finally:
                 self._signal_nodes(signal.SIGCONT)
-            return processes
-        if self.plan.kind in PARTITION_KINDS:
-            with contextlib.ExitStack() as stack:
-                for partition in self._partitions:
-                    stack.callback(partition.remove_rules)
-                    partition.drop_packets()
-                time.sleep(self.plan.duration_seconds)
-                for partition in self._partitions:
-                    print(f"{self.plan.kind} dropped {partition.count_dropped_packets()} packets")
             return processes
         if self.plan.kind == "pause-worker":
             self._pause_worker()
@@ -144,11 +125,6 @@ class Fault:
         self._start_nodes()
         self._cluster.wait_until_ready(self.node_names)
 
-    def _prepare_partition(self, name: str) -> Partition:
-        is_uplink = self.plan.kind == "partition-owner-uplink"
-        addresses = self._cluster.load_node_config(name).hub_addresses if is_uplink else []
-        return Partition(self._cluster, name, addresses)
-
     def _record_writes(self) -> list[FaultyDisk]:
         """Restart the nodes with a library that logs their unsynced writes."""
         cluster, disks = self._cluster, []
@@ -159,8 +135,7 @@ class Fault:
         for name in self.node_names:
             data_directory = cluster.load_node_config(name).data_directory
             disks.append(FaultyDisk(library_path, data_directory, state_directory / name))
-            environment = cluster.environment | disks[-1].environment
-            start_node(LocalCluster(cluster.directory, environment), name, self._has_own_gids)
+            LocalCluster(cluster.directory, cluster.environment | disks[-1].environment).start(name)
         cluster.wait_until_ready(self.node_names)
         return disks
 
@@ -193,4 +168,4 @@ class Fault:
     def _start_nodes(self) -> None:
         for name in self.node_names:
             if self._cluster.get_pid(name) is None:
-                start_node(self._cluster, name, self._has_own_gids)
+                self._cluster.start(name)

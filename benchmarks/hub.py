@@ -53,7 +53,6 @@ def _build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--owner-rate", type=float, default=math.inf, help="runs per second")
     parser.add_argument("--new-connections", action="store_true", help="one for each run")
     parser.add_argument("--processes", type=options.parse_count, default=2, help="of each script")
-    parser.add_argument("--slot-groups", nargs="+", default=(), help="that get slots; default: all")
     parser.add_argument("--directory", type=Path, help="of a hub that is running")
     options.add_shard_options(parser)
     return parser
@@ -106,19 +105,6 @@ async def integrate_examples(
     return statistics, value_counts
 
 
-async def balance_slots(cluster: LocalCluster, slot_groups: Sequence[str]) -> None:
-    """Spread the slots over the hub's groups, while the hospitals acknowledge each change."""
-    names = cluster.hospitals if cluster.settings.run_group_count else []
-    owners = [hub_scripts.ScriptedOwner(cluster.directory, name) for name in names]
-    async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(owner.acknowledge_records()) for owner in owners]
-        await asyncio.to_thread(cluster.balance_run_groups, slot_groups)
-        for task in tasks:
-            task.cancel()
-    for owner in owners:
-        owner.close()
-
-
 def _print_refusals(
     results: Sequence[hub_scripts.Submission], owner_rate: float, deadline_seconds: float
 ) -> None:
@@ -144,13 +130,6 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
     statistics, value_counts = asyncio.run(
         integrate_examples(cluster, hospitals, arguments.statistics)
     )
-    if barrier:
-        # balance_slots ends the sessions of the other shards' hospitals.
-        barrier.wait_for_shards()
-    if not shard_index:
-        asyncio.run(balance_slots(cluster, arguments.slot_groups))
-    if barrier:
-        barrier.wait_for_shards()
     traffic = Traffic(
         run_count=arguments.runs // shard_count,
         window_seconds=arguments.window,
@@ -183,7 +162,6 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
                     value_counts,
                     arguments.round_trip,
                     arguments.owner_rate,
-                    sorted(set(cluster.settings.get_run_groups().values())),
                 )
                 for index in range(count)
             ]

@@ -59,7 +59,7 @@ _REQUEST_ROWS = (
 )
 _RUN_ROWS = (
     "INSERT INTO runs SELECT i, substr(hash(i), 33), author(1 + i % :request_count),"
-    " 1 + i % :request_count, unhex(substr(hash(i), 1, 32)), i, i FROM n",
+    " 1 + i % :request_count, unhex(substr(hash(i), 1, 32)), i FROM n",
     "INSERT INTO closures SELECT i, i, 0, :contributors, 0, blob_id, offset, length FROM n"
     " CROSS JOIN temp.records ON records.rowid = 1 + (i - 1) % :record_count",
 )

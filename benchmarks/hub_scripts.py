@@ -29,16 +29,8 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.network_records import NetworkRecords
-from riverbend.protocol.routing import GroupCall
 from riverbend.protocol.schema import load_default_schema
-from riverbend.system.configuration import (
-    GOVERNANCE_GROUP,
-    HUB_GROUP,
-    NodeConfig,
-    Profile,
-    load_config,
-)
+from riverbend.system.configuration import HUB_GROUP, NodeConfig, Profile, load_config
 from riverbend.system.errors import OverloadedError
 from riverbend.transport.group import GroupClient
 from riverbend.transport.identity import Credentials
@@ -75,44 +67,6 @@ def run_script(script: Callable[..., Coroutine[Any, Any, Result]], *arguments: o
         gc.collect()
 
 
-class _ScriptedSession:
-    """One hospital's session with one group of the hub."""
-
-    def __init__(self, hub: GroupClient, group: str) -> None:
-        self.is_governance = group == GOVERNANCE_GROUP
-        self.client = hub if self.is_governance else hub.share_connections()
-        self._group = group
-        self._number, self._report_numbers = 0, itertools.count(1)
-        self._run_sequence = self._integration_sequence = self.records_version = 0
-        self.answers: list[hub_calls.Answer] = []
-        self.has_work = asyncio.Event()
-
-    async def call_hub(self, call: Call[Reply]) -> Reply:
-        call = call if self.is_governance else GroupCall(self._group, call)
-        return await self.client.call(call, _TIMEOUT_SECONDS)
-
-    async def open_session(self) -> int:
-        self._number = (await self.call_hub(hub_calls.OpenSession(os.urandom(16)))).number
-        self._report_numbers = itertools.count(1)
-        return self._number
-
-    async def send_report(self, **fields: Any) -> None:
-        await self.call_hub(hub_calls.Report(self._number, next(self._report_numbers), **fields))
-
-    async def pull_work(self) -> hub_calls.Work:
-        cursors = (self._run_sequence, self._integration_sequence, self.records_version)
-        work = await self.call_hub(
-            hub_calls.PullWork(*cursors, 0.6, self._number, with_closures=True)
-        )
-        if work.runs:
-            self._run_sequence = work.runs[-1].sequence
-        if work.integrations:
-            self._integration_sequence = work.integrations[-1][0]
-        if work.network_records:
-            self.records_version = work.network_records.version
-        return work
-
-
 class ScriptedOwner:
     """A hospital's leader that answers the runs that it has pulled, up to runs_per_second."""
 
@@ -122,27 +76,40 @@ class ScriptedOwner:
         self._name = name
         self._credentials = Credentials(config)
         self._hub = GroupClient(config.hub_addresses, self._credentials, HUB_GROUP)
-        self._governance = _ScriptedSession(self._hub, GOVERNANCE_GROUP)
         self._dataset = f"{name}/{load_default_schema().table}"
         self._budgets = [BudgetStatus(self._dataset, 2027, Policy())]
-        # The debits of the run groups' runs that no receipt has carried yet.
-        self._unreceipted_count = self.report_count = 0
+        self._answers: list[hub_calls.Answer] = []
+        self._has_answers = asyncio.Event()
+        self._session, self._report_numbers = 0, itertools.count(1)
+        self._records_version = self.report_count = 0
+
+    async def _call_hub(self, call: Call[Reply]) -> Reply:
+        return await self._hub.call(call, _TIMEOUT_SECONDS)
+
+    async def _open_session(self) -> None:
+        self._session = (await self._call_hub(hub_calls.OpenSession(os.urandom(16)))).number
+        self._report_numbers = itertools.count(1)
 
     async def _send_report(self, **fields: Any) -> None:
-        await self._governance.send_report(budgets=self._budgets, **fields)
+        number = next(self._report_numbers)
+        await self._call_hub(
+            hub_calls.Report(self._session, budgets=self._budgets, number=number, **fields)
+        )
 
-    async def acknowledge_records(self) -> None:
-        """Until cancelled, report each version of the network records as stored."""
-        session = self._governance
-        number = await session.open_session()
-        await session.call_hub(hub_calls.ExchangeNetworkRecords(number, NetworkRecords()))
-        while True:
-            if (await session.pull_work()).network_records:
-                await self._send_report(records_version=session.records_version)
+    async def _pull_work(self, run_sequence: int, integration_sequence: int) -> hub_calls.Work:
+        pull = hub_calls.PullWork(
+            run_sequence,
+            integration_sequence,
+            self._records_version,
+            0.6,
+            self._session,
+            with_closures=True,
+        )
+        return await self._call_hub(pull)
 
     async def publish_dataset(self, schema: Schema) -> None:
         """Report the hospital's dataset."""
-        await self._governance.open_session()
+        await self._open_session()
         await self._send_report(
             schemas={self._dataset: schema}, is_complete=True, ledger_origin=b"origin"
         )
@@ -160,60 +127,40 @@ class ScriptedOwner:
     def _wrap_payload(self, payload: bytes) -> Signed:
         return Signed(payload, self._credentials.certificate, bytes(64))
 
-    async def _pull_runs(
-        self, session: _ScriptedSession, value_counts: Mapping[str, int], round_trip_seconds: float
-    ) -> None:
+    async def _pull_runs(self, value_counts: Mapping[str, int], round_trip_seconds: float) -> None:
+        run_sequence = integration_sequence = 0
         while True:
-            work = await session.pull_work()
-            current_address = self._hub.get_current_address()
-            session.client.prefer_address(
-                work.preferred_address if session.is_governance else current_address
-            )
+            work = await self._pull_work(run_sequence, integration_sequence)
+            if work.integrations:
+                integration_sequence = work.integrations[-1][0]
+            if work.network_records:
+                self._records_version = work.network_records.version
+            self._hub.prefer_address(work.preferred_address)
             for open_run in work.runs:
+                run_sequence = open_run.sequence
                 run = decode(open_run.run.payload, RunDocument)
                 run_id = run.compute_id()
                 partial = _build_partial(run_id, self._name, value_counts[run.request_id])
-                session.answers.append(hub_calls.Answer(run_id, "", partial, bytes(32), "0" * 16))
-                session.has_work.set()
+                self._answers.append(hub_calls.Answer(run_id, "", partial, bytes(32), "0" * 16))
+                self._has_answers.set()
             await asyncio.sleep(round_trip_seconds)
 
-    async def _report_answers(
-        self, session: _ScriptedSession, round_trip_seconds: float, runs_per_second: float
-    ) -> None:
-        while True:
-            await session.has_work.wait()
-            await asyncio.sleep(round_trip_seconds)
-            count = math.ceil(min(len(session.answers), runs_per_second / 5))
-            answers, session.answers = session.answers[:count], session.answers[count:]
-            if not session.answers:
-                session.has_work.clear()
-            self.report_count += 1
-            self._unreceipted_count += count
-            if session.is_governance:
-                receipt = self._wrap_payload(bytes(_RECORD_BYTES * self._unreceipted_count))
-                self._unreceipted_count = 0
-                report = self._send_report(receipt=receipt, answers=answers)
-            else:
-                self._governance.has_work.set()
-                report = session.send_report(answers=answers)
-            await asyncio.gather(report, asyncio.sleep(count / runs_per_second))
-
-    async def answer_runs(
-        self, value_counts: Mapping[str, int], round_trip_seconds: float, groups: Sequence[str]
-    ) -> None:
-        """Answer the runs of the hub's groups until cancelled."""
-        await self._governance.open_session()
-        sessions = [self._governance]
-        for group in set(groups) - {GOVERNANCE_GROUP}:
-            sessions.append(session := _ScriptedSession(self._hub, group))
-            await session.open_session()
-            await session.send_report(is_complete=True, ledger_origin=b"origin")
-            session.records_version = 2**62
-        rate = self._runs_per_second / len(sessions)
+    async def answer_runs(self, value_counts: Mapping[str, int], round_trip_seconds: float) -> None:
+        """Answer runs until cancelled."""
+        await self._open_session()
         async with asyncio.TaskGroup() as tasks:
-            for session in sessions:
-                tasks.create_task(self._pull_runs(session, value_counts, round_trip_seconds))
-                tasks.create_task(self._report_answers(session, round_trip_seconds, rate))
+            tasks.create_task(self._pull_runs(value_counts, round_trip_seconds))
+            while True:
+                await self._has_answers.wait()
+                await asyncio.sleep(round_trip_seconds)
+                answer_count = math.ceil(min(len(self._answers), self._runs_per_second / 5))
+                answers, self._answers = self._answers[:answer_count], self._answers[answer_count:]
+                if not self._answers:
+                    self._has_answers.clear()
+                self.report_count += 1
+                receipt = self._wrap_payload(bytes(_RECORD_BYTES * len(answers)))
+                report = self._send_report(receipt=receipt, answers=answers)
+                await asyncio.gather(report, asyncio.sleep(answer_count / self._runs_per_second))
 
     def close(self) -> None:
         """Close the connections."""
@@ -231,15 +178,11 @@ async def answer_runs(
     value_counts: Mapping[str, int],
     round_trip_seconds: float,
     runs_per_second: float,
-    groups: Sequence[str] = (),
 ) -> int:
     """Play hospitals until is_finished is set. Return the number of reports."""
     owners = [ScriptedOwner(directory, name, runs_per_second) for name in hospitals]
     async with asyncio.TaskGroup() as group:
-        tasks = [
-            group.create_task(o.answer_runs(value_counts, round_trip_seconds, groups))
-            for o in owners
-        ]
+        tasks = [group.create_task(o.answer_runs(value_counts, round_trip_seconds)) for o in owners]
         await asyncio.to_thread(is_finished.wait)
         for task in tasks:
             task.cancel()

@@ -39,8 +39,6 @@ class Outcome(msgspec.Struct, kw_only=True):
     lag_seconds: float = 0.0
     admission_seconds: float = 0.0
     latency_seconds: float = 0.0
-    # 0 unless a provisional result came first.
-    provisional_seconds: float = 0.0
     row_count: int = 0
     partials: dict[str, list[int]] = {}
     excluded: dict[str, str] = {}
@@ -66,10 +64,7 @@ async def execute_run(
         )
         outcome.run_id, outcome.admission_seconds = admitted.id, time.time() - scheduled_at
         timeout_seconds = run.deadline_seconds + _RESULT_GRACE_SECONDS
-        result = await client.wait_for_result(admitted.id, timeout_seconds, provisional=True)
-        if result.is_provisional:
-            outcome.provisional_seconds = time.time() - scheduled_at
-            result = await client.wait_for_result(admitted.id, timeout_seconds)
+        result = await client.wait_for_result(admitted.id, timeout_seconds)
         outcome.state, outcome.excluded = result.state, result.excluded
         if kept_results is None:
             # Rows are built on first use, which is part of the wait.

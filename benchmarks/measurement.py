@@ -151,8 +151,6 @@ def print_burst(label: str, cluster: LocalCluster, record: BurstRecord) -> None:
     for name, group in _group_affected_outcomes(record).items():
         latencies = [outcome.latency_seconds for outcome in group]
         print(f"  {len(group)} runs {name}: {describe_durations(latencies)}")
-    if latencies := [item.provisional_seconds for item in outcomes if item.provisional_seconds]:
-        print(f"  {len(latencies)} runs had a provisional result: {describe_durations(latencies)}")
     print(f"  {describe_cpu(record.cpu_seconds)}; started at Unix time {record.started_at:.2f}")
 
 

@@ -262,8 +262,8 @@ def measure_accuracy(
         estimate = simulate_fit(statistic, plan.release, *arguments)
         if estimate.failure:
             continue
-        lows, highs = estimate.compute_limits()
-        coverages.append((lows <= expected) & (expected <= highs))
+        margins = 1.96 * np.sqrt(np.diag(estimate.covariance))
+        coverages.append(np.abs(estimate.coefficients - expected) <= margins)
         if index < compared_count:
             pooled, standard_errors = fit_pooled(design, cohort)
             distances = (estimate.coefficients - pooled) / standard_errors
@@ -287,9 +287,8 @@ def measure_time_pattern(pattern, noise, size, fit_count, _compared_count, seed,
             errors.append(
                 np.sqrt(np.mean(((estimate.coefficients - pooled) / standard_errors) ** 2))
             )
-            values = random.normal(pooled, standard_errors, (100, 3))
-            lows, highs = estimate.compute_limits()
-            coverages.append((lows <= values) & (values <= highs))
+            distances = estimate.coefficients - random.normal(pooled, standard_errors, (100, 3))
+            coverages.append(np.abs(distances) <= 1.96 * np.sqrt(np.diag(estimate.covariance)))
     return len(errors) / fit_count, np.median(errors or np.nan), np.mean(coverages or np.nan)
 
 

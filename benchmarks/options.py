@@ -74,9 +74,6 @@ def add_size_options(parser: argparse.ArgumentParser) -> None:
         default=_HUB_VOTER_COUNT,
         help="any above 3 are learners",
     )
-    parser.add_argument(
-        "--run-groups", type=int, default=0, help="further groups of the hub, of 3 machines each"
-    )
     parser.add_argument("--seed", type=int, default=0, help="seed of the synthetic data")
 
 
@@ -216,7 +213,6 @@ def build_settings(arguments: argparse.Namespace) -> ClusterSettings:
         researcher_count=arguments.researchers - 1,
         seed=arguments.seed,
         hub_learner_count=arguments.hub_machines - _HUB_VOTER_COUNT,
-        run_group_count=arguments.run_groups,
         row_counts=split_row_counts(arguments.rows, arguments.hospitals, arguments.seed),
     )
 

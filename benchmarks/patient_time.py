@@ -28,12 +28,9 @@ from riverbend.storage.writer import write_snapshot
 
 _REQUEST_PATTERNS = (
     "examples/[!o]*/*.toml",
-    "benchmarks/acceptance/*/*.toml",
     "benchmarks/engine_requests/*.toml",
-    "benchmarks/evaluation/*/*.toml",
     "benchmarks/holdout/*/*.toml",
     "benchmarks/unseen/*/*.toml",
-    "benchmarks/validation/*/*.toml",
 )
 _REPEAT_COUNT = 30
 

@@ -53,7 +53,7 @@ def _wait_until_planned(cluster: LocalCluster) -> None:
 def run_bursts(
     cluster: LocalCluster,
     arguments: argparse.Namespace,
-    fault_plans: Sequence[FaultPlan | None] = (None,),
+    fault_plan: FaultPlan | None = None,
     barrier: ShardBarrier | None = None,
 ) -> list[BurstRecord]:
     """Measure and print each burst, and save its runs in the cluster's bursts/ directory.
@@ -101,7 +101,7 @@ def run_bursts(
                 cluster,
                 generator,
                 runs,
-                fault_plans[(index - first_index) % len(fault_plans)],
+                fault_plan,
                 arguments.rate_multiplier > 1,
                 start_time,
                 arguments.outage,

@@ -26,7 +26,6 @@ from benchmarks.deployment import (
     approve_examples,
     connect_data_owner,
     create_duckdb_copies,
-    delay_fsyncs,
     find_snapshots,
     generate_snapshots,
     get_row_counts,
@@ -43,7 +42,6 @@ from benchmarks.machine import (
     subtract_samples,
 )
 from benchmarks.measurement import print_result, summarize_bursts
-from benchmarks.partitions import start_node
 from benchmarks.series import run_bursts
 from benchmarks.values import check_values
 from riverbend.client.models import Debit
@@ -121,10 +119,8 @@ def generate_data(arguments: argparse.Namespace) -> int:
 def start_nodes(arguments: argparse.Namespace) -> int:
     """Start the nodes, and wait until each answers."""
     cluster = LocalCluster(arguments.directory)
-    if arguments.fsync_delay:
-        delay_fsyncs(cluster, arguments.fsync_delay)
     for name in arguments.nodes:
-        start_node(cluster, name, arguments.own_gids)
+        cluster.start(name)
     for name in arguments.nodes:
         cluster.wait_until_reachable(name)
     return 0
@@ -157,15 +153,16 @@ def submit_load(arguments: argparse.Namespace) -> int:
 
 
 def inject_faults(arguments: argparse.Namespace) -> int:
-    """Apply this machine's part of one fault per burst, to the hub or to one hospital."""
+    """Apply this machine's part of one fault per burst, to the hub or the largest hospital."""
     if len(arguments.faults) != len(arguments.start_at):
         sys.exit("--faults and --start-at must have equally many values")
     cluster = LocalCluster(arguments.directory)
     row_counts = get_row_counts(cluster)
-    hospital = arguments.hospital or get_owner(max(row_counts, key=row_counts.__getitem__))
+    hospital = get_owner(max(row_counts, key=row_counts.__getitem__))
     for kind, start_time in zip(arguments.faults, arguments.start_at, strict=True):
-        if not (plan := plan_fault(kind, arguments.fault_at, arguments.fault_duration)):
+        if kind == "none":
             continue
+        plan = plan_fault(kind, arguments.fault_at)
         delay_seconds = start_time + min(plan.offset_seconds, 0) - time.time()
         if delay_seconds < _FAULT_PREPARATION_SECONDS:
             sys.exit(f"too late for {kind} at {start_time}")
@@ -267,10 +264,6 @@ def _build_parser() -> argparse.ArgumentParser:
         help=f"for shared hosts: a node gets one worker per {_ROWS_PER_WORKER:,} rows, up to this "
         "count; default: one per core",
     )
-    commands["start"].add_argument("--fsync-delay", type=float, help="seconds added to each")
-    commands["start"].add_argument(
-        "--own-gids", action="store_true", help="give each node a gid, which partition faults need"
-    )
     options.add_data_option(commands["generate"])
     options.add_statistics_option(commands["setup"])
     options.add_request_directory_option(commands["setup"])
@@ -278,11 +271,7 @@ def _build_parser() -> argparse.ArgumentParser:
     options.add_traffic_options(commands["load"])
     options.add_shard_options(commands["load"])
     add_fault_option = commands["faults"].add_argument
-    add_fault_option("--faults", nargs="+", required=True, choices=FAULT_KINDS)
-    add_fault_option("--hospital", help="the target; default: the largest")
-    add_fault_option(
-        "--fault-duration", type=float, help="seconds; the default depends on the kind"
-    )
+    add_fault_option("--faults", nargs="+", required=True, choices=("none", *FAULT_KINDS))
     add_fault_option("--start-at", type=float, nargs="+", required=True, metavar="UNIX_TIME")
     add_fault_option("--fault-at", type=float, default=0.5, help="seconds into the burst")
     add_fault_option("--restore-at", type=float, default=4.0, help="when a killed leader restarts")

@@ -1,28 +1,7 @@
 # Design journal
 
 Each entry records a problem, the options with their measurements, and the decision. Figures are from the time of the
-entry; [performance](../docs/performance.md) has the current ones, and [one entry](earlier-figures.md) those of earlier releases.
-[The last measurements](final-measurements.md) have the open leads.
-
-## Key design decisions
-
-Read these first. The sections after them list every entry by subject.
-
-| Decision | Why |
-|---|---|
-| [SQL compiles to a plan that cannot name a second patient](sql-plan.md) | One patient's effect on a result must be bounded. With a check of the SQL text, privacy would rest on the checker missing nothing. |
-| [The Raft core is our own, and has no I/O](consensus.md) | A debit must survive a replica that returns with an old or empty disk. None of the libraries that we examined handles that. |
-| [There is one release protocol](one-release-protocol.md) | The second one waited for the hub's acceptance before it sent a partial, so a paused hospital kept runs open past their deadlines. |
-| [The hub has a copy of each whole ledger](one-ledger-two-copies.md) | A restored hospital can adopt that copy. Merging two histories needed another rule for each kind of record and fault. |
-| [A restored hub trusts only signed records](recovery-by-signed-records.md) | Each conclusion from an absent record could be falsified by the next restore. |
-| [The engine has no code for a query shape](engine-execution.md) | DuckDB was too slow for the target, and the engine must also be fast on statistics that nobody has seen. |
-| [Rows are verified once, into sealed memory](sealed-memory.md) | Verifying after each scan took 21 ms where the scan took 5.7 ms. |
-| [The tighter accountant is a zCDP filter](composition.md) | It stays valid when researchers choose epsilon adaptively, and gives up 4% against optimal composition. |
-| [Equal runs reuse values](reuse.md), and [budgets are paced](pacing.md) | A year's budget cannot pay for useful new answers at the expected load. |
-| [Answer times have one bound for each dataset](timing-evidence.md) | With a bound for each statistic, 40 statistics revealed a patient's presence 92% of the time. |
-| [A model is fitted in ordinary runs](model-fits.md) | Each round is SQL with clamped sums, so the privacy argument needs no new step. |
-| [Runs can be divided among consensus groups](run-groups.md) | Every replica of a group applies every answer, so more replicas cannot divide that work. |
-| [Old logs replay in frozen code](state-migrations.md) | Otherwise every changed rule keeps its old branch. The source read a version flag 174 times. |
+entry; [performance](../docs/performance.md) has the current ones.
 
 ## Privacy and answers
 
@@ -45,7 +24,6 @@ Read these first. The sections after them list every entry by subject.
 - [The fixed cost of a job](job-fixed-cost.md)
 - [Noise](noise.md)
 - [Empty cells](empty-cells.md)
-- [Extremes and distinct counts of rare values](rare-values.md)
 - [Ranges that the SQL implies](implied-ranges.md)
 - [Gaussian noise and partials of several draws](gaussian-noise.md)
 - [Paying the least for a margin](accuracy-first.md)
@@ -88,8 +66,6 @@ Read these first. The sections after them list every entry by subject.
 
 ## Consensus and transport
 
-- [A client without Linux or a compiler](portable-client.md)
-- [Single sign-on](single-sign-on.md)
 - [Files that are stored while the members change](files-during-membership-changes.md)
 - [Revocation by a counter, and restored authorities](revocation-counter.md)
 - [Limits in bytes on what a server buffers](buffer-limits.md)
@@ -114,7 +90,6 @@ Read these first. The sections after them list every entry by subject.
 - [A year of history at the hub](hub-history.md)
 - [The hub's followers, verification and admissions](hub-followers.md)
 - [Scaling the hub out](hub-scale-out.md)
-- [Runs in several consensus groups](run-groups.md)
 - [Provisional results](provisional-results.md)
 - [Refusing runs under overload](overload.md)
 - [Scale: one hub, with gateways](scale.md)
@@ -123,7 +98,6 @@ Read these first. The sections after them list every entry by subject.
 
 - [Shared identifiers, their order, and ties](identifiers.md)
 - [Patterns that no stored code can match](unmatched-patterns.md)
-- [Declared keys that the key never has](unmatched-keys.md)
 - [Derived tables](derived-tables.md)
 - [The worst constructs of the dialect](engine-cliffs.md)
 - [The engine's second pass: the cost in a burst](engine-cost-in-a-burst.md)
@@ -131,7 +105,6 @@ Read these first. The sections after them list every entry by subject.
 - [Kernels and operators within patients](engine-kernels.md)
 - [Snapshot layout, and the order of a patient's rows](engine-layout.md)
 - [Cliffs, shared work and less C](engine-less-work.md)
-- [A few statistics decide a burst](costly-statistics.md)
 - [Reading half the bytes](engine-narrow-columns.md)
 - [The engine's third pass: the end of the pipeline, and the interpreter](engine-pipeline-end.md)
 - [The cost of a scan, fourth pass](engine-scan-cost.md)
@@ -141,7 +114,6 @@ Read these first. The sections after them list every entry by subject.
 - [The cost of several tables](several-tables-cost.md)
 - [Sharing a scan](shared-scans.md)
 - [What the runs of a batch share](sharing-in-batches.md)
-- [Code lists, cohorts and OHDSI's SQL](cohorts.md)
 - [SQL over several tables](sql-over-several-tables.md)
 - [From SQL to a checked plan](sql-plan.md)
 - [The DuckDB reference executor](sql-reference.md)
@@ -152,7 +124,6 @@ Read these first. The sections after them list every entry by subject.
 - [Snapshots of importers that misread values](earlier-snapshots.md)
 - [Guarding and showing the replacement of rows](replacing-rows.md)
 - [Exports with two readings](import-ambiguity.md)
-- [Increments, exclusions and database sources](data-loads.md)
 - [An import on every core](import-speed.md)
 - [Import and the snapshot writer](import.md)
 - [Storing a dataset of several tables](several-tables-storage.md)
@@ -169,7 +140,6 @@ Read these first. The sections after them list every entry by subject.
 - [The return of a restarted hospital](hospital-restart.md)
 - [What a partial costs a hospital's replicas](owner-commits.md)
 - [The size of the hospital's code](owner-size.md)
-- [What a hospital spends per second of a burst](burst-polling.md)
 - [Wake-ups of the owner's replicas](owner-wake-ups.md)
 - [One scheduler, with padded slots](scheduler.md)
 - [The order of work in bursts of many mixes](worker-order.md)
@@ -185,7 +155,6 @@ Read these first. The sections after them list every entry by subject.
 - [The time of a command](commands.md)
 - [A console that states outcomes and costs](console-outcomes.md)
 - [The console](console.md)
-- [Study reviews, comments and notifications](comments-and-notifications.md)
 - [Certificates and backups](deployment-certificates-and-backups.md)
 - [The local cluster and the command line](deployment-local-cluster.md)
 - [Caveats in exports](export-caveats.md)
@@ -202,7 +171,6 @@ Read these first. The sections after them list every entry by subject.
 - [Fuzzers](fuzzers.md)
 - [Histories under Burst](histories-under-burst.md)
 - [Histories under Mixed](histories-under-mixed.md)
-- [Histories with all features](histories-with-all-features.md)
 - [Independent checks](independent-checks.md)
 - [Testing the manuals](manual-tests.md)
 - [Simulating the whole network](network-simulation.md)
@@ -216,12 +184,9 @@ Read these first. The sections after them list every entry by subject.
 - [The baselines, and how the benchmarks measure](baseline.md)
 - [The traffic of Burst](burst-workload.md)
 - [Comparing with 0.1 on separate machines](comparison-on-separate-machines.md)
-- [Burst on separate machines](burst-on-separate-machines.md)
 - [Measuring on separate machines](deployment-at-scale.md)
 - [The waits of a run between sites](run-phases.md)
 - [Why the gains of Burst did not generalize](unseen-burst.md)
-- [Why Burst lost on the validation statistics](validation-burst.md)
-- [Why Burst missed deadlines on the acceptance statistics](acceptance-burst.md)
 
 ## Bugs
 

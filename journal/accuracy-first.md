@@ -44,31 +44,8 @@ targets were just short of useful. These trials are 12 days at 30% novel runs, o
 Saved charges buy little, because costs span ten orders of magnitude. The plan now has the quarter, and a factor of 1.15, since 1.2 paid over 1.6 times
 the least rho for one count. A result that is still nearly hidden at the quarter gets one doubling, since a stop there lost affordable targets.
 
-## An epsilon for each hospital, and three changes to the plan
-
-With one epsilon for all, the median hospital spent under half of what the largest did. A result's variance is the sum of 1 / rho over its hospitals. For a given variance,
-the sum of the shares that they pay of their limits is least if each epsilon is in proportion to the square root of the hospital's largest one. So a run has `owner_epsilons`.
-Its `epsilon` stays the least of them, so that code which overlooked the field would add more noise than was charged for, and never less.
-
-These trials used the real plan and cached margins with balances in floating point: four days in the steady state, at 100% novel runs, on seeds 5 to 9.
-
-| Plan | Useful | Steps |
-|---|--:|--:|
-| Before | 48.4% | 2.03 |
-| **Epsilons by the square root of the limit** | 51.0% | 2.00 |
-| Epsilons in proportion to the limit, up to three times the least. The rows below have this. | 51.2% | 1.99 |
-| **And a target that also holds for the interval's low end** | 53.2% | 1.98 |
-| That, with a probe at 1/32 | 52.1% | 2.25 |
-| **That, with a probe at 1/8.** Each row below changes this one. | 54.6% | 1.78 |
-| **A checkpoint at half of the limit** | 55.4% | 1.83 |
-| Stop if noise hides the probe. It loses half of the targets that are just affordable. | 55.3% | 1.47 |
-| Stop as soon as the point estimate is unaffordable | 54.8% | 1.74 |
-| A safety factor of 1.07 | 54.0% | 1.80 |
-| A limit of balance / 1,000. It would cut the limit of an idle hospital to a third. | 55.2% | 1.77 |
-
-The tighter target takes the cost of one count from 1.5 to 1.8 times the least rho. In return, a margin that is reported as met is also within the target of the true count. The larger
-probe overpays for cheap runs, so only paced Gaussian runs have it. Part of both gains is that overpaying absorbs a bias that the client cannot see.
-The product uses the checkpoint only while the estimate's interval allows that the target is unaffordable.
+The median hospital spends under half of what the largest does, because one epsilon serves all. An epsilon for each hospital should save the largest about
+45% of its rho. That was not built.
 
 ## The relative margin of a table
 

@@ -73,13 +73,6 @@ share, so it varies by a few points. `tests/query/test_cell_queries.py` checks i
 The limit is in the SQL and the title. As `max_rows_per_patient` alone, a few hundred such patients would be detected, and every interval would lose its upper end.
 Real patients may have more conditions than synthetic ones. The keys are all 2,112 possible categories rather than the generator's, so there is room for four bands of recency but not for each year.
 
-## The number of runs
-
-The first version allowed four runs at a tenth of the budget each. The catalog is unpaced, and the consortium preset leaves 3 of 10 unpaced, so the
-fourth run could never succeed and three left 0.09 for all other research. A researcher cap of 2 also stopped the third. Four smaller runs would have
-lowered the useful share, which only just meets its target. So a run keeps its tenth and two are allowed: they cost 1.94. The epsilon follows the
-policy and not what remains, so that a repeated submission is the same request.
-
 ## The limit on cells
 
 250,000 values are 2 MB. That fits a researcher's message when she returns a result, and 64 hospitals fit one result. Compilation takes 0.1 s and a scan of 4 million rows at most 0.02 s at each size.

@@ -48,33 +48,12 @@ the slowest 5% of each burst, at the hospital that answered last, with `benchmar
 ## The unseen statistics
 
 A model wrote `benchmarks/unseen` from the SQL reference, without reading the engine. Before commit 903692f the files were only compiled, by both releases, and none
-was changed. The [figures](#figures) are below.
+was changed. [Performance](../docs/performance.md#one-machine-per-node) has the figures.
 
 - The holdout had given 0.57 to 0.69 s at 8f6d1b3, and predicted a clear gain. On the unseen set the median improved by a quarter, but the tail did not reliably.
 - One of the 40, a self-controlled risk interval study, takes 3 to 13 s where 0.1 took under 0.9 s. It takes 6 to 8 s alone, and a burst on 200,000 rows also took 8 s, so the
   cause is the padding of pair plans rather than the scan. With exactly 1% of the runs it stays out of the p99, and with 2% it is the p99. The other runs of those bursts are slower too.
 - 0.1 became faster with each start, from 0.95 to 0.76 s. The cause is unknown. The hub alone was being measured on other machines meanwhile, which may share hosts with these.
-
-## Figures
-
-The statistics are the 40 of `benchmarks/unseen`, on which commit 903692f was not tuned. The data have seed 7, and about one patient with 2,000 to 6,000 rows per
-million rows. The releases alternated three times on the same machines, data, request files and traffic, each time from empty logs. Every run was complete.
-All 24,480 partials of the last start were checked against exact values.
-
-| Wait, s | Traffic seed | 0.1 | 903692f | Target |
-|---|---|---|---|---|
-| p99 of all runs | 101, the first burst | 0.95, 0.89, 0.82 | 0.68, 0.73, 0.85 | 0.5: **missed** |
-| | 102 | 0.92, 0.85, 0.75 | **5.33, 4.69, 5.32** | |
-| | 103 | 0.95, 0.89, 0.76 | 0.81, 0.81, 0.90 | |
-| p99 without the pair plan's runs | 101 | 0.96, 0.89, 0.82 | 0.66, 0.70, 0.78 | 0.5: **missed** |
-| | 102 | 0.93, 0.86, 0.75 | 1.35, 0.92, 0.91 | |
-| | 103 | 0.96, 0.89, 0.77 | 0.78, 0.78, 0.88 | |
-| The pair plan's runs | All | 0.34 to 0.88 | **3.0 to 13.1** | |
-| Median | All | 0.52 to 0.73 | 0.45 to 0.54 | |
-| One run from a new client, median of 30 | 105 | 0.245, 0.230, 0.231 | 0.231, 0.222, 0.227 | 0.17: **missed** |
-
-One statistic, `vascular_events_after_infection`, counts pairs of visits and takes seconds even alone, as [padded](../docs/privacy.md#answer-time) pair plans do. It has 5 of a
-burst's runs, and 10 with seed 102, where **Burst is slower than in 0.1**. The other slow runs wait for the 24 workers of the largest hospital.
 
 ## Thousand
 

@@ -21,7 +21,6 @@ came from a small randomized model that had no reads, snapshots, pre-vote or mem
 | Replacing a dead member of three makes four. The new one's rejoin needs three active members, and two exist. | The new replica rejoins as a learner, before the membership changes. |
 | A snapshot can be newer than the stored term, and an old leader could then contradict it. | A snapshot records the term in which it was taken. |
 | After vouching, a forgotten index and term can be used again for another entry. | Vouching raises the term by a random multiple of a million. A replica whose commits conflict exits; wiping it automatically would destroy the only copy. |
-| After a vouch, a leader that was replaced before its first entry reached anybody exited, as if the group had lost its data. | A replica disregards an epoch of which it has only the uncommitted first entry, since that is no client's. |
 | A witness on a real disk comes back with a restored machine image. | It includes the kernel's boot id. |
 
 The leader tells a replica when it is active. The alternative, a replica finding its own rejoin entry in the log,

@@ -52,7 +52,7 @@ out. So the quantity to reduce is wake-ups.
 
 One run is about 20 messages and 3 commits in sequence, and 12 hospitals do their part at once. It wakes about 200
 processes or threads. Flower's fastest mode has no log, replica, signature or TLS, and needs 2 messages per site.
-[Another entry](earlier-figures.md) has the resulting figures.
+`docs/performance.md` has the resulting figures.
 
 ## Related decisions
 

@@ -37,15 +37,6 @@ Debits whose envelope has not left, early ones included, must fit in a second wi
 We expected a partition to fill any window, and the growth to lower the measured reserves. It does not: an envelope needs its receipt, and receipts stop with the
 partition. So an ordinary fault reserves one round trip of traffic whatever the window is, and the window bounds only the rarer faults.
 
-## Lost envelopes
-
-The window first counted the envelopes of outstanding reports. If an envelope is lost, its report is repeated with a query, the hub answers that the run is
-open, and the charge left the window. The repeated envelope was then free, so it could leave beside a whole window of new ones, and the next fault could
-reserve two windows. The soak showed this in 2 of about 200 runs. The simulation's checker shared the mistake, since any reply ended an envelope's flight there.
-
-The window now counts each debit from its envelope until its verdict, also across sessions of one process. The cost is that a lost envelope whose run
-has expired at the hospital keeps its share until the hub has closed the run.
-
 ## What remains
 
 With scans of 100 ms, early debits fill the second window. Later runs are then debited after their scan, and the p99 is 301 ms in place of 266.
@@ -63,17 +54,3 @@ reserve two runs of a hospital that asked for the least reserve.
 The backlog also lowered that rate, because the leader ranked every waiting hold after each pull, reply and commit. It now ranks them only when
 the first one or a new one can proceed. In a loop over `DebitQueue` with 1,200 waiting holds and five events per run, the CPU time per run
 fell from 8.0, 4.4 and 4.5 ms to 1.1, 1.0 and 1.2 ms. That is about a tenth of the best cycle, so the three commits remain the limit. The third failure followed this change.
-
-That conclusion was wrong: the hub's batch period was the limit. On a saturated machine it grows to 0.15 ms per open run, and only reports with budgets were urgent.
-An envelope comes without them, so each waited a whole period, and the backlog slowed its own service. These are 880 runs on 4 saturated cores, two versions at a time.
-
-| Change | Runs a second with about 800 open | All answered after, s |
-|---|--:|--:|
-| None | 6 | 78 |
-| The period follows recent admissions and answers in place of open runs | 30, 27 | 23, 25 |
-| **A hospital stays urgent until its budgets show room** | 16 | 34 |
-
-The second was dropped, since it also shortens the period of every slow burst on a busy machine, whose workers need that CPU time. On 3 cores its p99 was 15, 25 and 17 s
-against 15, 14 and 13 s. Side by side on 8 saturated cores, the unchanged power-loss test failed after 406 s without the third, and passed in 154 s with it.
-
-Refusing runs sooner at such a hospital was not built, since every hospital is promised 900 open runs.

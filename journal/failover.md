@@ -76,36 +76,3 @@ At first each new call postponed the deadline of the outstanding ping, which wou
 
 A replica took its own pause for load, and extended its timeouts by 4 s. A leader that was paused 3 s later was then not replaced
 within 2 s. An isolated long stall now extends nothing, and a second one within 5 s counts as load.
-
-## A second look, with traces
-
-The guess above was wrong. In traces of over 40 paused or partitioned leaders, the extension was nearly always below 0.05 s, and a successor led after 0.21 to 0.30 s.
-Once it was 0.33 s. Two other causes explain the slow bursts.
-
-**A caller remembered one slow ping.** Its round trip was a maximum that halved with each ping. Seconds after a pause of 3 s it was still 0.2 s, so the
-next failure of that replica took 0.8 s to detect in place of 0.2 s. One ping now raises the lasting estimate only to its own timeout. Repeated delays still
-double it each time. An idle standby is pinged rarely, and keeps the slow sample until then.
-
-`python -m benchmarks.burst --rows 40000 --hospitals 4 --researchers 50 --runs 50 --statistics 'count_*' --traffic-seed 11 11 --load-processes 2
---fault-duration 3 --bursts 24 --fault KIND...` ran for both versions at once, on 18 shared cores. The second also had the commit delay of
-[measured timeouts](measured-timeouts.md#pipelining-on-slow-disks-and-narrow-links), and a batch period that was dropped later. Every answer was checked.
-
-| Fault | p99 before, s | After |
-|---|---|---|
-| None | 0.17, 0.12, 0.10, 0.11 | 0.17, 0.13, 0.13, 0.10 |
-| The hub's leader paused | 0.59, 0.39, 0.33, 0.33 | 0.45, 0.37, 0.32, 0.37 |
-| The hub's leader cut off | 0.40, 0.37, **1.07, 1.58** | 0.54, 0.36, 0.36, 0.35 |
-| A hospital's leader paused | 0.62, 0.53, 0.36, 0.45 | 0.49, 0.50, 0.36, 0.55 |
-| A hospital's leader cut off | 0.60, 0.34, 0.38, 0.48 | 0.62, 0.35, 0.36, 0.56 |
-| It loses only the hub | 0.62, 0.41, 0.49, 0.45 | 0.47, 0.50, 0.44, 0.44 |
-
-**A saturated hospital loses a third of its workers.** With 300 runs, padded scans kept each hospital busy until 2.9 s, and p99 was 1.8 to 1.9 s. Two replicas
-need 1.5 times as long for the 2.4 s after the fault, so the roofline is 1.2 s more. A paused leader gave 2.9, 3.1 and 3.2 s, and a paused or cut-off hub leader
-1.8 to 1.9 s. **This misses the target**, and neither quicker detection nor the change above can help: only spare workers or shorter scans do.
-
-Two clusters of 12 nodes on 3 cores ran four bursts of 13 to 25 s each, the last with an fsync of 500 ms. The observed hospital had no election in either version.
-With a hospital paused for 45 s, 94 runs over 10 s had their provisional result after a median of 0.15 s and at most 2.1 s, and it reserved nothing.
-
-Killed leaders, a silent hub machine, a paused worker and a slow replica completed every run in 40 bursts. Their waits are not established: other load moved the
-p99 without a fault between 0.15 and 4.5 s. A client whose own event loop lags waits ten times that lag before it leaves a replica, which added up to 0.8 s
-in one process with 500 runs. That was not changed.

@@ -34,25 +34,3 @@ The burst is bound by CPU time: 75 s needs 7.5 s of 10 cores. Owner replicas tak
 Every replica gets and stores both the plaintext and the envelope, at 8 bytes a value. One gateway and the client each take 4.5 s on a single core.
 
 No order can fix that. The next steps would be to log the values once and derive the envelope from them, and to pack them in fewer bytes, chosen from public bounds. Neither was tried.
-
-## Counts waited for workers
-
-That last paragraph was wrong about order. A trace showed that a count waited 0.1 s for its hold, but 0.5 s for its job, and up to 1.7 s. No estimate includes noise and sealing,
-which are nearly all of a large result's job. So such jobs took every worker, were hedged as if they were late, and on contended cores filled the hospital's quota of scans.
-
-A statistic with 5,000 or more values now starts batches on two thirds of the workers, or one third on contended cores. Its jobs are outside that quota, and are hedged 1 s later.
-So a paused worker delays a large result 1 s longer. The variants ran one after another on 6 Xeon cores, with two or three bursts each. Counts alone took about 0.1 s.
-
-| Cumulative change | Counts: p50, s | p99 | Large runs: p99 |
-|---|---|---|---|
-| None | 1.91, 1.37 | 2.86, 1.92 | 12.2, 11.1 |
-| The share of the workers | 0.92, 1.07 | 1.35, 2.83 | 11.7, 12.0 |
-| **Later hedges** | 0.69, 0.78, 0.68 | 0.89, 0.99, 0.84 | 10.4, 11.2, 10.4 |
-
-A third of the workers at all times, without later hedges, gave 1.87 and 1.67 s. It would also slow a large result with a long scan.
-
-The client now adds partials as arrays with NumPy, if that is loaded. In a loop, decoding and adding 12 partials took 4.8 ms, and NumPy's sum takes 0.4. Both clients together went from
-1.4 to 1.8 ms per partial to 1.0 to 1.4.
-
-Both targets are still missed. The slowest counts spend 0.4 s until their last debit and 0.5 s after it, behind the reports of large envelopes. The large runs remain bound by CPU time.
-A hospital has at most 2^27 patients, so a component with a sensitivity of at most 8 would fit in 4 bytes at any usual epsilon. That needs a new value format, also in audit exports.

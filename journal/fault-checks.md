@@ -161,16 +161,3 @@ under this load, and a hub that loses more disks than the fault model allows.
 A power cut sometimes found an undo log without its link. The guess was a kill between the creation of the two, but their order
 was already safe. Two syncs of one file overlapped: the first deleted the log, and the second created another for its marker. That
 marker could also hide later unsynced writes from the power cut. A sync now keeps open the log that it covers.
-
-## Intermittent failures on a shared machine
-
-The short soak failed once in CI, and passed its first 77 repetitions. A denser soak found the causes sooner: 90 s, gaps of at most 1.5 s, more slow disks
-and worker crashes, and a power loss of the network every 12 s.
-
-| Failure | Rate | Cause | Change |
-|---|---|---|---|
-| `budget_reads_cover_releases` | 4 of 36 dense soaks. 21 of 23 short soaks had the transition, but no read during it. | A resumed run's result can precede the hospital's move of its debit from reserved to spent. The rule allowed that only after a restore. | The rule allows it for resumed runs, and spent plus reserved must still cover the release. The final ledger is read after that move. |
-| `envelopes_stay_within_the_window` | 1 short and 1 dense soak | A [bug in the window](escrow-window.md#lost-envelopes) | The hospital was fixed. |
-| `runs_end_by_their_deadline`, with 40 hospitals | Once in CI, by 0.05 to 0.33 s in the runs shown | The recorder reads 250 results in one thread, which waits for a core. At a load of 200 the worst overrun was 3.15 s, of which 0.22 s were outside such waits. | Scheduling delays of the recorder and the hub do not count. A hub that closes runs 2 s late still failed at a load of 150, but only by 0.05 s. |
-| 40 hospitals never reach the hub | 3 of 3 starts at a load of 300 | One proxy spent its CPU time on handshakes that their nodes had abandoned. Accepting without threads did not help. | One proxy for 12 nodes |
-| A run at an erased hub is refused | Once; reproduced by pausing two hospitals | The hub was erased before any present hospital had fetched the request's integration. | The test waits for that. |

@@ -9,7 +9,7 @@ and the full count, or a term and a window sum that has it. The aggregator uses 
 - A result column that derives from a noised quotient is clipped, with its interval. So is a quotient that becomes text.
 - The enclosures of the terms of a sum or product are clipped, so one uncertain factor is from 0 to 1.
 - A running sum or product with such terms is replaced by its isotonic regression, and then clipped. A value's weight is 1 over the mean noise
-  variance of its terms. The fit is capped at an upper confidence limit of each earlier value.
+  variance of its terms.
 
 The tests run four spellings of a curve on three cohorts, and check the order, the range and the coverage of the intervals.
 
@@ -45,31 +45,7 @@ built, because it would also drop real early deaths of up to three standard devi
 
 **The remaining bias.** No useful estimate of at most 1 is unbiased. To average 1 on data without deaths, it must be 1 for almost all noised totals. The noise gives the
 same totals a positive probability on any other data, so it would always be 1. Without deaths, bin 125 above averages 0.988, which is 0.35 standard deviations low;
-clipping each value gives 0.987. The same holds for an estimate that never rises: its fall in a bin is not negative, so it averages 0 without deaths only if it is always 0.
-
-**An independent check of that argument.** It is sound, but proves only that some bias exists, and says nothing of its size or position. Raising values within one standard
-deviation of 1 to 1 removes a quarter of the bias without deaths. That was not built, since it would show no deaths where there are a few.
-
-The entry had also accepted the first point's bias as a price of the range, and that was wrong. A curve that drops to 0.94 and stays flat is 30 standard deviations from 1, but its
-first point was 4.5 of them too high. The regression takes cumulative errors as independent, so a long tail outweighs the start. `cap_falling_fit` now keeps the fit below each
-earlier value plus two standard deviations of the noise since the first value. `estimate_survival` has the same cap. These are from `experiments/curve_bias.py`, in thousandths.
-
-| Deaths | Estimator | Bin 0 | Bin 12 | Bin 62 | Bin 187 |
-|---|---|---|---|---|---|
-| 6% in bin 0, then none | Unrestricted | 0.0 (1.9) | -0.2 (6.5) | +0.2 (16.2) | +0.3 (48.1) |
-| | Isotonic | +8.5 (12.8) | +7.3 (13.1) | +3.4 (15.3) | -13.0 (33.2) |
-| | Capped (chosen) | 0.0 (1.9) | -1.2 (3.4) | -4.4 (8.9) | -18.8 (31.3) |
-| 4% of exits | Isotonic | +2.0 (3.2) | +0.9 (5.8) | -0.2 (13.6) | -3.4 (39.5) |
-| | Capped | 0.0 (1.9) | -0.9 (4.5) | -1.2 (12.6) | -3.7 (39.1) |
-| None | Isotonic | -0.2 (0.7) | -1.2 (3.1) | -4.6 (9.3) | -19.9 (33.3) |
-| | Capped | -0.7 (1.4) | -1.8 (3.4) | -5.1 (9.4) | -20.2 (33.3) |
-
-The worst bias falls from 4.5 standard deviations to 0.4, and is 0.5 in the test of the aggregator. The price is a flat stretch that is about 0.3 of them low, which is 0.003 in the test that had a limit of 0.002 for
-the mean of the middle bins. That test passed only because the start's bias cancelled the end's. It now limits the bias and the error of every bin.
-
-That test's first reference deviation was too small. It omitted the noise of the number at risk (a factor of 1.17 at bin 0) and the cut-off count's
-share of epsilon (1.11), and divided by those at risk in place of the survivors (1.06). In 20,000 trials, the unrestricted product itself had 1.37 times that
-deviation, over the limit of 1.3, and 0.99 to 1.00 times the corrected one. The limits were multiplied by 0.9, so they still allow the same error in late bins.
+clipping each value gives 0.987. The argument does not fix where the bias falls. The first point's +0.002 is the price of the smaller bias and error at the later points.
 
 **Unproven ranges.** A number at risk can be a total minus the earlier exits, with a window, `LAG`, a subquery, a separate count or a constant. A proof for each
 spelling would miss the last two, and a refusal would reject ordinary SQL. So the compiler derives the ranges again, assuming that noised divisors and factors of at most 1 are not

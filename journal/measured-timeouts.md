@@ -46,33 +46,3 @@ two narrowest links reach under 60% of that, against a target of 80%. Their down
 closure, about 1.7 kB, and the last seconds before the deadline are unused. Sending certificates once per connection was not tried.
 
 Distance and slow disks are bound by the escrow window: this burst fills it 13 times, and each takes one report.
-
-## Pipelining on slow disks and narrow links
-
-A trace of every report showed both resources idle for half of the time. The workload is the one above, on 18 shared cores.
-
-With an fsync of 500 ms a report needs two syncs, but took 1.5 to 2 s: the first hospital's report started a sync a few milliseconds before the others arrived.
-The roofline is about 16 s, for 13 escrow windows of 1 s after the admission and the first receipt.
-
-| Change | Complete | p99, s |
-|---|---|---|
-| None | 500, 500, 500, 489 | 27.4, 27.7, 28.5, 32.7 |
-| An idle batcher waits a tenth of its last batches' duration | 497 | 30.4 |
-| Four outstanding reports in place of two | 486 | 32.7 |
-| **Both** | 500, 500 | 20.9, 23.2 |
-
-Neither gains alone. The delay brings a report to 1.12 s, but a receipt of three debits then takes the second report, and the next window's receipt waits a whole cycle.
-
-On a narrow link, a pull waited behind 2.4 s of envelopes, and the upload then idled until runs had arrived. While pulls come back full, envelopes now leave in
-slices of the pull window's size, with two in flight.
-
-| Link, kbit/s | Complete before | Pulls ask for 1.5 s more | **Slices** | The upload allows |
-|---|---|---|---|---|
-| 256 | 488, 430 | | 500, after 25.4 s | 690 |
-| 128 | 193, 209, 207 | 111 | 273, 249 | 340 |
-| 64 | 83 | | 131 | 170 |
-
-The trial with 430 also reserved 0.5 through late envelopes. At 256 kbit/s the rate is now 82% of the link's. The narrower links reach 73 to 80%, **just short
-of the target**. Their upload is full: each slice has a receipt with its own certificate, and the last debits are too late for their envelopes. An envelope has 860
-bytes, with the hospital's certificate, so sending that once per connection is the next step. Compressing whole messages was rejected, since their lengths could show
-one researcher's parameters to another.

@@ -3,7 +3,7 @@
 Researchers who wrote Newton steps in SQL spent epsilon 4 and diverged, and a Cox model on noised cells gave a significant
 hazard ratio of 2 to 3 where the truth was 1. The target was a logistic or Cox model of 250,000 patients within one pooled
 standard error (SE), for 1% of a year's rho. `python -m benchmarks.models --fits 400 --seed 1` gives 0.63 SE for both, with 94.3%
-and 96.3% coverage. All tuning used seed 0, with the same generator and formula.
+and 96.1% coverage. All tuning used seed 0, with the same generator and formula.
 
 ## A round is an ordinary statistic
 
@@ -74,22 +74,6 @@ calibrated. With `_DRIFT_VARIANCE_FACTOR` at 2.5, coverage was 96 to 99.5% with 
 noise. At 6, Laplace noise gives 96 to 99.8%, except 91% for `wide_bound`, and 40 to 100% of those fits give an estimate. Intervals on cohorts
 with strong effects are thus wider than needed.
 
-## Cox: the low coverage was a bias
-
-We took that 91% for a peculiarity of wide bounds. With 200 fits on ten cohorts, `early` covered the true effect of diabetes only 86% of the
-time, and every coefficient was 3 to 5% too near 0. Comparing each round with its noiseless twin showed the cause: the score's correction is a
-product of two posterior means, both shrunk, and was a third to two thirds of its true size.
-
-| Remedy, by itself | Bias of diabetes in total SE | Its coverage | Its total SE |
-|---|--:|--:|--:|
-| None | -0.91 | 86% | 0.056 |
-| The widest prior within 2 of the best deviance | -0.71 | 92% | 0.061 |
-| Less weight for earlier rounds | -0.65 | 95% | 0.060 |
-| Smooth the residuals again (twicing), chosen | -0.32 | 96% | 0.068 |
-
-Twicing removes most of the cause, has no constant, and leaves the target cohort at 0.63 SE. On a new seed (`--fits 100 --seed 2`), all 12
-patterns cover 95.9 to 99.7% with either noise.
-
 ## Limits must not move the estimate
 
 The mean limit is harmless only if the model holds. With heavy ties, a limit of 1 moved a coefficient by 37 SE inside an interval of
@@ -97,27 +81,6 @@ The mean limit is harmless only if the model holds. With heavy ties, a limit of 
 about doubles the interval of a cohort in which 87% have the event, and leaves the target cohort alone. Refusing whenever the worst case
 exceeded half an SE rejected up to 13 of 15 sound fits. Linear and Poisson rounds release the residual that clamping removed, and refuse
 by its worst case.
-
-## Levels with few events
-
-Noise is symmetric in a level's events, but its coefficient is their logarithm, and a fit passed its information test more often when
-noise had added events. Wald intervals therefore missed toward no effect. The table counts misses among the fits with an estimate, for
-3 hospitals and a level of 5 to 30% of 30,000 to 50,000 patients.
-
-| Family, true log ratio | Wald | No estimate below 3 deviations of events | An infinite end below 3 deviations |
-|---|--:|--:|--:|
-| Logistic, -1 | 35 of 201 | 9 of 72 | 11 of 201 |
-| Logistic, -2 | 26 of 122 | 4 of 6 | 5 of 122 |
-| Logistic, -4 | 46 of 145 | 2 of 2 | 2 of 145 |
-| Logistic, no event | 103 of 103 | 1 of 1 | 1 of 103 |
-| Poisson, -1 | 0 of 216 | 0 of 10 | 0 of 216 |
-| Poisson, -2.5 | 23 of 103 | 0 of 0 | 0 of 103 |
-| Poisson, no event | 138 of 138 | 0 of 0 | 0 of 138 |
-
-Refusing was the first attempt. It lost the other terms' estimates, and the fits that remained were those with the largest noise, so most
-of them were wrong. We chose the infinite end. Both variants also widen a level's variance on the scale of its events. That costs
-some width: without an effect, 6 of 353 intervals miss, where Wald's missed 16.
-A numeric term has the same test at each of its bounds, since a 0/1 value of type DOUBLE covered only 68% without it.
 
 ## Speed
 
@@ -139,20 +102,3 @@ Each interval inverts a score test whose variance is sampling error plus noise, 
 without sampling error. Comparisons recover variances from those limits, and their p-values invert the interval. Over 2,000 datasets in each
 of two regimes (`pytest tests/inference/test_estimator_coverage.py --noise-regime noisy`), coverage was 94.0 to 96.1%, and null tests
 rejected 3.9 to 5.9%.
-
-Estimators first trusted their column names. With a value missing for most patients, a mean's interval was 4.5 times too narrow, and a
-join that repeated a total halved a proportion. Refusing both would have wasted a paid run whose partials hold the answer. So the output
-plan is evaluated again with each value's cell and count, if it has a join, a union or a mean with its own count.
-
-A filter on the patients' times leaves no trace in a release. Marking it in `truncated_keys` would have changed the releases of approved
-requests, and the cut-off count of `[keys]` exists only if the SQL adds up cells. So the estimators follow the key through the SQL text,
-which finds plain upper limits only. The binder could find all of them, in a new version of the release.
-
-## An independent check
-
-A model reviewer who wrote none of the code found the sensitivity sound for any parameters: a round has one row per patient, each sum is clamped to a range that is fixed at
-compile time, and unordered period edges still give one cell. With nine sets of hostile parameters and ten neighbours for each family, the largest change was 1.0 times the
-sensitivity. That review did not cover Gaussian calibration or answer time.
-
-Whole fits, `run report` and the R package have not been timed on small and large inputs. At 7,200 cells, odds ratios by key took 2.8 s and three other estimators 0.2 to 0.4 s,
-on a loaded machine. The null tests cover the estimators, and no fit.

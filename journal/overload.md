@@ -42,12 +42,5 @@ retries, on 3 hospitals of 3 workers. Other load on the cores differed between t
 
 A long queue adds no throughput while refused runs wait outside, so it can then be short. A burst without refusals keeps the larger share.
 
-**The floor of 900 again.** The reported time first applied from 225 open runs, which weakened the promise that a burst is never refused. With the floor restored, the
-same 5,000 runs ended after 67 s against 72 s, and none missed its deadline. The price is that a hospital slower than 30 runs/s can miss deadlines of 30 s.
-
-Without retries, 3,000 runs in 1 s on 4 hospitals and 18 shared cores gave 2,404 and 2,124 admitted runs, all complete. That was about 150 runs/s, against 100 in a burst
-of 300. **Refusals miss their target of 0.5 s**: their median was 2.2 and 1.7 s, and 1.9 and 1.7 s with the floor of 225. Admitted runs also waited 1.1 s for their
-admission. At 6 ms per new connection, the handshakes alone need 18 CPU s, so the remedy is a cheaper connection and not another rule.
-
 **Deadlines.** With a hospital paused, the last run ended 31.04 s and 30.94 s after its submission, of which admission
 was about 0.9 s. A deadline now counts from the call of `submit_run`, up to a tenth of its length.

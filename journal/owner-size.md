@@ -16,7 +16,7 @@
 ## What was simplified
 
 - Holds and settlements had a queue, a timer and callbacks each. One coroutine now commits both.
-- Tables that are dicts replaced the write-through outbox and most one-row SQL. Their shared code added 75 lines to `node/`.
+- Tables that are dicts replaced the write-through outbox and most one-row SQL. The helper added 75 lines to `node/`.
 - The set of debits without a partial is derived instead of stored. Two commands at the start of a session became one.
 - A receipt is built into its report, and one class sends reports, where three types and the session had shared the job.
 - Reads wait through the replica's subscription instead of polling with barriers.

@@ -17,9 +17,6 @@ pool, since the policy can change before its refund.
 **A change of the budget adjusts the pace, and only a new share restarts it.** The first design restarted on both. Raising the budget by the reserve would then have
 dropped an accumulated balance to one week's worth, and handed 30% of the paced remainder to the unpaced pool.
 
-**The advance shrinks through the year.** A constant week's advance unlocked the last amount on December 25. Under load the balance is about one day's amount, so the last six days had
-almost nothing. Now the first day unlocks a week's amount, and each later day 1.6% less than before. [The Year benchmark](year.md) has the gain.
-
 **The day is its own ledger entry.**
 
 | Source of the day | Why not, or why |

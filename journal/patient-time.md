@@ -56,8 +56,7 @@ The remaining thresholds, for outliers, sparse arrays and the number of segments
 
 Drawing the factors at each import was a mistake: four writes of the same 7.5 million rows gave two snapshot ids, a debit's recomputation needs the same id, and the probabilities added up over imports.
 Factors from a hash of the rows would all change with one patient, and a secret in an operator's profile would differ between operators. So they derive from the hospital's noise secret, which a recomputation needs anyway.
-A local cluster imported its files before that secret existed, and so had public factors. It now starts its nodes first, which delays an error in a file by that start.
-A secret from provisioning would have avoided the delay, but needs a second source for the noise secret, on disk. Synthetic rows keep public factors, since their seed is public too.
+A local cluster imports its files before that secret exists, and so has public factors at first.
 
 A stride sample used to choose the default code and the base. One more row shifted it, and on periodic data changed three columns, by up to 2.5 p. Now a random sample only rules out distant candidates, and exact counts decide.
 

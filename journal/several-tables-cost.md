@@ -67,7 +67,7 @@ nothing was tuned on them. `injury_seasonality` also bounds more often. The 25 t
 ## Ten more statistics, and a second attempt
 
 The aim was to halve the engine's cost. It fell by a fifth on the examples and by a quarter on `benchmarks/holdout_omop`, so
-the limit of twice the one-table cost is still missed; [another entry](earlier-figures.md#several-tables) has the ratios.
+the limit of twice the one-table cost is still missed; docs/performance.md has the ratios.
 
 The holdout was written first. Round 1 looked only at the five examples. It gained 13% on them and **3% on the holdout**, which
 is the only figure here from unseen statistics. Round 2 profiled the holdout, which has been tuning data since. Times are

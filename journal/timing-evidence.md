@@ -122,7 +122,7 @@ The first column is from the section above, whose scenarios differ slightly. The
 **The cost:** after that year, a new statistic's lone run takes 0.2 s, or 0.4 s at the old p. Bursts of new statistics still spend their pool. Two ideas were not built. Evidence that unlocks day by day would
 make a fresh dataset as slow as an old one. One noised end for all jobs of a burst would cost far less evidence, but needs another scheduler.
 
-A restore still [forgets evidence](#after-a-restore). Only the ledger survives one, and the hub stores the ledger, so no entry may follow from a patient, even through noised times.
+A restore still forgets evidence. Only the ledger survives one, and the hub stores the ledger, so no entry may follow from a patient, even through noised times.
 
 With 40 trials, the timing campaign's worst strategy now gives 59%, 64% and 65% for 1, 10 and 40 statistics. Its strategies do not tune to a scan that is spread over idle workers.
 `python -m benchmarks.answer_time --rows 5e5` gave these AUCs on a loaded machine, one for each start. All of a start's probes use one statistic, so they are not independent, and stray both ways.
@@ -132,24 +132,3 @@ With 40 trials, the timing campaign's worst strategy now gives 59%, 64% and 65% 
 | Linear; 16,384 | 0.51, 0.52, 0.40 | 0.55 | 0.89, 0.48, 0.14 | 0.38 |
 | Linear; 1, as a control | 0.50 | | 0.51 | |
 | Mean over pairs; 1,500 | 0.59 | 0.59 | 0.62 | 0.67 |
-
-## After a restore
-
-A restored hospital could assume that a share a of each account is spent. The lost state may have spent any share below 1, so the year then stays below 2 - a times the limit.
-Only a = 1 keeps the bound, and the noise grows as 1 + 0.45 a / (1 - a). So the only safe assumption ends all runs until the new year.
-These waits are from the real scheduler with 12 modelled workers, scans of 30 ms and one seed (`python -m experiments.restored_evidence`). A late run misses the default deadline of 30 s.
-
-| a | The year's limit | Lone run, p = 0.22 ms | Pairs | Sorted pairs | Burst of 500 runs |
-|--:|--:|--:|--:|--:|--:|
-| 0, as built | 1.94 | 0.04 s | 2.8 s | 12 s | 2.0 s |
-| 0.5 | 1.46 | 0.03 s | 4.4 s | 20 s | 2.6 s |
-| 0.75 | 1.21 | 0.06 s | 7.4 s | 29 s | 2.8 s |
-| 0.9 | 1.07 | 0.13 s | 16 s | Late | 5.3 s |
-| 0.99 | 0.98 | 2.6 s | Late | Late | 300 late |
-
-These are the first runs after the restore, and each overrun widens the margins further. A middle value lowers the excess, but every further restore adds to it again. We built none of these:
-
-- **A count from the ledger**, which charges each recovered debit as an overrun, is no upper bound. A scan that overruns its deadline gives evidence and leaves no debit, and an observer can cause those for free.
-- **A reserve for restores** keeps the bound: the year starts with half of each account, and the k-th restore gets 2^-(k + 1) of it. But every hospital would then start at the row for 0.5, where sorted pairs take two thirds of their deadline.
-  After one restore they take all of it.
-- **Evidence in the hub's copy**, encrypted and of constant size, would survive. Each scan's release would have to wait for a write to the hub, with or without an overrun, or the writes would show the overruns. It also changes the ledger's format. This is the option to try next.

@@ -25,7 +25,7 @@ Fifteen years have about 500 million debits, and the state machine takes 100 µs
 
 The product proposes no weights, and no targets for means and ratios, so the benchmark derives those as a careful author would. `max_runs` and the library cap are not simulated.
 
-## First results
+## Results
 
 All fifteen years ran, in 28 minutes on 8 shared cores, with exact values already cached. The useful shares miss their targets, and coverage meets its target.
 `_MIN_HIDDEN_MARGIN` came after these runs, and affects only targets below 1%.
@@ -57,58 +57,26 @@ so it stops early where the bias is over 2% or noise raised its estimate. Three 
 - The largest hospital spends its 7, and the median one about 3.
 - The share unlocks a week in advance, so the last six days of December get nothing new.
 
-## Where the product lost against the model
-
-At 100% novel on seeds 5 to 9, a client that knew each call's least cost would get 60.1%, and the plan got 48.4%. Calls that met their target and were not useful were 7.9% of all:
-1.9 from bias, 1.4 just short, and 4.6 far short. Most of the last have a ratio or mean whose target is met, while the score also judges its components. Another 1.4% had a bias of
-10% or more. Calls that were not useful took half of the charges. [Paying the least for a margin](accuracy-first.md) has the changes that followed.
-
-## Results with an epsilon for each hospital
-
-At 30% novel, five whole years give **57.0%** (50.6, 61.7, 47.3, 59.4 and 65.8), up from 53.4%. The target of 60% is still missed. The months fall from 59.7% to 55.0% in October,
-and December has 56.2%. A call has 1.50 steps, and the median hospital spends 6.75 of its 7. In 2,965 calls with real noise, `intervals` cover 95.5%, and those that no cut-off widened 94.4%.
-These years preceded the finite intervals below and the [cap on curves](implied-ranges.md).
-
-The other ten years were not repeated, since each took 10 CPU-minutes on the loaded machine. `experiments/year_steps.py` simulates all 365 days with one call in 25. At 30% novel it is
-1.3 points below the whole years. At 6% it is not comparable with them, probably because fewer calls share a draw.
-
-| Sampled years | 6% novel | 100% novel |
-|---|--:|--:|
-| Seeds 0 to 4 | 63.3% | 52.7% |
-| Seeds 0 to 2 | 59.1% | 49.0% |
-| Seeds 0 to 2, without the five changes | 57.2% | not measured |
-
 ### Each step by itself
 
-These are sampled years at 30% novel, on seeds 0 to 2. Each row lacks one feature, except that the shipped row bounds also lack clipping.
+These runs are only the first 10 days at 30% novel, on seeds 0 to 4, with `--design`. The week's advance makes them better than a year.
+[Paying the least for a margin](accuracy-first.md) has the changes to the plan that this benchmark led to.
 
 | Design | Useful | Gain of the step |
 |---|--:|--:|
-| Everything | 51.9% | |
-| One epsilon for all hospitals | 50.3% | 1.6 |
-| A target for the estimate alone | 51.3% | 0.6 |
-| No checkpoint at half of the limit | 51.5% | 0.4 |
-| A probe at 1/16 | 51.6% | 0.3 |
-| A constant week's advance | 51.8% | 0.1; 1.3 in December |
-| No pacing | 0.1% | 51.8 |
-| No reuse between calls | 48.5% | 3.4 |
-| No weights | 50.8% | 1.1 |
-| No clipping | 50.9% | 1.0 |
-| The shipped row bounds | 46.7% | 4.2 |
-
-Gaussian noise gained 4.1 points over Laplace noise in the first 10 days under the earlier plan. Its sampled years did not finish.
+| Everything | 58.2% | |
+| No pacing | 11.5% | 46.7 |
+| No reuse between calls | 48.1% | 10.1 |
+| No weights | 57.3% | 0.9 |
+| No clipping | 57.1% | 1.1 |
+| No clipping, and the shipped row bounds | 53.1% | 4.0 |
+| No clipping, and Laplace noise, which cannot be refined | 53.0% | 4.1 |
 
 ### The replay
 
-`--replay` submits each step of the first day, at its simulated epsilons, to small hospitals of three nodes, as 16 researchers. With 4 hospitals at 30% novel, all 5,000 calls ran, in
-6,314 steps. All 11,630 charges and 12,652 zero debits equalled the simulation's, and so did every ledger's total. Nine zero debits were as precise as their runs asked for, but less so than
-simulated. The likely cause is that a run which settled draws suffice for does not wait for the verdict on another. The replay first counted those as mismatches, and now lists them apart.
-No step was refused or had unequal epsilons, so neither was compared. That needs over 12 hospitals, whose balances differ.
-
-### What is left
-
-Calls that turn out to be unaffordable still take 32% of the charges. The dry run proposes no weights. Bounds from four dry runs are too tight for some parameters.
-The history checker compares a paced decline with the run's full price, so it would miss the wrong decline of a refinement whose increment fits.
+`--replay` submits each step of the first day, at its simulated epsilon, to small hospitals of three nodes, as 16 researchers. With 6 hospitals at 30% novel,
+it was stopped for lack of CPU time after 2,458 of 5,000 calls. Their 3,343 steps had 10,171 charges and 8,471 zero debits. Every charge, and every partial's
+epsilon, equalled the simulation's exactly. None of those steps was refused, so refusals were not compared.
 
 ## Why a detected cut-off still opens an interval
 
@@ -126,8 +94,3 @@ The public M is 16,384 or more, against proposed bounds of 2 to 300.
 | Extrapolating the tail, or trusting the dry run's 2% | It is a model of the data and no bound. The dry run's 2% was 3.5% on other rows. |
 
 So `noise_intervals` describes the bounded statistic, and `intervals` keeps the one side that is known. A researcher who needs both ends pays for a wide bound.
-
-**An independent check of that argument.** It holds for counts and sums of rows, although it shows that a valid end is useless, and not that it is infinite. It was wrongly applied to two other
-kinds of column, whose limits do not depend on M. A mean or quantile stays within its bounds. A patient is missing at most once from a cell's count of distinct patients, so the cut-off count
-bounds the loss. Both now have finite ends where the column is the plain aggregate. Expressions over them, and variances, still open. The argument also applies when no cut-off is detected:
-a few large patients can then be missing from a finite interval, and only the cut-off count says so.

@@ -1,6 +1,6 @@
 """Submits the runs of a simulated day to real processes, and compares what each hospital charges.
 
-A charge depends on no row, so the hospitals are small. Steps have the simulated epsilons.
+A charge depends on no row, so the hospitals are small, and each step has the simulation's epsilon.
 """
 
 import collections
@@ -23,21 +23,20 @@ from riverbend.client.synchronous import Client
 from riverbend.deploy.local.cluster import LocalCluster, create_temporary_cluster
 from riverbend.deploy.provisioning import ClusterSettings, get_data_owner_names
 from riverbend.model.epsilon import parse_epsilon, to_decimal
-from riverbend.protocol.documents import get_owner
 from riverbend.system.errors import ConflictError
 
 # The busiest researchers keep their own identities, and all others share the remaining ones.
 _OWN_IDENTITY_COUNT, _SHARED_IDENTITY_COUNT = 4, 12
 _MAX_CONCURRENT_CALL_COUNT = 16
-# Each hospital's epsilon in a step, and its debits. A refused step has none.
-_Step = tuple[list[int], list[Debit]]
+# The epsilon of a step, and its debits. A refused step has none.
+_Step = tuple[int, list[Debit]]
 
 
 class _RecordingSimulation(Simulation):
     steps: list[_Step]
 
-    def plan_debits(self, call: Call, epsilons: list[int]) -> list[Debit]:
-        self.steps.append((epsilons, super().plan_debits(call, epsilons)))
+    def plan_debits(self, call: Call, epsilon: int) -> list[Debit]:
+        self.steps.append((epsilon, super().plan_debits(call, epsilon)))
         return self.steps[-1][1]
 
     def record_call(self, call: Call) -> tuple[Call, list[_Step]]:
@@ -103,35 +102,21 @@ def _replay_call(
 ) -> list[str]:
     """Return a label for each debit and for each refusal."""
     labels, parameters = [], {**call.question.parameters, "call_key": call.key}
-    for epsilons, debits in steps:
-        arguments = request_id, parameters, datasets, to_decimal(min(epsilons)), 300
-        owner_epsilons = dict(zip(map(get_owner, datasets), map(to_decimal, epsilons), strict=True))
+    for epsilon, debits in steps:
         try:
-            run = client.submit_run(*arguments, owner_epsilons=owner_epsilons)
-            result = client.wait_for_result(run.id)
+            result = client.execute_run(request_id, parameters, datasets, to_decimal(epsilon), 300)
         except ConflictError:
             labels.append("MISMATCH: refused" if debits else "equal refusals")
             continue
         if not debits or result.state != "complete":
             labels.append(f"MISMATCH: {result.state} {sorted(set(result.excluded.values()))}")
             continue
-        labels += ["steps with unequal epsilons"] * (len(set(epsilons)) > 1)
-        for owner, (_, merged_epsilon, charge, _) in zip(result.contributors, debits, strict=True):
+        for owner, (_, merged_epsilon, charge) in zip(result.contributors, debits, strict=True):
             actual = parse_epsilon(result.charges[owner], allow_zero=True)
-            difference = abs(actual - charge)
+            difference = abs(actual - (charge.epsilon if charge else 0))
             # A charge is rounded up from a share of what remains, which concurrent calls change.
-            if difference > bool(charge):
-                labels.append(f"MISMATCH: charge {actual}, expected {charge}")
-            elif (epsilon := parse_epsilon(result.epsilons[owner])) != merged_epsilon:
-                # A run that settled draws suffice for does not wait for the verdict on another.
-                is_valid = not charge and owner_epsilons[owner] <= result.epsilons[
-                    owner
-                ] < to_decimal(merged_epsilon)
-                labels.append(
-                    "equal zero debits with fewer draws"
-                    if is_valid
-                    else f"MISMATCH: epsilon {epsilon}, expected {merged_epsilon}"
-                )
+            if parse_epsilon(result.epsilons[owner]) != merged_epsilon or difference > bool(charge):
+                labels.append("MISMATCH: debit")
             elif difference:
                 labels.append("charges that differ by 1e-9")
             else:
@@ -179,9 +164,7 @@ def replay_day(
         for name, hospital in zip(cluster.hospitals, simulation.hospitals, strict=True):
             with cluster.connect(get_data_owner_names(name)[0]) as data_owner:
                 spent = data_owner.get_budget(f"{name}/visits").spent
-            differences.append(
-                abs(parse_epsilon(spent, allow_zero=True) - hospital.get_budget().spent)
-            )
+            differences.append(abs(parse_epsilon(spent, allow_zero=True) - hospital.budget.spent))
     print(f"{dict(counts)}\nThe ledgers' totals differ by at most {max(differences)}e-9.")
     is_total_equal = sum(differences) <= counts["charges that differ by 1e-9"]
     return is_total_equal and not any(label.startswith("MISMATCH") for label in counts)

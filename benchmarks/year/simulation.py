@@ -15,7 +15,7 @@ from benchmarks.year.coverage import NoisedCall
 from benchmarks.year.hospitals import Debit, Hospital
 from benchmarks.year.questions import SAMPLES_PER_LEVEL, Design, TunedRequest, open_margin_cache
 from benchmarks.year.traffic import Call, Scenario, generate_calls
-from riverbend.client.accuracy_plans import RefinementPlan, compute_epsilon_factors
+from riverbend.client.accuracy_plans import RefinementPlan
 from riverbend.client.affordability import RunPricing
 from riverbend.model.epsilon import UNITS_PER_EPSILON
 from riverbend.model.request_file import RequestDraft, load_request_draft
@@ -67,19 +67,16 @@ class Simulation:
         self.outcome = Outcome()
         self.cache = open_margin_cache(directory)
         self._keeps_draws = design.has_reuse and scenario.novel_share < 1
-        self._is_paced = design.is_paced
         self._row_counts = scenario.list_row_counts()
         self._generator = random.Random(f"noise/{scenario.seed}")
 
-    def plan_debits(self, call: Call, epsilons: list[int]) -> list[Debit]:
+    def plan_debits(self, call: Call, epsilon: int) -> list[Debit]:
         """Return the debit of each hospital, or none if the client's check would refuse the run."""
         count = count_max_draws(len(call.question.values), len(call.hospitals))
-        debits = []
-        for index, epsilon in zip(call.hospitals, epsilons, strict=True):
-            if not (debit := self.hospitals[index].plan_debit(call, epsilon, count)):
-                return []
-            debits.append(debit)
-        return debits
+        debits = [
+            self.hospitals[index].plan_debit(call, epsilon, count) for index in call.hospitals
+        ]
+        return list(filter(None, debits)) if all(debits) else []
 
     def execute_call(self, call: Call, noised_share: float = 0) -> bool:
         """Return whether the result is useful. noised_share is the chance of real noise."""
@@ -93,25 +90,21 @@ class Simulation:
         generator, noised = self._generator, None
         if generator.random() < noised_share:
             noised = NoisedCall(question, row_counts, generator.getrandbits(64))
-        limit, is_paced = min(limits) or 1, self._is_paced
-        plan = RefinementPlan(request.targets, limit, request.release.is_gaussian, is_paced)
-        factors = compute_epsilon_factors(limits, limit, is_paced)
+        plan = RefinementPlan(request.targets, min(limits) or 1, request.release.is_gaussian)
         precision, total_charge = 0.0, 0
-        while not plan.stop_reason and (
-            debits := self.plan_debits(call, plan.list_epsilons(factors))
-        ):
+        while not plan.stop_reason and (debits := self.plan_debits(call, plan.epsilon)):
             epsilons = list(map(Hospital.commit_debit, hospitals, itertools.repeat(call), debits))
             if not precision:
-                plan.add_stored_draws(epsilons, limits, REQUEST_EPSILON, factors)
+                plan.add_stored_draws(epsilons, limits, REQUEST_EPSILON)
             outcome.step_count += 1
-            total_charge += sum([charge for _, _, charge, _ in debits])
+            total_charge += sum([charge.epsilon for _, _, charge in debits if charge])
             precision = sum(row_counts) / math.sqrt(sum([item**-2.0 for item in epsilons]))
             if noised:
-                margins = noised.execute_step([draws for draws, *_ in debits])
+                margins = noised.execute_step([draws for draws, _, _ in debits])
             else:
                 sample_index = generator.randrange(SAMPLES_PER_LEVEL)
                 margins = question.get_margins(precision, sample_index, self.cache)
-            plan.record_result(epsilons, margins, factors)
+            plan.record_result(epsilons, margins)
         if not self._keeps_draws:
             for hospital in hospitals:
                 hospital.draws.clear()
@@ -145,5 +138,5 @@ def simulate_year(
             month = datetime.date.fromordinal(day_index + 1).month
             for call in itertools.islice(calls, scenario.runs_per_day):
                 simulation.outcome.months[month, simulation.execute_call(call, noised_share)] += 1
-    simulation.outcome.spent = [hospital.get_budget().spent for hospital in simulation.hospitals]
+    simulation.outcome.spent = [hospital.budget.spent for hospital in simulation.hospitals]
     return simulation.outcome

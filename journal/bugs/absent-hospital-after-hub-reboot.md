@@ -13,7 +13,7 @@ Those rules now apply only after a [known loss](absent-hospital-after-hub-restor
 If it returns and shows that the hub had been rolled back, its debits stay.
 
 Two waits remain, since a rollback to machine images looks the same. Until the removal, the hospital may hold the only record of its requests and earlier runs. After it, an outcome
-that could be the opposite of its record needs `--abandon-records`: the guarantee on `integrated` and `rejected` ranks above availability. The admin knows whether any
+that could be the opposite of its record needs `--abandon-records`: the brief's rule on `integrated` and `rejected` ranks above availability. The admin knows whether any
 machine was rolled back, and if none was, that option gives up nothing.
 
 Cost: after a rollback that only the removed hospital could show, its integrated request can be withdrawn, and its earlier run ends without it.

@@ -21,7 +21,7 @@ Cost: after a restore, one absent hospital stops all runs and reads of results u
 Each case has two histories with equal reachable disks.
 
 - **Machine images.** The hub's machines are rolled back without `node restore`, and only absent hospitals have a later record; or the hub lost power. Waiting in the
-  second would let one paused hospital stall all runs, which the requirements forbid.
+  second would let one paused hospital stall all runs, which the brief forbids.
 - **An exclusion that no witness committed.** The envelope was refused, or was read. The budget needs the charge. Waiting for a witness at the deadline would let paused hospitals stall the run.
 - **A hospital that joined after the backup, while the members that would [record it](new-witness-not-awaited.md) were down.** It exists, or never joined.
 - **A request that no hospital has decided** is not such a case, and is open. Hospitals could commit every submitted request before it is acknowledged. That was not tried:

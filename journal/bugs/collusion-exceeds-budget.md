@@ -1,6 +1,6 @@
 # A colluding hub and researcher got epsilon 11 on a budget of 10
 
-**Found by** a model's comparison of the documents with the requirements. The design had accepted it.
+**Found by** a model's comparison of the documents with the brief. The design had accepted it.
 
 **Cause.** A refused envelope was refunded in full, and counted only against an allowance on top of the budget and of each cap.
 

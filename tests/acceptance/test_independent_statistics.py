@@ -23,6 +23,8 @@ from tests.query.harness import (
 )
 
 PATHS = sorted((Path(__file__).parent / "statistics").rglob("*.toml"))
+# A window over the cells gives values to empty cells, which plain DuckDB does not have.
+FILLED_CELL_NAMES = {"blood_pressure_histogram", "icd_chapters"}
 TRIAL_COUNT = 300
 with_each_statistic = pytest.mark.parametrize("path", PATHS, ids=lambda path: path.stem)
 
@@ -85,7 +87,7 @@ def test_statistic_equals_duckdb_on_the_pooled_rows(path, is_last, snapshots, po
     assert partials.any() and expected_rows
     assert table.columns == column_names
     bin_width = get_bin_width(plan, table)
-    assert_same_rows(plan, table, expected_rows, bin_width or 1e-5)
+    assert_same_rows(plan, table, expected_rows, bin_width or 1e-5, path.stem in FILLED_CELL_NAMES)
     if bin_width:
         actual_rows = [row.values() for row in table.rows]
         assert select_integers(actual_rows) == select_integers(expected_rows)

@@ -12,7 +12,6 @@ from riverbend.aggregator.combine import combine_partials
 from riverbend.client.accuracy_plans import (
     EpsilonLimit,
     RefinementPlan,
-    compute_epsilon_factors,
     parse_targets,
     quote_margin,
 )
@@ -178,12 +177,9 @@ def test_refinement_meets_its_target_near_the_least_cost_and_keeps_its_coverage(
         assert all(later**2 >= 2 * earlier**2 for earlier, later in pairwise(epsilons))
         assert cost <= 1.000001 * 10**14
         hits.append(is_covered((low, high), count))
-        # A margin of count / 11 is 10% of the low end of its interval.
-        costs.append(cost / (11 * 1.96e9 / count) ** 2)
+        costs.append(cost / (19.6e9 / count) ** 2)
     assert_coverage(hits, "n")
     assert sum(costs) / len(costs) < 1.6
-    # Below this cost, the margin exceeds 10% of the true count.
-    assert sum(cost < (10 / 11) ** 2 for cost in costs) < 0.025 * len(costs)
 
 
 def test_a_hopeless_target_stops_before_the_limit_is_spent():
@@ -212,42 +208,7 @@ def test_a_stored_draw_at_the_limit_can_be_refined_by_the_limit(margin, stop_rea
 def test_only_the_noisiest_hospitals_are_refined():
     plan = RefinementPlan({"n": 0.1}, LIMIT, is_refinable=True)
     plan.record_result([LIMIT // 16, LIMIT, LIMIT], {"n": 0.2})
-    assert plan.epsilon == pytest.approx(LIMIT / math.sqrt(258 / (0.2 * 11 * 1.15) ** 2 - 2))
-
-
-def test_hospitals_with_higher_paced_limits_get_higher_epsilons():
-    limits = [LIMIT, LIMIT * 11 // 10, 9 * LIMIT]
-    assert compute_epsilon_factors(limits, LIMIT, is_paced=False) == [1, 1, 1]
-    factors = compute_epsilon_factors(limits, LIMIT, is_paced=True)
-    assert factors == [1, 1, 3]
-    plan = RefinementPlan({"n": 0.1}, LIMIT, is_refinable=True, is_paced=True)
-    epsilons = plan.list_epsilons(factors)
-    assert epsilons == [LIMIT // 8, LIMIT // 8, 3 * LIMIT // 8]
-    plan.record_result(epsilons, {"n": 0.2}, factors)
-    assert plan.list_epsilons(factors) == pytest.approx([0.2 * 11 * 1.15 * e for e in epsilons])
-    assert plan.best_margin == pytest.approx(0.025)
-
-
-def test_stored_draws_take_no_hospital_past_the_epsilon_of_the_request():
-    plan, factors = RefinementPlan({"n": 0.1}, LIMIT, is_refinable=True), [1, 2]
-    epsilons = [3 * LIMIT, LIMIT // 8]
-    plan.add_stored_draws(epsilons, [LIMIT, 4 * LIMIT], 4 * LIMIT, factors)
-    plan.record_result([3 * LIMIT, 2 * LIMIT], {"n": 0.12}, factors)
-    assert not plan.stop_reason and plan.list_epsilons(factors) == [2 * LIMIT, 4 * LIMIT]
-
-
-def test_an_uncertain_estimate_is_checked_at_half_of_the_limit():
-    plan = RefinementPlan({"n": 0.1}, LIMIT, is_refinable=True)
-    plan.record_result([LIMIT // 4], {"n": 0.45})
-    assert (plan.stop_reason, plan.epsilon) == (None, LIMIT // 2)
-    plan.record_result([plan.epsilon], {"n": 0.3})
-    assert plan.stop_reason == "unaffordable"
-
-
-def test_a_target_that_holds_for_the_estimate_at_the_limit_is_met():
-    plan = RefinementPlan({"n": 0.1}, LIMIT, is_refinable=True)
-    plan.record_result([LIMIT], {"n": 0.099})
-    assert plan.stop_reason == "met"
+    assert LIMIT / 7 < plan.epsilon < LIMIT / 6.25
 
 
 def test_a_margin_that_noise_does_not_explain_ends_the_plan():

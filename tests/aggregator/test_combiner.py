@@ -18,7 +18,7 @@ from tests.examples import EXAMPLE_PATHS
 
 # A new process, since a process that has imported NumPy does not fork.
 SCRIPT = """
-import array, json, os, signal, sys
+import json, os, signal, sys
 from riverbend.aggregator import combiner as module
 from riverbend.protocol.encoding import decode
 
@@ -32,7 +32,6 @@ if fault == "fork_fails":
 if fault == "sigchld_ignored":
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)
 for combination in decode(sys.stdin.buffer.read(), list[module.Combination]):
-    combination.partials[:] = [array.array("q", partial) for partial in combination.partials]
     combiner = module.Combiner()
     combiner.fork_child()
     if fault == "child_killed":

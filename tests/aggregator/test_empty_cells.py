@@ -124,13 +124,6 @@ FILTERED_SUMS = """FROM (SELECT sum(length_of_stay) FILTER (WHERE age < 4) AS s,
 SERIES = "FROM range(30) AS keys(k) LEFT JOIN cells USING (k)"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise hides that it has no values")
-def test_arithmetic_on_a_sum_of_no_values_is_null():
-    release = compile_sql("SELECT sum(age) + 5 AS x FROM visits", 1).release
-    totals = [0] * release.value_count
-    assert combine_partials(release, [totals], NOISELESS_EPSILON, {}).rows == [{"x": None}]
-
-
 @pytest.mark.parametrize("aggregate", ["avg(s)", "min(s)", "count(s)", "sum(s + 5000)"])
 def test_a_filtered_sum_without_values_may_be_null(aggregate):
     sql = f"SELECT {aggregate} AS x, sum(c) {FILTERED_SUMS}"
@@ -229,6 +222,7 @@ def test_the_interval_of_the_last_row_covers_a_cell_that_noise_hides(query):
         "SELECT age, n AS x FROM cells WHERE sex = 'F' ORDER BY age DESC LIMIT 1",
         "SELECT 'age ' || age, n AS x FROM cells WHERE sex = 'F' ORDER BY age DESC LIMIT 1",
         "SELECT n AS x FROM cells WHERE sex = 'F' ORDER BY age LIMIT 1",
+        "SELECT n AS x FROM cells WHERE sex = 'F' ORDER BY n DESC LIMIT 1",
     ],
 )
 def test_a_row_whose_cell_is_shown_or_certain_keeps_its_interval(query):

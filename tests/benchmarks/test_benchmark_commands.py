@@ -16,7 +16,6 @@ from msgspec.structs import replace
 
 from benchmarks import steps
 from benchmarks.deployment import connect_data_owner, find_snapshots
-from benchmarks.faults import PARTITION_KINDS
 from benchmarks.rows_read import describe_cpu_per_row
 from benchmarks.values import check_values
 from riverbend.deploy.addresses import choose_addresses
@@ -28,9 +27,9 @@ SIZES = "--rows 6000 --hospitals 2 --researchers 12"
 TRAFFIC = "--statistics count_code_list readmission_rate --runs 10 --bursts 1 --load-processes 1"
 
 
-def run_benchmark(command, prefix=()):
+def run_benchmark(command):
     process = subprocess.run(
-        [*prefix, sys.executable, "-m", *f"benchmarks.{command}".split()],
+        [sys.executable, "-m", *f"benchmarks.{command}".split()],
         cwd=Path(__file__).parents[2],
         capture_output=True,
         text=True,
@@ -213,16 +212,6 @@ def test_resources():
 def test_worker_fault_costs_no_run(fault):
     options = f"--fault {fault} --fault-at 0 --fault-duration 4 --check none"
     assert "10 complete" in run_benchmark(f"burst {SIZES} {TRAFFIC} {options}")
-
-
-def test_each_partition_drops_packets_and_costs_no_run():
-    prefix = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
-    if not shutil.which("nft") or subprocess.run([*prefix, "nft", "list", "tables"]).returncode:
-        pytest.skip("partitions need root, nft and a network namespace")
-    options = f"--fault {' '.join(PARTITION_KINDS)} --bursts 3 --fault-duration 2 --check none"
-    output = run_benchmark(f"burst {SIZES} {TRAFFIC} {options}", prefix)
-    assert tuple(re.findall(r"(\S+) dropped [1-9]", output)) == PARTITION_KINDS
-    assert output.count("10 complete") == 3
 
 
 def test_counts_are_timed_alone_and_beside_large_results():

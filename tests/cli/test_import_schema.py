@@ -52,16 +52,17 @@ def secrets(monkeypatch):
     return recorded_secrets
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it precedes the hospital's secret")
 def test_first_import_of_a_local_cluster_has_the_secret_of_later_ones(
     cli, create_cluster, tmp_path, secrets
 ):
     path = tmp_path / "rows.csv"
     path.write_text(format_csv(generate_records(200)))
-    cluster = create_cluster(hospital_count=2, total_rows=None, data_files=[str(path)] * 2)
-    for hospital in cluster.hospitals:
-        profile = cluster.get_profile_path(f"{hospital}-operator")
-        cli.read_json("dataset", "import", path, "--profile", profile)
-    assert sorted(secrets[:2]) == sorted(secrets[2:]) and secrets[0] != secrets[1]
+    cluster = create_cluster(hospital_count=1, total_rows=None, data_files=[str(path)])
+    profile = cluster.get_profile_path("hospital-01-operator")
+    cli.read_json("dataset", "import", path, "--profile", profile)
+    first_secret, second_secret = secrets
+    assert first_secret == second_secret
 
 
 def test_each_dataset_keeps_its_own_threshold_secret_across_a_restore(

@@ -2,7 +2,6 @@
 
 import csv
 import datetime
-import re
 
 import duckdb
 import pyarrow
@@ -11,8 +10,6 @@ import tomli_w
 
 from riverbend.engine.synthetic import create_synthetic_snapshot, generate_batches
 from riverbend.model.schema import load_schema
-from riverbend.system.errors import ConflictError
-from tests.deploy.waiting import wait_until
 
 # A table, a condition, and the exact count of the patients who have that condition.
 CASES = {
@@ -116,87 +113,3 @@ def test_an_expired_request_is_declined_uncharged(create_cluster, cli, tmp_path)
     assert cli.read_json("dataset", "budget", *owner)["spent"] == "0"
     cli.run("audit", "export", "--output", tmp_path / "ledger.jsonl", *owner)
     cli.run("audit", "verify", tmp_path / "ledger.jsonl", *owner)
-
-
-def test_costs_are_stated_within_the_part_of_the_budget_that_pays_them(
-    create_cluster, cli, tmp_path
-):
-    cluster = create_cluster(hospital_count=1, budget=10)
-    rika, _, owner = get_options(cluster)
-    output = cli.run(
-        "dataset", "policy", "--preset=consortium", "--researcher-cap=2", *owner
-    ).stdout
-    assert re.search(r"for unpaced requests +3\n", output) and "at move" not in output
-    assert re.search(
-        r"unpaced_remaining\n.*\n.* 10 +3\n", cli.run("dataset", "list", *owner).stdout
-    )
-    catalog_id = cli.read_json("library", "submit", *rika)[0]["id"]
-    approve = ("request", "approve", "--study", "Starter library", *owner)
-    notes = cli.run(*approve, expected_exit_code=3).stderr
-    assert re.search(r"up to 8\.9\d+ of the 10 left", notes)
-    assert re.search(r"One researcher can spend up to 0\.\d+ on the 3 library requests", notes)
-    assert "all researchers together up to 7." in notes and "allows a paced run" not in notes
-    cli.run(*approve, "--yes")
-
-    refresh = ("catalog", "refresh", catalog_id, "--param", "year=2019", *rika)
-    assert "for a charge of 0.9" in cli.run(*refresh).stdout
-    with cluster.connect("rika") as client:
-
-        def set_cap(cap):
-            cli.run("dataset", "policy", "--researcher-cap", cap, *owner)
-            wait_until(lambda: client.list_datasets()[0].budget.researcher_cap == cap)
-
-        set_cap(1)
-        message = cli.read_error(6, *refresh)
-        assert "would decline the run as researcher_cap" in message and "leave out" not in message
-        with pytest.raises(ConflictError, match="would decline the run as researcher_cap"):
-            client.submit_run(catalog_id, {"year": 2019})
-        set_cap(2)
-        assert "is published" in cli.run(*refresh).stdout
-        catalog = client.get_request(catalog_id)
-        assert catalog.run_count == catalog.max_runs
-        wait_until(lambda: 1 <= client.list_datasets()[0].budget.unpaced_remaining < 2)
-
-    source = {"title": "t", "purpose": "p", "datasets": cluster.datasets, "epsilon": 1}
-    source |= {"max_runs": 5, "max_rows_per_patient": 1, "sql": "SELECT count(*) FROM visits"}
-    (path := tmp_path / "request.toml").write_text(tomli_w.dumps(source))
-    output = cli.run("request", "check", path, *rika).stdout
-    assert "left for you under its researcher cap, too little for one run" in output
-    assert re.search(r"charge +up to [2-4]\.\d+ of a dataset's budget per run", output)
-    request_id = cli.read_json("request", "submit", path, *rika)["id"]
-    notes = cli.run("request", "approve", request_id, *owner).stderr
-    assert re.search(r"up to 0\.0\d+ of the 1\.0\d+ left in \d+ for unpaced requests", notes)
-    assert "3 earlier approvals can still spend up to 7." in notes
-    assert " is revoked." in cli.run("request", "revoke", request_id, *owner).stdout
-
-
-def test_a_researcher_cap_counts_once_in_checks_and_approvals(create_cluster, cli, tmp_path):
-    cluster = create_cluster(hospital_count=1, budget=10)
-    rika, _, owner = get_options(cluster)
-    cli.run("dataset", "policy", "--paced-share=0.7", "--researcher-cap=2", *owner)
-    source = {"title": "t", "purpose": "p", "datasets": cluster.datasets, "epsilon": 1.5}
-    source |= {"max_runs": 5, "max_rows_per_patient": 1, "sql": "SELECT count(*) FROM visits"}
-    (path := tmp_path / "request.toml").write_text(tomli_w.dumps(source))
-    with cluster.connect("rika") as client, cluster.connect("hospital-01-owner-1") as data_owner:
-        wait_until(lambda: client.list_datasets()[0].budget.researcher_cap == 2)
-        output = cli.run("request", "check", path, *rika).stdout
-        assert "has 2 left for you under its researcher cap, enough for 1 run." in output
-        variants = ({}, {"paced": True}, {"collaborators": [cluster.researchers[1]]})
-        unpaced, paced, joint = (client.submit_request(source | fields) for fields in variants)
-        assert data_owner.preview_approval([unpaced, paced])[0].charge == 2
-        assert data_owner.preview_approval([paced, joint])[0].charge == 4
-        assert data_owner.preview_approval([unpaced, joint])[0].paced_run_charge == 0
-        notes = cli.run("request", "approve", paced.id, *owner).stderr
-        assert "today, and a run at the full epsilon costs 1.5." in notes
-        cli.run("request", "reject", joint.id, *owner)
-        notes = cli.run("request", "approve", "--all", *owner, expected_exit_code=3).stderr
-        assert "Approve this request?" in notes
-        cli.run("dataset", "policy", "--researcher-cap=5", *owner)
-        wait_until(lambda: client.list_datasets()[0].budget.researcher_cap == 5)
-        output = cli.run("request", "check", path, *rika).stdout
-        assert "has 3 left for unpaced requests, enough for 2 runs." in output
-
-
-def test_a_shipped_schema_is_listed_before_any_import(cli, tmp_path):
-    (profile := tmp_path / "profile.toml").touch()
-    assert "length_of_stay" in cli.run("dataset", "schema", "visits", "--profile", profile).stdout

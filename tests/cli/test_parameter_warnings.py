@@ -68,9 +68,3 @@ def test_the_console_refuses_such_a_run(cluster, request_id):
             page = asyncio.run(post_form(**fields))
             assert "No run was started" in page and "matches no value in the schema" in page
         assert rika.get_request(request_id).run_count == 0
-
-
-def test_a_request_whose_declared_keys_never_occur_is_refused(cluster):
-    sql = "SELECT age // 10 * 10 AS band, COUNT(*) AS visits FROM visits GROUP BY 1"
-    with pytest.raises(InvalidRequestError, match=r"keys.band lists 18, 28, .* 10, 20"):
-        submit_study(cluster, sql=sql, keys={"band": {"min": 18, "max": 98, "step": 10}})

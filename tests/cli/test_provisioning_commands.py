@@ -145,15 +145,3 @@ def test_rebooted_group_recovers_from_one_backup_after_one_vouch(cli, cluster, t
     cluster.start_cluster()
     with cluster.connect("hospital-02-owner-1") as data_owner:
         wait_until(lambda: data_owner.get_budget("hospital-02/visits").limit == 3)
-
-
-def test_a_stopped_replica_is_reported_as_stopped(cli, create_cluster):
-    cluster, name = create_cluster(hospital_count=1), "hospital-01-3"
-    cluster.stop(name)
-    findings = cli.read_json("node", "check", cluster.get_config_path(name))
-    assert [item["result"] for item in findings if item["check"] == "node"] == ["warning"]
-    profile = cluster.get_profile_path("hospital-01-operator")
-    rows = cli.read_json("group", "status", "--profile", profile)
-    assert [row["lag"] for row in rows if row["role"] == "unreachable"] == [None]
-    (log_path,) = cluster.get_config_path(name).parent.glob("*.log")
-    assert '"stopped"' in log_path.read_text()

@@ -1,7 +1,5 @@
 """A new request cannot have the SQL rules of an earlier release, and resubmit replaces it."""
 
-import json
-
 import pytest
 from msgspec import UNSET
 
@@ -14,14 +12,12 @@ from tests.console.studies import approve_study, run_study, submit_study
 def test_a_hospital_approves_only_the_resubmitted_request(cli, cluster, monkeypatch, version):
     with monkeypatch.context() as patch:
         patch.setattr("riverbend.model.request_file.STATISTIC_VERSION", version)
-        earlier = submit_study(cluster, sql="SELECT count(*) AS n FROM visits WHERE age > 17")
+        earlier = submit_study(cluster, sql="SELECT count(*) AS n FROM visits")
     with pytest.raises(NeedsRevisionError, match="riverbend request resubmit"):
         approve_study(cluster, earlier)
     profile = "--profile", cluster.get_profile_path("rika")
     output = cli.run("request", "show", earlier.id, *profile)
     assert "request resubmit" in " ".join((output.stdout + output.stderr).split())
-    output = cli.run("request", "show", earlier.id, "--format", "json", *profile)
-    assert "age" in json.loads(output.stdout)["columns_read"]
     output = cli.run("request", "resubmit", earlier.id[:12], "--format", "json", *profile)
     with cluster.connect("rika") as rika:
         request = rika.resubmit_request(earlier.id)

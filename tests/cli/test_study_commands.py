@@ -153,10 +153,7 @@ def test_bulk_decisions_need_confirmation_and_survive_one_failure(cli, study):
     request_ids = [study.submit_request(author) for _ in range(3)]
     other_id = study.submit_request("researcher-0002")
     approve_all = ("request", "approve", "--all", "--author", author, study.owner)
-    notes = cli.run(*approve_all, expected_exit_code=3).stderr
-    assert "up to 15 of the" in notes and notes.endswith(
-        "Approve these 3? Pass --yes to confirm.\n"
-    )
+    assert "these 3, which can spend epsilon 15" in cli.read_error(3, *approve_all)
     cli.run("request", "withdraw", request_ids[0], study.get_profile(author))
     decided = cli.read_json(*approve_all, "--yes")
     assert {(row["id"], row["state"]) for row in decided} == {

@@ -66,7 +66,7 @@ def fetch_pages(cluster, profile, paths):
 
 
 @contextlib.contextmanager
-def restore_hospital_afterward(cluster, backup_directory, waits_until_ready=True):
+def restore_hospital_afterward(cluster, backup_directory):
     """Restore every disk of hospital-01 to its state before the block."""
     names = cluster.get_node_names("hospital-01")
     for name in names:
@@ -82,8 +82,7 @@ def restore_hospital_afterward(cluster, backup_directory, waits_until_ready=True
             # A follower that stored nothing since its backup is current, and refuses a vouch.
             with contextlib.suppress(ConflictError):
                 operator.vouch(address)
-    if waits_until_ready:
-        cluster.wait_until_ready()
+    cluster.wait_until_ready()
 
 
 def reboot_hub(cluster, is_erased=False):

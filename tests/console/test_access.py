@@ -62,6 +62,7 @@ def test_only_the_secret_url_from_its_own_page_decides(cluster, start_console):
             "hospital-01-owner-1",
             {
                 "ledger?before=-1": 400,
+                "ledger?request=xyz": 404,
                 "ledger?dataset=hospital-02/visits": 403,
                 "ledger/1": 404,
                 "budget?year=99999999999999999999": 400,

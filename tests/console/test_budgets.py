@@ -46,7 +46,7 @@ years.get_utc_year = lambda time: get_real_year(time) - (not os.path.exists({mar
             "0.1 a day, the budget runs out on 30 July",
         ),
         ({"2027-12-01": 3}, "2027-12-30", "lasts to the end of 2027"),
-        ({"2027-01-01": 3}, "2027-06-01", "Nothing of the budget was spent"),
+        ({"2027-01-01": 3}, "2027-06-01", "Nothing of this budget was spent"),
         ({"2027-01-01": 10}, "2027-06-01", "has run out, until 1 January 2028"),
         ({"2027-12-31": 3}, "2028-01-01", "2027 has ended"),
     ],
@@ -76,11 +76,7 @@ def test_policy_is_set_in_the_console_and_limits_the_cost(
     owner = open_console(cluster.get_profile_path("hospital-01-owner-1"))
     owner.goto(f"requests/{request.id}")
     click_button(owner, "Approve")
-    expected_texts = (
-        "9.9 of the 9.9 left",
-        "All runs would cost 50",
-        "1 earlier approval can still spend up to 0.4",
-    )
+    expected_texts = ("50 of the 9.9 left", "1 earlier approval can still spend up to 0.4")
     check_page(owner, "review-costly", *expected_texts, "At the present rate", "Approved by 0 of 1")
 
     click_link(owner, "set a cap")
@@ -102,10 +98,7 @@ def test_policy_is_set_in_the_console_and_limits_the_cost(
         check_page(owner, "budget-named-cap", "rika: 1.5")
         owner.goto(f"requests/{request.id}")
         check_page(
-            owner,
-            "review-capped",
-            "1.5 of the 19.9 left",
-            "would cost 50, but they stop once a cap is",
+            owner, "review-capped", "1.5 of the 19.9 left", "Without the caps it would be 50"
         )
         # The form has no box to tick, and the cap rises before she sends it.
         colleague.set_policy(DATASET, named_caps={"rika": 2})

@@ -1,9 +1,8 @@
-"""Executes the examples of the README and of the guides as they are written."""
+"""Executes the examples of the researchers', data owners' and audit guides as they are written."""
 
 import csv
 import os
 import re
-import shutil
 import subprocess
 import sys
 from decimal import Decimal
@@ -11,7 +10,6 @@ from pathlib import Path
 
 import pytest
 
-from riverbend.model.schema import load_schema
 from tests.console.studies import approve_study, run_study, submit_study
 
 DOCS = Path(__file__).parents[2] / "docs"
@@ -30,9 +28,6 @@ class Guide:
         blocks = self._blocks[:count]
         del self._blocks[:count]
         return "".join(self._run_block(*block, placeholders) for block in blocks)
-
-    def skip_blocks(self, count):
-        del self._blocks[:count]
 
     def _run_block(self, language, code, placeholders):
         if language == "toml":
@@ -62,24 +57,6 @@ def cluster(create_cluster, tmp_path):
     return cluster
 
 
-def test_readme_study(create_cluster, tmp_path):
-    cluster = create_cluster(schema=load_schema("omop"), total_rows=300_000)
-    (tmp_path / "net").symlink_to(cluster.directory)
-    ignore = shutil.ignore_patterns("net")
-    path = (
-        shutil.copytree(DOCS.parent / "study", tmp_path / "study", ignore=ignore) / "survival.toml"
-    )
-    # At this size, the shipped epsilon's noise can leave no estimate.
-    path.write_text(re.sub(r"(?m)^epsilon = .*", "epsilon = 100", path.read_text()))
-    # The request allows one run, so the second execution must return the first one's result.
-    for _ in range(2):
-        guide = Guide("../README.md", tmp_path)
-        guide.skip_blocks(1)
-        guide.run_blocks(1)
-        assert (tmp_path / "study.png").read_bytes().startswith(b"\x89PNG")
-        (tmp_path / "study.png").unlink()
-
-
 def test_researchers_guide(cluster, tmp_path):
     guide = Guide("researchers.md", tmp_path)
     assert "The request is valid" in guide.run_blocks(2)
@@ -105,7 +82,6 @@ def test_data_owners_guide(cluster, tmp_path):
         output = guide.run_blocks(REQUEST_ID=request.id, POSITION=debit.position)
         assert owner.get_budget(cluster.datasets[0]).researcher_cap == Decimal(2)
     assert re.search(rf"count: .*\n-+\n +{result.partials['hospital-01'][0]}\n", output)
-    assert "so no such patient was detected" in output
     assert "was revoked" in output and "Verified" in output
 
 

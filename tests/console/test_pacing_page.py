@@ -4,7 +4,7 @@ import datetime
 from decimal import Decimal
 
 from riverbend.client.forecasts import describe_forecast
-from riverbend.client.models import build_budget, build_spending
+from riverbend.client.models import build_spending
 from riverbend.protocol.budgets import BudgetStatus, Pace, Policy
 from riverbend.protocol.owner_calls import SpendingRows
 from riverbend.views.formatting import format_amount
@@ -21,14 +21,6 @@ def test_the_forecast_separates_the_paced_share_from_the_rest():
     forecast = describe_forecast(build_spending(rows), datetime.date(2027, 3, 10))
     assert "The 6 that is left for paced requests" in forecast
     assert "0.1 a day, the unpaced budget runs out on 30 March" in forecast
-
-
-def test_runs_are_counted_in_the_part_of_the_budget_that_they_can_spend():
-    policy = Policy(accountant="zcdp", paced_share=7 * UNIT // 10)
-    budget = build_budget(BudgetStatus(DATASET, 2027, policy, pace=Pace(7 * UNIT)))
-    for is_paced, spendable in ((False, 3), (True, 7)):
-        expected = int(spendable / budget.compute_charge(Decimal("0.46")))
-        assert budget.count_runs(Decimal("0.46"), is_paced=is_paced) == expected > 0
 
 
 def test_the_preset_the_balance_and_the_savings(create_cluster, open_console, check_page):

@@ -37,8 +37,7 @@ HEADER_LINE, *ROW_LINES = CLEAN_TEXT.splitlines(keepends=True)
 
 @pytest.fixture(scope="module")
 def clean_id(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("clean")
-    return write_snapshot(TABLE.to_batches(), SCHEMA, directory, stores_identifiers=True)
+    return write_snapshot(TABLE.to_batches(), SCHEMA, tmp_path_factory.mktemp("clean"))
 
 
 @pytest.fixture
@@ -142,15 +141,9 @@ EQUIVALENT_FILES = {
 
 
 @pytest.mark.parametrize("name", EQUIVALENT_FILES)
-def test_file_as_people_save_it_gives_the_clean_snapshot(tmp_path, import_content, clean_id, name):
+def test_file_as_people_save_it_gives_the_clean_snapshot(import_content, clean_id, name):
     report = import_content(EQUIVALENT_FILES[name])
-    if name in ("padded identifiers", "prefixed identifiers"):
-        # The identifier map keeps these spellings, so only it and the snapshot id differ.
-        [path] = tmp_path.rglob(report.snapshot_id)
-        expected = read_snapshot(tmp_path, write_snapshot(TABLE.to_batches(), SCHEMA, tmp_path))
-        assert read_snapshot(path.parent, path.name) == expected
-    else:
-        assert (report.snapshot_id, report.row_count) == (clean_id, len(RECORDS))
+    assert (report.snapshot_id, report.row_count) == (clean_id, len(RECORDS))
 
 
 @pytest.mark.parametrize(

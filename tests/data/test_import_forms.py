@@ -178,7 +178,7 @@ def write_part(source, table, path):
 def test_every_form_gives_the_same_snapshot_or_a_refusal(tmp_path, monkeypatch, seed):
     source = random.Random(seed)
     schema, table = write_schema(tmp_path, COLUMNS), draw_table(source)
-    expected_id = write_snapshot(table.to_batches(), schema, tmp_path, stores_identifiers=True)
+    expected_id = write_snapshot(table.to_batches(), schema, tmp_path)
     monkeypatch.setattr(csv_source, "BLOCK_BYTES", source.choice([400, 1 << 16]))
     monkeypatch.setattr(parquet_source, "CHUNK_ROW_COUNT", source.choice([4, 1000]))
     refusals = []

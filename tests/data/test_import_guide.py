@@ -7,11 +7,7 @@ from tests.data.samples import SCHEMA
 
 def test_documented_mapping_and_schema_are_valid(pytestconfig, tmp_path):
     guide = (pytestconfig.rootpath / "docs" / "import.md").read_text()
-    first_text, mapping_text, schema_text, tables_text = re.findall(
-        r"```toml\n(.*?)```", guide, re.S
-    )
-    (tmp_path / "first.toml").write_text(first_text)
-    validate_mapping(load_mapping(tmp_path / "first.toml"), load_schema("visits"))
+    mapping_text, schema_text, tables_text = re.findall(r"```toml\n(.*?)```", guide, re.DOTALL)
     (tmp_path / "mapping.toml").write_text(mapping_text)
     (tmp_path / "schema.toml").write_text(schema_text)
     validate_mapping(load_mapping(tmp_path / "mapping.toml"), SCHEMA)

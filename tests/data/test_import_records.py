@@ -174,19 +174,6 @@ def test_expected_rows_counts_valid_and_invalid_rows(tmp_path, expected_rows):
     assert import_files(*arguments, on_invalid="skip", expected_rows=3).row_count == 2
 
 
-def test_skipped_rows_are_counted_by_cause_and_explain_a_wrong_count(tmp_path):
-    path = tmp_path / "events.csv"
-    path.write_text("person,value\n1,50\n" + "2,old\n3,young\n" * 15 + "4,999\n")
-    arguments = [path], create_value_schema(tmp_path, AGE), tmp_path / "snapshots"
-    notes = import_files(*arguments, on_invalid="skip").notes
-    assert [note.partition(", column value is")[0] for note in notes] == [
-        "in 30 skipped rows",
-        "in 1 skipped row",
-    ]
-    with pytest.raises(InvalidRequestError, match=r"includes 31 skipped rows.*footer.*line"):
-        import_files(*arguments, on_invalid="skip", expected_rows=31)
-
-
 @pytest.mark.parametrize(
     ("name", "content"),
     [("ward.parquet", b"PAR1 truncated"), ("ward.csv.gz", b"\x1f\x8b\x08"), ("ward/a", b"PAR1")],

@@ -178,7 +178,7 @@ def export(tmp_path):
 
 def test_directory_import_finds_each_table(tmp_path, schema, export):
     report, tables = import_files([export], schema, tmp_path), draw_tables()
-    assert report.snapshot_id == write_tables(tables, schema, tmp_path, stores_identifiers=True)
+    assert report.snapshot_id == write_tables(tables, schema, tmp_path)
     assert report.table_row_counts == {name: len(table) for name, table in tables.items()}
     assert report.notes == [f"{export}: the schema has no table for 'visit_detail.csv'"]
 
@@ -199,13 +199,12 @@ def test_local_cluster_imports_a_directory_per_hospital(tmp_path, schema, export
         hospital_count=3, schema=schema, data_files=list_data_files(data_directory, True)
     )
     directories = {name: tmp_path / name for name in names}
-    secrets = dict.fromkeys(names, b"secret")
-    snapshot_ids = create_snapshots(settings, directories, secrets, lambda *progress: None)
+    snapshot_ids = create_snapshots(settings, directories, lambda *progress: None)
     snapshots = [open_snapshot(directories[name] / snapshot_ids[name]) for name in names]
     assert [snapshot.get_table("person").row_count for snapshot in snapshots] == [1, 2, 3]
     (data_directory / names[1] / "PERSON.csv").write_text("id,birth_year\n1,1850\n")
     with pytest.raises(InvalidRequestError, match=r"hospital-02/PERSON.csv, line 2"):
-        create_snapshots(settings, directories, secrets, lambda *progress: None)
+        create_snapshots(settings, directories, lambda *progress: None)
     assert not list(tmp_path.glob("*/.staging-*"))
 
 

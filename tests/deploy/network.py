@@ -20,8 +20,6 @@ DEPLOYMENT = read_sections("deployment.md")
 OPERATIONS = read_sections("operations.md")
 OPERATOR = "hospital-01-operator"
 DATASET = "hospital-01/visits"
-# Gives a backup the name that the restore procedures use.
-NAME_BACKUP = {"backup-$(date +%F).tar": "backup.tar"}
 EPSILON = Decimal("0.0001")
 VISITS = pyarrow.Table.from_batches(generate_batches(load_default_schema(), 20_000, seed=1))
 

@@ -7,15 +7,7 @@ import shutil
 import pytest
 
 import riverbend
-from tests.deploy.network import (
-    DATASET,
-    DEPLOYMENT,
-    EPSILON,
-    NAME_BACKUP,
-    OPERATOR,
-    Network,
-    deploy_network,
-)
+from tests.deploy.network import DATASET, DEPLOYMENT, EPSILON, OPERATOR, Network, deploy_network
 from tests.deploy.waiting import wait_until
 
 HOSPITALS = ["hospital-01"]
@@ -91,8 +83,8 @@ def test_vouching_recovers_the_hub_from_a_lagging_survivor(network):
 def test_a_restored_hub_gets_runs_decisions_and_receipts_again(network):
     network.run_script(DEPLOYMENT["Add a researcher"], {"rika": "researcher-0001"})
     request_id, pending = network.create_request(HOSPITALS), network.submit_request(HOSPITALS)
-    network.run_operation("Back up", NAME_BACKUP | {"hospital-01-4": "hospital-01-3"})
-    network.run_operation("Back up", NAME_BACKUP | AT_THE_HUB)
+    network.run_operation("Back up", {"hospital-01-4": "hospital-01-3"})
+    network.run_operation("Back up", AT_THE_HUB)
     for _ in range(3):
         assert network.run_request(request_id).state == "complete"
     with network.connect("hospital-01-owner-1") as data_owner:

@@ -14,7 +14,6 @@ from tests.deploy.network import (
     DATASET,
     DEPLOYMENT,
     EPSILON,
-    NAME_BACKUP,
     OPERATIONS,
     OPERATOR,
     VISITS,
@@ -23,7 +22,7 @@ from tests.deploy.network import (
 )
 from tests.deploy.waiting import wait_until
 
-REPLACE_BACKUP = {"riverbend node backup": "rm -f backup.tar; riverbend node backup"} | NAME_BACKUP
+REPLACE_BACKUP = {"riverbend node backup": "rm -f backup.tar; riverbend node backup"}
 
 
 @pytest.fixture(scope="module")
@@ -122,10 +121,7 @@ def test_restoring_every_replica_gives_back_no_budget_and_no_approval(network):
     for name in network.get_group():
         shutil.rmtree(network.get_data_directory(name) / "snapshots")
 
-    network.run_operation("Restore", {"riverbend group wait": "", "riverbend dataset budget": ""})
-    problem = f"no reachable replica has verified rows of {DATASET}"
-    wait_until(lambda: all(problem in str(row["problems"]) for row in network.get_group().values()))
-    network.run_commands(OPERATOR, "riverbend dataset import visits.csv\nriverbend group wait")
+    network.run_operation("Restore")
 
     assert network.run_request(revoked_request_id).excluded == {"hospital-01": "revoked"}
     with network.connect("hospital-01-owner-1") as data_owner:

@@ -237,9 +237,7 @@ def test_a_computed_filter_reads_only_selected_rows(selected_count, tmp_path, mo
         f"SELECT count(*) FROM visits WHERE age < {selected_count} AND pow(total_cost, 0.3) > 2"
     )
     snapshot = write_rows(rows, tmp_path)
-    element_count = count_kernel_elements(plan, snapshot, "compute_doubles", monkeypatch)
-    # One program computes the power, and another compares it.
-    assert element_count == 2 * selected_count
+    assert count_kernel_elements(plan, snapshot, "compute_doubles", monkeypatch) == selected_count
 
 
 @pytest.mark.parametrize("max_cell_count", [1, 2])

@@ -49,15 +49,8 @@ def test_a_join_with_ranked_pairs_fits_its_reservation(condition, snapshot, monk
     assert_reservation_suffices(sql, 5000, snapshot, monkeypatch)
 
 
-@pytest.mark.parametrize("condition", ["true", "b.sex = a.sex AND b.admit_date > a.admit_date"])
-def test_searches_for_clamped_pairs_fit_the_reservation(condition, snapshot, monkeypatch):
-    sql = f"""SELECT count(*), sum(b.total_cost - a.total_cost) AS x
-        FROM visits a JOIN visits b ON b.patient_id = a.patient_id AND {condition}"""
-    assert_reservation_suffices(sql, 50, snapshot, monkeypatch, 20, bounds={"x": [-100, 100]})
-
-
-def assert_reservation_suffices(sql, max_row_count, snapshot, monkeypatch, max_mib=12, **sections):
-    plan = compile_sql(sql, max_row_count, **sections)
+def assert_reservation_suffices(sql, max_row_count, snapshot, monkeypatch):
+    plan = compile_sql(sql, max_row_count)
     # Without the limit on pairs, the largest patient is evaluated and not left out.
     plan = replace(plan, aggregations=(replace(plan.aggregations[0], row_limits=()),))
     reset_peak_bytes, peaks = kernels.reset_peak_bytes, []
@@ -69,4 +62,4 @@ def assert_reservation_suffices(sql, max_row_count, snapshot, monkeypatch, max_m
     reset_peak_bytes()
     monkeypatch.setattr(kernels, "reset_peak_bytes", record_peak_bytes)
     assert prepare_statistic(plan, snapshot).execute({})[0] == max_row_count
-    assert max(peaks) <= plan.vector_bytes <= max_mib << 20
+    assert max(peaks) <= plan.vector_bytes <= 12 << 20

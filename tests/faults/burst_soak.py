@@ -22,7 +22,7 @@ from tests.faults.bursts import (
 )
 from tests.faults.injector import RECOVERY_TIMEOUT_SECONDS
 from tests.faults.mixed import MixedWorkload, compute_steady_epsilon
-from tests.faults.scenario import NODES_PER_PROXY, run_scenario
+from tests.faults.scenario import run_scenario
 from tests.faults.soak import GroupFaults
 
 _STEADY_EPSILON = "0.005"
@@ -36,6 +36,7 @@ _OUTAGE_SECONDS = (Traffic().deadline_seconds - 4, Traffic().deadline_seconds + 
 _SHORT_OUTAGE_SECONDS = (SHORT_DEADLINE_SECONDS - 1, SHORT_DEADLINE_SECONDS + 3)
 # A replica that loses a larger dataset would fetch a copy that the disk may not have room for.
 _MAX_LOST_DATASET_ROWS = 7_000_000
+_NODES_PER_PROXY = 12
 _SAMPLE_PAGE_COUNT = 10
 _SAMPLE_PAGE_SIZE = 20
 
@@ -163,7 +164,7 @@ async def run_burst_soak(
         seed=seed,
         epsilon=compute_steady_epsilon(steady_run_count) if is_mixed else _STEADY_EPSILON,
         deadline_seconds=SHORT_DEADLINE_SECONDS,
-        proxy_count=max(1, len(settings.get_node_groups()) // NODES_PER_PROXY),
+        proxy_count=max(1, len(settings.get_node_groups()) // _NODES_PER_PROXY),
         has_exact_counts=False,
         create_workload=functools.partial(MixedWorkload if is_mixed else BurstWorkload, options),
         budget=settings.budget,

@@ -62,7 +62,6 @@ class RequestView(msgspec.Struct):
     state: str
     decisions: dict[str, str]
     run_count: int
-    is_run_count_exact: bool = True
 
 
 class ResultView(msgspec.Struct):
@@ -127,9 +126,6 @@ class RequestSubmission(RequestOperation, kw_only=True):
     max_runs: int
     is_shared: bool = False
     is_paced: bool = False
-    is_catalog: bool = False
-    # A list of names, or "all". None if the recorder does not know them.
-    collaborators: list[str] | str | None = None
 
 
 class RequestRead(RequestOperation, kw_only=True):
@@ -161,8 +157,7 @@ class RunSubmission(RunOperation, kw_only=True):
 
 
 class RunRead(RunOperation, kw_only=True):
-    # Whether the hub confirmed the publication of a catalog's result.
-    is_published: bool = False
+    pass
 
 
 class RunResumption(RunOperation, kw_only=True):
@@ -174,28 +169,6 @@ class ProvisionalRead(Operation, kw_only=True):
 
     run_id: str
     view: RunView | None = None
-
-
-class ForeignRead(Operation, kw_only=True):
-    """A read of the run of another researcher."""
-
-    run_id: str
-    view: RunView | None = None
-
-
-class CatalogView(msgspec.Struct):
-    """The cell of each contributor to a catalog that is one count, and the others' reasons."""
-
-    counts: dict[str, int]
-    excluded: dict[str, str]
-
-
-class CatalogRead(Operation, kw_only=True):
-    """run_id names the run that the hub served, if any."""
-
-    request_id: str
-    run_id: str = ""
-    view: CatalogView | None = None
 
 
 class OtherClosure(Record, kw_only=True):
@@ -239,8 +212,6 @@ class OwnerAnswer(Record, kw_only=True):
     envelope_digest: str = ""
     # True for an envelope that went back to a hub that had lost it.
     is_returned: bool = False
-    # The hub group that the answer was sent to, or empty if unknown.
-    hub_group: str = ""
 
 
 class HubVerdict(Record, kw_only=True):
@@ -260,13 +231,6 @@ class Fault(Record, kw_only=True):
     targets: list[str]
     # Of restore_group: when the backup began, unless that is unknown or there is none.
     backup_at: float | None = None
-
-
-class SchedulingDelay(Record, kw_only=True):
-    """An interval in which the recorder's event loop lagged, or a hub process awaited a core."""
-
-    started_at: float
-    ended_at: float
 
 
 class Burst(Record, kw_only=True):
@@ -322,8 +286,6 @@ class Hold(LedgerEntry, kw_only=True):
     reserved_run_id: str = ""
     run_epsilon: int = 0
     is_paced: bool = False
-    is_library: bool = False
-    publication_id: str = ""
 
 
 class Commitment(LedgerEntry, kw_only=True):
@@ -368,16 +330,6 @@ class PolicyChange(LedgerEntry, kw_only=True):
     escrow_window: int
     request_cap: int | None = None
     researcher_cap: int | None = None
-    library_cap: int | None = None
-
-
-class PaceState(msgspec.Struct):
-    """The largest charge of a paced run after position. limits has it by researcher."""
-
-    position: int
-    default_limit: int
-    limits: dict[str, int] = {}
-    publication_id: str = ""
 
 
 class DebitView(msgspec.Struct):
@@ -412,9 +364,9 @@ class Ledger(Record, kw_only=True):
     # The UTC year on the recorder's clock.
     true_year: int | None = None
     # With reuse or pacing: the first rule of the simulator's LedgerModel that a record breaks, and
-    # the limits after each record.
+    # the lowest limit that a paced run had.
     model_error: str = ""
-    pace_states: list[PaceState] = []
+    min_run_limit: int | None = None
 
 
 Event = (
@@ -426,8 +378,6 @@ Event = (
     | RunRead
     | RunResumption
     | ProvisionalRead
-    | ForeignRead
-    | CatalogRead
     | OtherClosure
     | BudgetRead
     | BudgetChange
@@ -435,7 +385,6 @@ Event = (
     | OwnerAnswer
     | HubVerdict
     | Fault
-    | SchedulingDelay
     | Burst
     | ValueCheck
     | ExportCheck

@@ -16,7 +16,6 @@ import msgspec
 from riverbend import UnavailableError
 from riverbend.deploy.backup import create_backup, restore_backup
 from riverbend.deploy.local.cluster import LocalCluster
-from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.disk_faults import FaultyDisk, compile_library
 
@@ -101,12 +100,7 @@ class FaultInjector:
         self._link_conditions = {}
 
     def list_nodes(self, group):
-        """group is a hospital, the whole hub, or one of the hub's consensus groups."""
-        return [
-            name
-            for name, config in self.configs.items()
-            if config.group == group or (config.group, config.run_group) == (HUB_GROUP, group)
-        ]
+        return [name for name, config in self.configs.items() if config.group == group]
 
     def get_address(self, name):
         return self.configs[name].get_own_member().address
@@ -183,12 +177,6 @@ class FaultInjector:
                 if pid != node_pid and os.getpgid(pid) == node_pid:
                     pids.append(pid)
         return pids
-
-    def list_process_ids(self, group):
-        """Return the pids of a running group's nodes and of their children."""
-        names = self.list_nodes(group)
-        child_pids = itertools.chain.from_iterable(map(self._list_child_pids, names))
-        return [*map(self.cluster.get_pid, names), *child_pids]
 
     def kill_workers(self, name):
         """Kill a node's child processes. Return their number."""

@@ -23,7 +23,8 @@ from tests.simulation.ledger_model import LedgerModel, sum_charges
 _POLL_SECONDS = 0.2
 
 
-def _compute_rho(entry, release):
+def _compute_rho(entry, request):
+    release = decode(request.payload, RequestDocument).release
     if release.is_gaussian:
         return (entry.epsilon / 10**9) ** 2 / 2
     shares = [share for table_shares in compute_cost_shares(release) for share in table_shares]
@@ -44,12 +45,8 @@ def _convert_entry(record, dataset, requests):
             fields["parameters"] = history.format_parameters(entry.parameters)
             for name in ("reused_run_ids", "reserved_run_id", "run_epsilon", "is_paced"):
                 fields[name] = getattr(entry.options, name)
-            # After a double loss, a recovered debit may precede its integration.
-            request = requests.get(entry.request_id)
-            fields["is_library"] = bool(request and request.draft.all_researchers)
-            fields["publication_id"] = entry.publication_id
             if entry.rho:
-                fields["rho"] = _compute_rho(entry, request.release)
+                fields["rho"] = _compute_rho(entry, requests[entry.request_id])
             return history.Hold(commitment=entry.commitment.hex(), **fields, **common)
         case ledger.CommitmentEntry():
             fields = {"run_id": entry.run_id, "commitment": entry.commitment.hex()}
@@ -70,53 +67,33 @@ def _convert_entry(record, dataset, requests):
             )
         case ledger.IntegrationEntry():
             request_id = hashlib.sha256(entry.request.payload).hexdigest()
-            requests[request_id] = decode(entry.request.payload, RequestDocument)
+            requests[request_id] = entry.request
             return history.Integration(request_id=request_id, **common)
         case ledger.PolicyEntry() if entry.dataset == dataset:
-            allowance, library_cap = entry.policy.escrow_allowance, entry.policy.library_cap
+            allowance = entry.policy.escrow_allowance
             return history.PolicyChange(
                 year=entry.year,
                 limit=entry.policy.budget,
                 escrow_window=entry.policy.budget // 20 if allowance is None else allowance,
                 request_cap=entry.policy.request_cap,
                 researcher_cap=entry.policy.researcher_cap,
-                library_cap=entry.policy.budget // 20
-                if library_cap is msgspec.UNSET
-                else library_cap,
                 **common,
             )
     return None
 
 
-def _build_pace_state(model, publication_id):
-    pace, entries, policy = model.pace, model.list_paced_entries(), model.find_policy()
-    used = sum_charges(entries)
-
-    def compute_limit(researcher):
-        limit = pace.compute_limit(used, researcher)
-        if (cap := policy.get_researcher_cap(researcher)) is None:
-            return limit
-        total = sum_charges(entry for entry in entries if entry.researcher == researcher)
-        return min(limit, int(cap * pace.get_unlocked_fraction()) - total)
-
-    names = {debit.entry.researcher for debit in model.debits.values()}
-    limits = {name: compute_limit(name) for name in names.union(policy.named_caps or ())}
-    return history.PaceState(model.position, compute_limit(""), limits, publication_id)
-
-
 def _replay_model(records, result):
     """The model takes quadratic time, so only a ledger with reuse or pacing is replayed."""
-    model, publication_id = LedgerModel(), ""
+    model, limits = LedgerModel(), []
     try:
         for encoded in records:
             model.append_record(encoded)
-            entry = decode(encoded, ledger.LedgerRecord).get_content()
-            if isinstance(entry, ledger.PublicationEntry):
-                publication_id = entry.publication_id
             if model.pace.share.fraction:
-                result.pace_states.append(_build_pace_state(model, publication_id))
+                used = sum_charges(model.list_paced_entries())
+                limits.append(model.pace.compute_least_limit(used))
     except AssertionError as error:
         result.model_error = f"position {model.position}: {error}"
+    result.min_run_limit = min(limits, default=None)
 
 
 async def _read_head(client):
@@ -139,8 +116,7 @@ async def _read_ledger(client, dataset):
             if entry := _convert_entry(record, dataset, requests):
                 result.entries.append(entry)
     holds = (entry for entry in result.entries if isinstance(entry, history.Hold))
-    is_paced = any(request.draft.paced for request in requests.values())
-    if is_paced or any(hold.run_epsilon for hold in holds):
+    if any(hold.run_epsilon or hold.is_paced for hold in holds):
         _replay_model(records, result)
     result.debits = [
         history.DebitView(debit.run_id, debit.state, history.summarize_partial(debit.partial))

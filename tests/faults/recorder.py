@@ -55,9 +55,7 @@ def build_run_document(researcher, request_id, idempotency_key, datasets):
 
 def _convert_request(request):
     decisions = {dataset: decision.state for dataset, decision in request.decisions.items()}
-    return history.RequestView(
-        request.state, decisions, request.run_count, request.is_run_count_exact
-    )
+    return history.RequestView(request.state, decisions, request.run_count)
 
 
 def _convert_run(run):
@@ -80,8 +78,7 @@ def _combine_contributors(result):
 
 
 def _list_draws(result, owner):
-    epsilon = parse_epsilon(result.run.owner_epsilons.get(owner, result.run.epsilon))
-    return read_draws(result.openings[owner][1], result.run.id, epsilon)
+    return read_draws(result.openings[owner][1], result.run.id, parse_epsilon(result.run.epsilon))
 
 
 def _is_single_count(release):
@@ -192,9 +189,7 @@ class Recorder:
         try:
             reply = await invoke(client)
             operation.view = convert(reply)
-            if isinstance(operation, history.RunRead):
-                operation.is_published = bool(getattr(reply, "is_published", False))
-            elif isinstance(operation, history.BudgetOperation):
+            if isinstance(operation, history.BudgetOperation):
                 operation.is_confirmed = reply.is_confirmed
                 operation.reserved = parse_epsilon(reply.reserved, allow_zero=True)
         except (Exception, asyncio.CancelledError) as error:
@@ -212,8 +207,6 @@ class Recorder:
             max_runs=source["max_runs"],
             is_shared=source.get("shared", False),
             is_paced=source.get("paced", False),
-            is_catalog=source.get("catalog", False),
-            collaborators=source.get("collaborators", []),
         )
 
         def convert(request):
@@ -305,30 +298,6 @@ class Recorder:
 
         operation = history.RunRead(run_id=run.id)
         return await self._record(operation, run.researcher, address, invoke, _convert_result, True)
-
-    async def read_foreign_run(self, name, run, address=""):
-        """Read run as name, who is not its researcher."""
-
-        def invoke(client):
-            return client.get_run(run.id)
-
-        operation = history.ForeignRead(run_id=run.id)
-        return await self._record(operation, name, address, invoke, _convert_run)
-
-    async def read_catalog(self, name, request_id, address=""):
-        """Query a catalog that has the statistic of build_request_source."""
-        operation = history.CatalogRead(request_id=request_id)
-
-        def invoke(client):
-            sql = "SELECT patient_count FROM cells"
-            return client.query_catalog(request_id, sql, by_hospital=True)
-
-        def convert(result):
-            operation.run_id = result.run.id
-            counts = {row["hospital"]: row["patient_count"] for row in result.rows}
-            return history.CatalogView(counts, result.excluded)
-
-        return await self._record(operation, name, address, invoke, convert)
 
     async def read_listing(self, name, subject, address=""):
         """List name's latest requests or runs."""

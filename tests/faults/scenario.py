@@ -22,15 +22,12 @@ from tests.faults.checker.report import Report
 from tests.faults.injector import RECOVERY_TIMEOUT_SECONDS, FaultInjector, FaultyCluster, wait_until
 from tests.faults.proxy import build_proxy_url
 from tests.faults.recorder import MINIMUM_AGES, Recorder, load_profiles
-from tests.faults.scheduling_delays import record_scheduling_delays
 from tests.faults.workload import Workload, retry_call
 
 CORE_COUNT = len(os.sched_getaffinity(0))
 RUNS_PER_SECOND = 20 if CORE_COUNT >= 8 else 5
 # Longer than any fault of a test, so that no healthy or recovering owner may be excluded.
 LONG_DEADLINE_SECONDS = 120
-# On a loaded machine, one proxy cannot finish the handshakes of many more within a dial's timeout.
-NODES_PER_PROXY = 12
 _DEFAULT_SETTINGS = {"hospital_count": 2, "researcher_count": 3, "budget": 1_000_000}
 _REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 
@@ -148,20 +145,6 @@ def _start_proxy(cluster, address, history_path):
         yield process
 
 
-def _check_outcome(directory, report, is_finished, crashes):
-    """Fail with a message whose first line names every problem."""
-    problems = [report.summarize_violations()] if report.violations else []
-    if not is_finished:
-        problems.append("operations stalled after all repairs")
-    if "Traceback" in (tap_log := (directory / "tap.log").read_text()):
-        crashes = [*crashes, f"tap: {tap_log}"]
-    if crashes:
-        problems.append(f"crash ({len(crashes)}): {crashes[0].splitlines()[-1][-200:]}")
-    if problems:
-        lines = ["; ".join(problems), f"see {directory}", *crashes[:1], str(report)]
-        raise AssertionError("\n".join(lines))
-
-
 @contextlib.asynccontextmanager
 async def run_scenario(
     directory,
@@ -199,9 +182,6 @@ async def run_scenario(
         workload = create_workload(recorder, cluster.datasets, epsilon, deadline_seconds, seed)
         faults = FaultInjector(cluster, proxies, recorder, random.Random(seed))
         scenario = Scenario(cluster, workload, faults, paths[1])
-        if deadline_slack_seconds is not None:
-            sampler = record_scheduling_delays(writer, faults.list_process_ids(HUB_GROUP))
-            stack.callback(asyncio.create_task(sampler).cancel)
         try:
             yield scenario
             await faults.repair_all()
@@ -210,4 +190,7 @@ async def run_scenario(
             await workload.cancel_tasks()
             await recorder.aclose()
     scenario.report = Report(history.load_events(paths), deadline_slack_seconds)
-    _check_outcome(directory, scenario.report, is_finished, cluster.list_crashes())
+    assert is_finished, f"operations stalled after all repairs; see {directory}\n{scenario.report}"
+    assert not scenario.report.violations, f"see {directory}\n{scenario.report}"
+    assert not cluster.list_crashes(), f"see {directory}\n{cluster.list_crashes()[0]}"
+    assert "Traceback" not in paths[1].with_suffix(".log").read_text(), f"see {directory}/tap.log"

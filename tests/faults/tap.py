@@ -6,12 +6,9 @@ import time
 
 import msgspec
 
-from riverbend.hub.gateway.router import is_group_call
-from riverbend.hub.groups.calls import ReceivedGroupCall
 from riverbend.protocol.documents import PartialDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import Answer, Outcome, Report, ReturnRecords
-from riverbend.system.configuration import HUB_GROUP
 from riverbend.transport.rpc import FrameKind
 from tests.faults import history
 
@@ -38,22 +35,17 @@ class Tap:
     def observe_owner(self, data):
         self._owner_bytes += data
         for call_id, kind, body in _extract_frames(self._owner_bytes):
-            hub_group = HUB_GROUP
-            if kind == FrameKind.MESSAGE and is_group_call(body):
-                call = decode(body, ReceivedGroupCall)
-                hub_group, body = call.group, bytes(call.body)
             call_name = kind == FrameKind.MESSAGE and msgspec.msgpack.decode(body)[0]
             if call_name == Report.__name__:
                 report = decode(body, Report)
                 self._run_ids_by_call[call_id] = [answer.run_id for answer in report.answers]
                 for answer in report.answers:
-                    self._record_answer(answer, hub_group)
+                    self._record_answer(answer)
             elif call_name == ReturnRecords.__name__:
                 for record in decode(body, ReturnRecords).runs:
                     run_id = decode(record.run.payload, RunDocument).compute_id()
                     for partial in record.partials:
-                        answer = Answer(run_id, partial=partial)
-                        self._record_answer(answer, hub_group, is_returned=True)
+                        self._record_answer(Answer(run_id, partial=partial), is_returned=True)
 
     def observe_hub(self, data):
         self._hub_bytes += data
@@ -71,7 +63,7 @@ class Tap:
                     )
                     self._record_event(verdict)
 
-    def _record_answer(self, answer, hub_group, is_returned=False):
+    def _record_answer(self, answer, is_returned=False):
         event = history.OwnerAnswer(
             owner=self._owner,
             node=self._node,
@@ -79,7 +71,6 @@ class Tap:
             sent_at=time.monotonic(),
             decline_reason=answer.decline_reason,
             is_returned=is_returned,
-            hub_group=hub_group,
         )
         if answer.partial:
             partial = decode(decode(answer.partial, Signed).payload, PartialDocument)

@@ -199,12 +199,6 @@ def resume_run(history):
     ]
 
 
-def read_resumed_debit(reserved):
-    """Return a mutation with a budget read that follows the result and precedes its settlement."""
-    read = add_copy("early_budget", reserved=reserved, **build_interval(17))
-    return combine_mutations(resume_run, read)
-
-
 def lose_both_copies(history):
     """The hub and the owner first return to backups that lack the run, and then continue."""
     history.ledger.debits = []
@@ -293,41 +287,6 @@ def combine_mutations(*mutations):
     return mutate
 
 
-def decline_paced_run(*states, **changes):
-    """Return a mutation that adds a later run of rika, which first declines as pace_limit."""
-
-    def mutate(history):
-        excluded = {"first": "pace_limit"}
-        view = model.RunView("failed", excluded, model.ResultView([], excluded, {}, {}, None))
-        fields = {"run_id": "declined", "client": "rika", "datasets": [FIRST], "view": view}
-        history.additions.append(replace(history.run, **fields | build_interval(30) | changes))
-        history.request.max_runs, history.request.is_paced = 2, True
-        history.ledger.pace_states = [model.PaceState(*state) for state in states]
-
-    return mutate
-
-
-def add_catalog_read(counts=None, reason="deadline", **changes):
-    """Return a mutation after which the run is a catalog's, and a researcher has queried it."""
-    view = model.CatalogView(counts or {"first": 101}, {"second": reason})
-    fields = {"request_id": "request", "run_id": "run", "view": view, **build_interval(40)}
-
-    def mutate(history):
-        history.request.is_catalog = history.result.is_published = True
-        history.additions.append(model.CatalogRead(**fields | changes))
-
-    return mutate
-
-
-LOW_LIMIT, HIGH_LIMIT = EPSILON - 1, EPSILON
-PACE_REFUSAL = {
-    "view": None,
-    "error": "ConflictError",
-    "message": f"{FIRST} would decline the run as pace_limit",
-}
-OPEN_TO_ALL = combine_mutations(
-    set_field("request.collaborators", "all"), set_field("request.max_runs", 1)
-)
 LOST_REJECTION = {"kind": "reject", "view": None, "error": "ConflictError", **build_interval(5)}
 BAD_HISTORIES = [
     ("request_outcome_is_unique", set_field("final_read.view.state", "rejected")),
@@ -515,66 +474,6 @@ BAD_HISTORIES = [
         ),
     ),
     ("reuse_and_pacing_follow_the_model", set_field("ledger.model_error", "a revoked value")),
-    # The low limit is another researcher's, had ended, came later, or met a free run.
-    ("exclusions_have_a_cause", decline_paced_run((1, HIGH_LIMIT, {"other": 0}))),
-    ("exclusions_have_a_cause", decline_paced_run((1, LOW_LIMIT), (4, HIGH_LIMIT))),
-    (
-        "exclusions_have_a_cause",
-        decline_paced_run((1, HIGH_LIMIT), (5, LOW_LIMIT), **build_interval(5)),
-    ),
-    (
-        "exclusions_have_a_cause",
-        combine_mutations(decline_paced_run((6, LOW_LIMIT)), set_field("request.is_shared", True)),
-    ),
-    ("run_refusals_have_a_cause", decline_paced_run((1, HIGH_LIMIT), **PACE_REFUSAL)),
-    (
-        "run_refusals_have_a_cause",
-        combine_mutations(decline_paced_run(view=None, error="ConflictError"), OPEN_TO_ALL),
-    ),
-    (
-        "max_runs_is_enforced",
-        combine_mutations(decline_paced_run((1, LOW_LIMIT), client=""), OPEN_TO_ALL),
-    ),
-    (
-        "debits_stay_within_caps",
-        combine_mutations(
-            set_field("ledger.entries.0.library_cap", EPSILON - 1),
-            set_field("ledger.entries.3.is_library", True),
-        ),
-    ),
-    (
-        "only_collaborators_run",
-        combine_mutations(set_field("request.collaborators", []), set_field("run.client", "rika")),
-    ),
-    (
-        "results_are_private",
-        lambda history: history.additions.append(
-            model.ForeignRead(run_id="run", view=history.run.view)
-        ),
-    ),
-    ("published_catalogs_stay_readable", add_catalog_read(view=None, error="NotFoundError")),
-    (
-        "only_catalogs_are_published",
-        combine_mutations(add_catalog_read(), set_field("request.is_catalog", False)),
-    ),
-    (
-        "catalogs_are_current",
-        combine_mutations(
-            add_catalog_read(),
-            add_copy("run", run_id="refresh", **build_interval(30)),
-            add_copy("result", run_id="refresh", **build_interval(31)),
-        ),
-    ),
-    ("catalog_cells_are_released_partials", add_catalog_read({"first": 100})),
-    ("catalog_cells_are_released_partials", add_catalog_read({"first": 101, "second": 7})),
-    ("catalog_exclusions_have_a_cause", add_catalog_read(reason="revoked")),
-    ("catalog_exclusions_have_a_cause", add_catalog_read(reason="unknown")),
-    (
-        "revocation_withholds_cells",
-        combine_mutations(
-            add_catalog_read(), add_copy("first_approval", kind="revoke", **build_interval(30))
-        ),
-    ),
     ("only_consenting_runs_reuse", set_field("ledger.entries.3.reused_run_ids", ("earlier",))),
     ("results_state_their_charges", set_field("result.view.result.charges", {"first": 0})),
     (
@@ -613,7 +512,6 @@ BAD_HISTORIES = [
         "budget_reads_cover_releases",
         combine_mutations(add_restore("first"), add_copy("early_budget", **build_interval(21))),
     ),
-    ("budget_reads_cover_releases", read_resumed_debit(EPSILON - 1)),
     (
         "budget_reads_stay_within_budget",
         combine_mutations(
@@ -643,9 +541,7 @@ def test_a_valid_history_has_no_violation_after_storage(tmp_path):
     assert report.counts["Run incomplete"] == report.counts["Debit voided"] == 1
 
 
-@pytest.mark.parametrize(
-    "mutate", [resume_run, read_resumed_debit(EPSILON), lose_both_copies, add_unknown_read(19)]
-)
+@pytest.mark.parametrize("mutate", [resume_run, lose_both_copies, add_unknown_read(19)])
 def test_a_documented_effect_of_a_restore_has_no_violation(mutate):
     history = build_history()
     history.late_ledger.entries[0].limit = EPSILON
@@ -653,63 +549,10 @@ def test_a_documented_effect_of_a_restore_has_no_violation(mutate):
     assert Report(list_events(history)).violations == []
 
 
-@pytest.mark.parametrize(
-    "mutate",
-    [
-        add_catalog_read(),
-        decline_paced_run((6, LOW_LIMIT)),
-        decline_paced_run((1, HIGH_LIMIT, {"rika": LOW_LIMIT})),
-        decline_paced_run((1, LOW_LIMIT), **PACE_REFUSAL),
-        combine_mutations(decline_paced_run((1, LOW_LIMIT)), OPEN_TO_ALL),
-    ],
-)
-def test_a_valid_catalog_read_or_paced_decline_has_no_violation(mutate):
-    mutate(history := build_history())
-    assert Report(list_events(history)).violations == []
-
-
-@pytest.mark.parametrize(
-    ("spans", "is_excused"),
-    [
-        ([(16.6, 17.2), (17.5, 18)], True),
-        ([(16.6, 17.2), (16.7, 17.3)], False),
-        ([(7, 17), (18.1, 30)], False),
-    ],
-)
-def test_only_scheduling_delays_between_deadline_and_result_excuse_an_overrun(spans, is_excused):
-    history = build_history()
-    history.result.completed_at = 18.5
-    history.additions += [model.SchedulingDelay(started_at=a, ended_at=b) for a, b in spans]
-    rules = [item.rule for item in Report(list_events(history), 1).violations]
-    assert rules == ([] if is_excused else ["runs_end_by_their_deadline"])
-
-
 def test_a_fault_of_the_hub_excuses_a_late_closure():
     history = build_history()
     add_late_read(history, "hub-1")
     assert Report(list_events(history)).violations == []
-
-
-@pytest.mark.parametrize(
-    ("hub_group", "paused_name", "is_excused"),
-    [
-        ("hub-runs-1", "runs-1-2", True),
-        ("hub-runs-1", "hub-1", True),
-        ("hub-runs-1", "runs-2-1", False),
-        ("hub-runs-1", "runs-11-1", False),
-        ("hub", "runs-1-2", False),
-        ("", "runs-1-2", True),
-    ],
-)
-def test_a_fault_of_a_run_group_excuses_only_its_own_runs(hub_group, paused_name, is_excused):
-    history = build_history()
-    add_late_read(history, paused_name)
-    events = list_events(history)
-    for event in events:
-        if isinstance(event, model.OwnerAnswer):
-            event.hub_group = hub_group
-    expected_rules = [] if is_excused else ["runs_close_at_their_deadline"]
-    assert [item.rule for item in Report(events).violations] == expected_rules
 
 
 def test_find_regression_agrees_with_a_comparison_of_all_pairs():

@@ -6,10 +6,8 @@ import time
 
 import pytest
 
-from tests.faults.checker.runs import list_late_reads
-from tests.faults.history import MAX_CLOSURE_SECONDS
 from tests.faults.injector import wait_until
-from tests.faults.scenario import CORE_COUNT, NODES_PER_PROXY, RUNS_PER_SECOND, run_scenario
+from tests.faults.scenario import CORE_COUNT, RUNS_PER_SECOND, run_scenario
 
 RUN_COUNT = 500
 BURST_SECONDS = 2
@@ -27,7 +25,6 @@ async def test_a_paused_hospital_is_named_not_charged_and_stalls_nothing(tmp_pat
         deadline_seconds=DEADLINE_SECONDS,
         deadline_slack_seconds=1,
         can_cut_peers=False,
-        proxy_count=3 * hospital_count // NODES_PER_PROXY,
     ) as scenario:
         workload, faults, datasets = scenario.workload, scenario.faults, scenario.datasets
         request_id = await workload.integrate_request()
@@ -54,9 +51,6 @@ async def test_a_paused_hospital_is_named_not_charged_and_stalls_nothing(tmp_pat
             await asyncio.sleep((paused_at - time.monotonic()) / 2 + DEADLINE_SECONDS)
             faults.resume(*faults.list_nodes(LATE))
             await asyncio.sleep(paused_at + pause_seconds - time.monotonic())
-            # A slow recorder submits runs late, and their deadlines must be within the pause too.
-            run_ids = {run.id for run in runs}
-            await wait_until(lambda: run_ids <= workload.ended_run_ids, "end of every run")
             faults.resume(*faults.list_nodes(PAUSED))
             await scenario.complete_runs(request_id)
 
@@ -96,14 +90,6 @@ async def test_a_claim_that_arrives_after_the_deadline_is_voided(tmp_path):
         assert "voided" in map(log.get_state, log.holds)
 
 
-async def execute_run_with_late_read(workload, run, deadline_seconds):
-    """Also read the status once the hub must have closed run, for runs_close_at_their_deadline."""
-    await workload.submit_run(run)
-    await asyncio.sleep(deadline_seconds + MAX_CLOSURE_SECONDS)
-    await workload.recorder.read_run(run)
-    return await workload.read_result(run)
-
-
 @pytest.mark.parametrize("escrow_allowance", ["default", 0])
 async def test_an_owner_that_goes_silent_after_its_claim_delays_no_run(tmp_path, escrow_allowance):
     async with run_scenario(tmp_path, deadline_slack_seconds=1) as scenario:
@@ -115,8 +101,7 @@ async def test_an_owner_that_goes_silent_after_its_claim_delays_no_run(tmp_path,
         for name in names:
             faults.set_disk_faults(name, sync_delay_seconds=1.0)
         runs = [workload.plan_run(request_id, deadline_seconds=6) for _ in range(20)]
-        operations = asyncio.gather(*(execute_run_with_late_read(workload, run, 6) for run in runs))
+        operations = asyncio.gather(*map(workload.execute_run, runs))
         await scenario.wait_for_claims(PAUSED)
         faults.pause(*names)
         assert all(LATE in item.view.result.contributors for item in await operations)
-    assert list(list_late_reads(scenario.report.index))

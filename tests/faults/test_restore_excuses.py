@@ -4,13 +4,7 @@ import pytest
 
 from tests.faults import history as model
 from tests.faults.checker.report import Report
-from tests.faults.test_checker import (
-    BAD_HISTORIES,
-    add_copy,
-    build_history,
-    list_events,
-    lose_both_copies,
-)
+from tests.faults.test_checker import BAD_HISTORIES, build_history, list_events, lose_both_copies
 
 
 def list_broken_rules(history):
@@ -47,15 +41,6 @@ def test_no_restore_may_lose_a_result_that_was_read(backup_at, error, rule):
     history.final_result.view, history.final_result.error = None, error
     restore_hub(history, backup_at)
     assert rule in list_broken_rules(history)
-
-
-@pytest.mark.parametrize(("killed_name", "is_excused"), [("first-1", True), ("runs-1-1", False)])
-def test_a_restore_frees_a_debited_run_only_if_a_hospital_can_be_absent(killed_name, is_excused):
-    history = build_history()
-    add_copy("run", run_id="another run", invoked_at=30, completed_at=31)(history)
-    restore_hub(history, None)
-    history.additions.append(model.Fault(injected_at=18.4, action="kill", targets=[killed_name]))
-    assert ("max_runs_is_enforced" not in list_broken_rules(history)) == is_excused
 
 
 @pytest.mark.parametrize("reason", ["deadline", "revoked", "request_cap"])

@@ -69,11 +69,9 @@ class Workload:
         self.recorder, self.datasets = recorder, datasets
         self.epsilon, self.deadline_seconds = Decimal(epsilon), deadline_seconds
         self.random = random.Random(seed)
-        self.runs, self.ended_run_ids = [], set()
+        self.runs = []
         # The last ResultView of each run id, if the recorder keeps results.
         self.results = {}
-        # Also without that, those of resumed runs, whose debits can be settled after their end.
-        self._resumed_results = {}
         self.author, *self._collaborators = recorder.researchers[:_MAX_RESEARCHER_COUNT]
         self._request_ids, self._authors = [], {}
         self._tasks = set()
@@ -174,11 +172,8 @@ class Workload:
             if (await retry_call(functools.partial(repair, run))).error == "ConflictError":
                 break
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
-        self.ended_run_ids.add(run.id)
         if operation.view and self.recorder.keeps_results:
             self.results[run.id] = operation.view.result
-        elif operation.view and operation.view.result.is_resumed:
-            self._resumed_results[run.id] = operation.view.result
         return operation
 
     async def read_hub_results(self, runs):
@@ -322,7 +317,7 @@ class Workload:
         owner = get_owner(dataset)
         return {
             run_id: "settled" if owner in result.partials else "voided"
-            for run_id, result in (self._resumed_results | self.results).items()
+            for run_id, result in self.results.items()
             if owner in result.partials or run_id not in self.recorder.reclosed_run_ids
         }
 

@@ -14,16 +14,12 @@ from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.network_records import MembershipDocument, NetworkRecords
-from riverbend.protocol.routing import RoutingDocument
-from riverbend.protocol.routing_calls import ChangeRouting
 from riverbend.system.configuration import Member
 from tests.fuzz import corpus
 from tests.fuzz.hub_state import build_report
-from tests.fuzz.member_records import list_member_calls
 from tests.fuzz.mutation import TEXTS, Unsigned, mutate_repeatedly
 from tests.fuzz.owner_state import generate_policy_changes
 from tests.fuzz.releases import generate_request
-from tests.fuzz.run_groups import list_group_calls
 
 HOSPITAL, DATASET = "hospital-02", "hospital-02/visits"
 STAGED_SNAPSHOT_ID = "0" * 64
@@ -32,7 +28,7 @@ WORKER_CALL_TYPES = set(typing.get_args(tasks.Task))
 # None is a valid host:port, so no node resolves or dials one.
 MALFORMED_ADDRESSES = ["", "host", "a..b:1", "x" * 64 + ":1", "127.0.0.1:" + "9" * 5000]
 # These are never mutated, so that they keep such an address.
-ADDRESS_CALL_NAMES = ("AddMember", "ChangeRouting", "FetchSnapshots")
+ADDRESS_CALL_NAMES = ("AddMember", "FetchSnapshots")
 
 
 class CallGenerator:
@@ -68,8 +64,6 @@ class CallGenerator:
             candidates += [("admin", "hub", call), ("operator", HOSPITAL, call)]
         member = Member(rng.choice(["extra", *TEXTS]), *[rng.choice(MALFORMED_ADDRESSES)] * 2)
         candidates.append(("operator", HOSPITAL, calls.AddMember(member)))
-        routing = RoutingDocument(number=1, group="runs-1", addresses=[member.address])
-        candidates.append(("admin", "hub", ChangeRouting([routing])))
         fetch = tasks.FetchSnapshots({"1" * 64: [member.address]})
         candidates.append(("peer", HOSPITAL, fetch))
         candidates.append(("peer", HOSPITAL, tasks.SelectArrays({})))
@@ -151,8 +145,6 @@ class CallGenerator:
         return [
             *(("researcher", call) for call in user_calls),
             *(("owner", call) for call in node_calls),
-            *list_member_calls(self.session, request_id),
-            *list_group_calls(request_id),
             *(("hub", call) for call in store_calls),
             ("admin", hub_calls.PublishRevocations(revocation_list)),
             ("admin", hub_calls.StartMembershipChange("hospital-03")),
@@ -179,14 +171,7 @@ class CallGenerator:
             owner_calls.OpenYear(nonce, 2027),
             owner_calls.ReadLedger(1, 100),
         ]
-        addition = owner_calls.ExclusionAddition(rng.randbytes(8 * rng.randrange(3)))
-        merge = snapshot_calls.MergeSnapshot(DATASET, snapshot_id, keys={"visits": ("visit_id",)})
         operator_calls = [
-            snapshot_calls.GetExclusionList(DATASET),
-            replace(merge, addition=addition),
-            replace(merge, increment_id=snapshot_id, staging_id=STAGED_SNAPSHOT_ID),
-            snapshot_calls.CopySnapshot(snapshot_id),
-            owner_calls.PublishDataset(nonce, DATASET, snapshot_id, 10**9, None, addition),
             owner_calls.ListDataOwners(),
             snapshot_calls.GetPublication(DATASET),
             snapshot_calls.GetRowCounts(snapshot_id),

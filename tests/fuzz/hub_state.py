@@ -23,15 +23,12 @@ from riverbend.protocol.catalogs import CatalogDocument
 from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits, compute_request_id
 from riverbend.protocol.encoding import Name, Signed, decode, decode_union, encode
 from riverbend.protocol.network_records import MembershipDocument
-from riverbend.protocol.routing import RoutingDocument
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.errors import NotFoundError, RiverbendError
 from riverbend.transport.identity import RevocationList
 from tests.fuzz import corpus
-from tests.fuzz.member_records import check_document, list_member_commands
 from tests.fuzz.mutation import Unsigned, mutate_repeatedly, sign_documents
 from tests.fuzz.replicas import COMMAND_COUNT, ReplicaPair
-from tests.fuzz.run_groups import list_group_commands
 from tests.hub.harness import STORE, build_confirmation, build_leader, wrap_document
 
 OWNERS = ("a", "b")
@@ -158,7 +155,6 @@ def build_report(rng, session, dataset, request_ids, run_ids):
         first_position=rng.randrange(3),
         vetoes=[(2, veto)] * (rng.random() < 0.1),
         is_complete=rng.random() < 0.5,
-        data_owners=[hub_calls.ListedDataOwner("owner-1", b"key", ())],
     )
 
 
@@ -199,8 +195,6 @@ def generate_input(rng, state):
     records = (RevocationList(), roster, [wrap_document(document)], [wrap_document(document)])
     weights_by_input = [
         (commands.AddRequest(Unsigned("request", rng.choice(REQUESTS)), 1), 3),
-        *list_member_commands(rng, owner, record.session, rng.choice(REQUESTS)),
-        *list_group_commands(rng, state, rng.choice(REQUEST_IDS)),
         (commands.StartWithdrawal(rng.choice(REQUEST_IDS)), 1),
         (Submission(Unsigned("run", rng.choice(RUNS)), rng.choice([b"", b"a"]), is_set), 6),
         (commands.StartSession(build_leader(owner), rng.randbytes(16)), 2),
@@ -223,12 +217,6 @@ def build_command(value, pair, blobs, due_run_ids=()):
     """Return the command for an input, or raise RiverbendError where a gateway would."""
     if not isinstance(value, commands.LoggedReturn):
         value = decode_union(encode(value), commands.HubCommand | Submission | OwnerReport)
-    if isinstance(value, commands.CopyGovernance):
-        # The governance group sends only the documents that its own state has decoded.
-        for signed in value.records.routing:
-            decode(signed.payload, RoutingDocument)
-        # Any other name is a wrong configuration, which ends the process.
-        return replace(value, group=pair.state.groups.name)
     batch = commands.ApplyBatch(STORE, pair.index + 1, list(due_run_ids))
     if isinstance(value, OwnerReport):
         value = split_report(value.owner, value.report)
@@ -248,9 +236,6 @@ def build_command(value, pair, blobs, due_run_ids=()):
         return replace(batch, admissions=[admission])
     if isinstance(value, commands.AddRequest):
         validate_draft(decode(value.request.payload, RequestDocument).draft)
-    if isinstance(value, commands.MergeMemberRecords):
-        for record, _ in value.records:
-            check_document(record)
     return value
 
 

@@ -26,7 +26,6 @@ from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import RevocationList
 from tests.fuzz import corpus
 from tests.fuzz.hub_state import KNOWN_TEXTS, REQUEST_IDS, REQUESTS
-from tests.fuzz.member_records import build_record_page
 from tests.fuzz.mutation import Unsigned, mutate_repeatedly, sign_documents
 from tests.fuzz.replicas import COMMAND_COUNT, ReplicaPair, dump_tables
 from tests.owner.state_harness import OPERATOR, build_identity
@@ -119,7 +118,6 @@ def generate_command(rng, state):
         (commands.RaiseSlot(NOW, DATASET, b"digest", rng.randrange(10**6)), 1),
         (commands.KeepRequest(ReturnedRequest(Unsigned("request", request), NOW)), 1),
         (commands.DiscardRecords(chain), 1),
-        (commands.KeepMemberRecords(session_id, build_record_page(rng)), 1),
         (commands.FinishFetch(session_id), 1),
         (commands.RepeatRecords(session_id), 1),
         (commands.ConfirmLedger(session_id, rng.randint(0, position)), 2),

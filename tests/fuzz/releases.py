@@ -2,14 +2,12 @@
 
 import contextlib
 import io
-from unittest import mock
 
 from msgspec.structs import replace
 
 from riverbend.cli.request_views import print_request
 from riverbend.client.models import build_dataset, build_request
 from riverbend.client.request_text import diff_requests
-from riverbend.client.review_notes import ReviewNotes
 from riverbend.model.release import validate_release
 from riverbend.model.request_file import validate_draft
 from riverbend.protocol import hub_calls
@@ -38,16 +36,9 @@ def generate_request(rng, datasets):
 
 def show_request(request):
     """Render request for a terminal, a notebook and a comparison."""
-    client = mock.Mock(
-        group="a",
-        list_datasets=lambda names: [DATASET],
-        run_coroutine=lambda coroutine: (
-            coroutine.close() or {request.id: ReviewNotes([], "", None)}
-        ),
-    )
     with contextlib.redirect_stdout(io.StringIO()) as output:
         for output_format in ("table", "json", "csv"):
-            print_request(client, request, output_format)
+            print_request(request, [DATASET], "a", output_format)
     assert not set(output.getvalue()) & set("\x1b\0\u202e"), "a control character was printed"
     assert "<script>" not in request._repr_html_()
     assert not diff_requests(request, request)

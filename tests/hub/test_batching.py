@@ -8,16 +8,11 @@ from msgspec.structs import replace
 
 from riverbend.consensus.node import MAX_COMMAND_BYTES
 from riverbend.hub.batching import Batcher
-from riverbend.hub.blobs.format import BlobBuilder
 from riverbend.hub.deadlines import Deadlines
-from riverbend.hub.gateway.reports import ReportApi
-from riverbend.hub.messages import Feed
 from riverbend.hub.pacing import BatchPacer
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.state import commands
-from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.hub_calls import Report
 from tests.hub.harness import HubHarness, build_run, wrap_document
 from tests.hub.node_harness import VirtualTimeLoop
 
@@ -45,28 +40,6 @@ def test_the_period_is_long_only_for_many_old_runs_on_a_busy_machine(
     assert pacer.compute_period() == pytest.approx(expected_seconds)
     pacer.record_commit(1.2)
     assert pacer.compute_period() == pytest.approx(min(0.3, run_count * 0.00015, age_seconds / 10))
-
-
-@pytest.mark.parametrize(
-    ("sync_seconds", "expected"), [(0.5, [[0], [1, 1.002]]), (0.005, [[0], [1], [1.002]])]
-)
-def test_close_inputs_share_only_a_slow_sync(sync_seconds, expected):
-    loop, batches = VirtualTimeLoop(0), []
-
-    async def process_batch(values):
-        batches.append(values)
-        await asyncio.sleep(sync_seconds)
-        return values
-
-    async def submit_inputs():
-        batcher = Batcher(process_batch, 0, 1, has_commit_delay=True)
-        for time in (0, 1, 1.002):
-            loop.call_later(time, batcher.submit_input, time, True)
-        await asyncio.sleep(30)
-
-    loop.run_until_complete(submit_inputs())
-    loop.close()
-    assert batches == expected
 
 
 def test_a_batch_starts_at_once_when_idle_and_early_for_an_urgent_input():
@@ -125,19 +98,3 @@ def test_a_backlog_of_large_admissions_is_split_into_commands_that_fit_the_log()
 
     assert {entry.unfinished.id for entry in asyncio.run(submit_runs())} == {admission.run_id}
     assert max(command_sizes) < MAX_COMMAND_BYTES < sum(command_sizes)
-
-
-async def test_reports_are_urgent_until_budgets_show_that_the_window_has_room():
-    urgencies = []
-
-    async def commit_reports(call):
-        urgencies.append(call.is_urgent)
-        return [[]]
-
-    link = SimpleNamespace(handlers={Feed: []}, call=commit_reports)
-    api = ReportApi(link, SimpleNamespace(create_builder=lambda **_: BlobBuilder(1)))
-    status = BudgetStatus("a/visits", 2026, Policy(100, escrow_allowance=0))
-    for owner, held_charges in [("a", []), ("a", [1]), ("a", []), ("b", []), ("a", [0]), ("a", [])]:
-        budgets = [replace(status, held=charge) for charge in held_charges]
-        await api.apply_report(SimpleNamespace(group=owner), Report(1, budgets=budgets))
-    assert urgencies == [False, True, True, False, False, False]

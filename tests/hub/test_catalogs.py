@@ -25,8 +25,8 @@ TOTAL = "SELECT sum(n) AS n FROM cells"
 _REVISIONS = itertools.count()
 
 
-def build_source(cluster):
-    return {
+def integrate_request(cluster, **fields):
+    source = {
         "title": "Visits",
         "purpose": "Test",
         "revision": next(_REVISIONS),
@@ -36,11 +36,8 @@ def build_source(cluster):
         "max_rows_per_patient": 500,
         "sql": "SELECT sex, age, count(*) AS n FROM visits GROUP BY ALL",
     }
-
-
-def integrate_request(cluster, **fields):
     with cluster.connect("rika") as rika:
-        request_id = rika.submit_request(build_source(cluster) | fields).id
+        request_id = rika.submit_request(source | fields).id
     for hospital in cluster.hospitals:
         with cluster.connect(f"{hospital}-owner-1") as owner:
             owner.approve_request(request_id)
@@ -73,7 +70,7 @@ def test_anyone_queries_the_latest_result_that_its_author_has_read(cluster, read
     with cluster.connect("rika") as rika, cluster.connect("hospital-01-owner-1") as owner:
         run_id = rika.submit_run(request_id).id
         wait_until(lambda: rika.get_run(run_id).state == "complete")
-        with pytest.raises(NotFoundError, match=r"no published cells.*rika, has read no result"):
+        with pytest.raises(NotFoundError, match="no published cells"):
             reader.query_catalog(request_id, TOTAL)
         first = rika.wait_for_result(run_id)
         spent = owner.get_budget(cluster.datasets[0]).spent
@@ -93,23 +90,6 @@ def test_anyone_queries_the_latest_result_that_its_author_has_read(cluster, read
         reader.wait_for_result(run_id)
     with pytest.raises(InvalidRequestError, match="not one of the catalog's datasets"):
         reader.query_catalog(request_id, TOTAL, ["hospital-01"])
-
-
-def test_a_query_without_cells_names_one_cause(cluster):
-    def read_cause(request_id):
-        with pytest.raises(NotFoundError, match="no published cells") as error:
-            rika.query_catalog(request_id, TOTAL)
-        return str(error.value).rpartition(": ")[2]
-
-    with cluster.connect("rika") as rika:
-        assert read_cause(integrate_request(cluster)) == "it was submitted without catalog = true"
-        assert "has not run `riverbend" in read_cause(integrate_request(cluster, catalog=True))
-        request_id = rika.submit_request(build_source(cluster) | {"catalog": True}).id
-        assert (
-            read_cause(request_id) == f"it is pending, with 0 of {len(cluster.datasets)} approvals"
-        )
-        rika.withdraw_request(request_id)
-        assert read_cause(request_id) == "it was withdrawn"
 
 
 def test_a_published_key_opens_one_run_and_only_the_author_publishes(cluster, reader):

@@ -106,10 +106,7 @@ async def test_a_waiting_researcher_gets_keepalives_only_while_the_machine_can_s
     can_reach_quorum,
 ):
     link = Mock(handlers=collections.defaultdict(list), send_call=lambda *_: asyncio.Future())
-    link.network_records.routing = []
-    gateway = Gateway(
-        Mock(run_group="governance"), Mock(), link, Mock(can_reach_quorum=lambda: can_reach_quorum)
-    )
+    gateway = Gateway(Mock(), link, Mock(can_reach_quorum=lambda: can_reach_quorum))
     connection = Mock(peer=SimpleNamespace(role="researcher", name="rika"))
     gateway.handle_call(connection, 1, encode(hub_calls.GetRequestStatus("0", wait=True)))
     await asyncio.sleep(0.8)

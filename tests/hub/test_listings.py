@@ -1,13 +1,6 @@
 """The filters of lists that use an index, and the pages of a hospital's approvals."""
 
-import datetime
-
-from msgspec.structs import replace
-
 from riverbend.protocol import hub_calls
-from riverbend.protocol.documents import compute_request_id
-from riverbend.protocol.encoding import encode
-from tests.hub.harness import build_request
 from tests.hub.histories import get_run_id
 
 
@@ -37,18 +30,3 @@ def test_each_decision_selects_only_the_own_hospitals_requests(network, monkeypa
         before = request_ids[name]
         assert (row.id, row.dataset, row.unused_run_count) == (before, "a/visits", unused_run_count)
     assert network.call(hub_calls.ListApprovals(before), data_owner) == []
-
-
-def test_expired_approvals_are_not_listed(network):
-    request_ids, request = [network.request_id], build_request(("a/visits", "b/visits"), 2)
-    for year in (2999, 2020):
-        draft = replace(request.draft, expires_on=datetime.date(year, 1, 1))
-        network.request = network.rika.sign("request", encode(replace(request, draft=draft)))
-        network.request_id = compute_request_id(network.request.payload)
-        network.call(hub_calls.SubmitRequest(network.request))
-        network.a.decide("approve")
-        assert network.get_decision_states()[0] == "approved"
-        request_ids.append(network.request_id)
-    data_owner = network.issue_credentials("a-owner", "data_owner", "a")
-    rows = network.call(hub_calls.ListApprovals(), data_owner)
-    assert {row.id for row in rows} == set(request_ids[:2])

@@ -30,11 +30,6 @@ class SimulatedResult:
     rows: list
     noise_intervals: list
     caveats: Caveats
-    partials: list
-    epsilon: int
-
-    def compute_rows(self, release, owner=None):
-        return combine_partials(release, self.partials, self.epsilon, {}).rows
 
 
 @functools.cache
@@ -72,9 +67,7 @@ def release_values(release, values, epsilon=10**6, hospital_count=1, random=None
     ]
     table = combine_partials(release, partials, units, {})
     caveats = Caveats(hospital_count, {})
-    return SimulatedResult(
-        release, table.columns, table.rows, table.intervals, caveats, partials, units
-    )
+    return SimulatedResult(release, table.columns, table.rows, table.intervals, caveats)
 
 
 def run_statistic(name, patients, *arguments):

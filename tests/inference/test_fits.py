@@ -188,7 +188,6 @@ def test_commands(cluster, rika, cli, tmp_path):  # noqa: F811
         output = cli.run("run", command, fit["run_ids"][1], *options[2:]).stdout
         assert "Hazard ratios" in output and "_fit_" not in output
     report = cli.read_json("run", "report", fit["run_ids"][-1], *options[2:])
-    assert cli.read_json("run", "report", fit["id"], *options[2:]) == report
     assert f"epsilon {EPSILON} per patient, in total over 5 rounds" in report["methods"]
     assert all(row["publication"] and row["charge"] == str(EPSILON) for row in report["hospitals"])
     cli.run("run", "report", fit["run_ids"][0], "--output", tmp_path / "fit.html", *options[2:])
@@ -218,27 +217,6 @@ def test_estimates_by_hospital_and_report_of_a_run(cluster, rika):
     assert "hospital-02 (revoked)" in report.methods and "Laplace" in report.methods
     assert [row["epsilon"] for row in report.hospitals] == [1, None, 1]
     assert "data:image/png" in report.to_html()
-
-
-def test_means_by_hospital_have_the_size_of_their_values(cluster, rika):
-    sql = f"""SELECT female, count(*) AS n, count_if(admitted) AS size,
-        avg(age) FILTER (admitted) AS m, variance(age) FILTER (admitted) AS v
-        FROM ({COHORT_SQL}) GROUP BY 1"""
-    request = approve_request(cluster, rika, sql=sql, max_rows_per_patient=1, catalog=True)
-    rika.wait_for_result(rika.submit_run(request.id).id)
-    query = "SELECT *, sqrt(v) AS s FROM cells WHERE female"
-    cells = rika.query_catalog(request.id, query, by_hospital=True)
-    sql = f"SELECT *, sqrt(v) AS s FROM ({sql})"
-    request = approve_request(cluster, rika, sql=sql, max_rows_per_patient=1)
-    result = rika.wait_for_result(rika.submit_run(request.id).id)
-    tables = [*result.rows_by_owner.values(), result.rows]
-    for table, options, inputs in (
-        (result, {"by": "female", "by_hospital": True}, [row for rows in tables for row in rows]),
-        (cells, {"by": "hospital"}, cells.rows),
-    ):
-        rows = inference.estimate_mean(table, "m", "s", "n", **options).rows
-        expected = [1.96 * row["s"] / row["size"] ** 0.5 for row in inputs]
-        assert [row["high"] - row["estimate"] for row in rows] == pytest.approx(expected, 0.01)
 
 
 def test_gaussian_fit_and_audit(create_cluster, cli, tmp_path):  # noqa: F811

@@ -11,7 +11,6 @@ from riverbend.client.estimates import check_draft, dry_run_draft
 from riverbend.client.model_checks import complete_draft
 from riverbend.client.request_text import format_revised_request
 from riverbend.engine.executor import prepare_statistic
-from riverbend.inference.coefficients import exponentiate_coefficients, tabulate_coefficients
 from riverbend.inference.simulation import simulate_fit
 from riverbend.model.design import FIT_ROUND, TERM_UNITS, build_design, split_epsilon
 from riverbend.model.epsilon import parse_epsilon
@@ -122,13 +121,6 @@ def test_cox_periods_adapt_to_the_events(pattern):
     assert_equals_pooled(run_fit(statistic, plan, ReferenceSums(design, frame)), design, frame)
 
 
-def test_cox_model_of_whole_times_with_a_fractional_lower_bound():
-    statistic, plan = compile_model("cox", models.WEIBULL_FORMULA, bounds={"days": [-0.5, 6]})
-    frame = models.generate_weibull_patients(20_000, 1, 1, np.random.default_rng(1))
-    design, frame = build_design(statistic), frame.assign(days=frame.days // 200)
-    assert_equals_pooled(run_fit(statistic, plan, ReferenceSums(design, frame)), design, frame)
-
-
 def test_cox_model_with_unresolved_ties_has_no_estimate():
     arguments = "multiples_of_90", 250_000, np.random.default_rng(1)
     statistic, plan, frame = models.generate_time_pattern(*arguments)
@@ -149,24 +141,6 @@ def measure_coverage(statistic, plan, frame, epsilon):
         if not item.failure
     ]
     return len(coverages), np.mean(coverages or np.nan)
-
-
-def test_noise_does_not_bias_a_cox_model_with_early_events_toward_zero():
-    statistic, plan, frame = models.generate_time_pattern("early", 25_000, np.random.default_rng(1))
-    design = build_design(statistic)
-    expected, sums = fit_pooled(design, frame)[0], ReferenceSums(design, frame)
-    # Ten copies of each patient give the noise of 250,000 patients in a tenth of the time.
-    estimates = [
-        run_fit(statistic, plan, lambda values: 10 * sums(values), 1, 12, seed)
-        for seed in range(60)
-    ]
-    z_scores = [
-        (item.coefficients - expected) / np.sqrt(np.diag(item.covariance))
-        for item in estimates
-        if not item.failure
-    ]
-    assert len(z_scores) >= 50 and abs(np.mean(z_scores)) < 0.4
-    assert np.mean(np.abs(z_scores) <= 1.96) >= 0.93
 
 
 def test_mean_limit_does_not_move_a_misspecified_cox_model():
@@ -197,43 +171,6 @@ def test_clamped_outcome_has_no_estimate(snapshot, family):
     for epsilon in (HUGE_EPSILON, 10):
         failure = run_fit(statistic, plan, bind_engine(plan, snapshot), epsilon).failure
         assert "widen bounds.emergencies" in failure
-
-
-@pytest.mark.parametrize(
-    ("family", "level_risk", "other_risk", "is_reference"),
-    [
-        ("logistic", 0, 0.1, False),
-        ("logistic", 0.002, 0.1, False),
-        ("logistic", 0.002, 0.1, True),
-        ("logistic", 1, 0.9, False),
-        ("poisson", 0, 0.1, False),
-    ],
-)
-@pytest.mark.parametrize("column", ["diabetes", "diabetes::INTEGER::DOUBLE"])
-def test_level_with_hidden_events_has_an_infinite_limit(
-    family, level_risk, other_risk, is_reference, column
-):
-    indexes = np.arange(25_000)
-    is_in_level = indexes < 2500
-    frame = pandas.DataFrame({"diabetes": is_in_level != is_reference})
-    frame["admitted"] = indexes % 500 < 500 * np.where(is_in_level, level_risk, other_risk)
-    sql = f"SELECT admitted, {column} AS diabetes FROM ({COHORT_SQL})"
-    statistic, plan = compile_model(family, "admitted ~ diabetes", sql)
-    with np.errstate(divide="ignore"):
-        risks = np.array([other_risk, level_risk])
-        predictors = np.log(risks / (1 - risks) if family == "logistic" else risks)
-    expected = np.exp(np.diff(predictors)[0] * (-1 if is_reference else 1))
-    sums, coverages = ReferenceSums(build_design(statistic), frame), []
-    for seed in range(60):
-        estimate = run_fit(statistic, plan, sums, 1, seed=seed)
-        if not estimate.failure:
-            table = tabulate_coefficients(statistic.model, estimate, [])
-            ratios = exponentiate_coefficients(statistic.model, table)
-            coverages.append(ratios["low"] <= expected <= ratios["high"])
-            assert ("Noise hides how few" in repr(ratios)) == bool(estimate.unbounded_ends)
-            last_ratios = ratios
-    assert len(coverages) >= 10 and np.mean(coverages) >= 0.9
-    assert last_ratios.plot().axes
 
 
 def test_rare_outcome_with_a_strong_effect_converges():

@@ -129,16 +129,10 @@ class OwnerHarness:
         return result if isinstance(result, Exception) else None if result else OVERTAKEN
 
     def publish_dataset(
-        self,
-        snapshot_id,
-        budget=10 * UNIT,
-        dataset=DATASET,
-        schema=None,
-        operator=OPERATOR,
-        **fields,
+        self, snapshot_id, budget=10 * UNIT, dataset=DATASET, schema=None, operator=OPERATOR
     ):
         schema = schema or load_default_schema()
-        publication = Publication("op", dataset, os.urandom(8).hex(), schema, snapshot_id, **fields)
+        publication = Publication("op", dataset, os.urandom(8).hex(), schema, snapshot_id)
         return self.make_change(commands.PublishDataset, operator, None, publication, budget)
 
     def set_data_owner(self, name, public_key, nonce=None, operator=OPERATOR):

@@ -138,9 +138,7 @@ class AccountingModel:
 
     def _unlock_amount(self, amount, start_date):
         day_count = (datetime.date(self.date.year + 1, 1, 1) - start_date).days
-        advance = min(1, Fraction(7, day_count))
-        progress = Fraction((self.date - start_date).days, max(day_count - 1, 1))
-        return math.floor(amount * (advance + (1 - advance) * progress))
+        return math.floor(amount * min(1, Fraction((self.date - start_date).days + 7, day_count)))
 
     def get_balance(self):
         unlocked = self._unlock_amount(self.paced_total - self.pace_base, self.pace_date)

@@ -60,30 +60,6 @@ def test_restores_of_both_groups_at_once_free_no_budget(harness, is_history_lost
     check_audit(owner)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy of its debit remains")
-def test_a_run_whose_debit_both_copies_lost_is_not_debited_again(harness):
-    lose_both_copies(harness)
-    owner = harness.owner
-    owner.confirm_budget(UNIT)
-    owner.decide(owner.request_id, "approve")
-    assert owner.hold("released") != "held"
-
-
-def test_no_run_is_debited_while_the_exclusion_list_may_be_incomplete(harness):
-    harness.owner.publish_dataset("b", exclusion_capacity=1000)
-    lose_both_copies(harness)
-    owner = harness.owner
-    owner.confirm_budget(9 * UNIT)
-    owner.decide(owner.request_id, "approve")
-    budget = owner.get_budget()
-    assert owner.hold("run") == "needs_exclusion_list"
-    owner.publish_dataset("c", exclusion_capacity=1000, leaves_list_incomplete=True)
-    assert (owner.hold("run"), owner.get_budget()) == ("needs_exclusion_list", budget)
-    owner.publish_dataset("c", exclusion_capacity=1000)
-    assert owner.hold("run") == "held"
-    check_audit(owner)
-
-
 def test_a_data_owner_whose_removal_both_copies_lost_grants_nothing(harness):
     deputy = ("deputy", b"deputy-key")
     harness.owner.set_data_owner(*deputy)

@@ -165,5 +165,5 @@ def test_a_debit_is_charged_exactly_if_a_closure_lists_it(owner, state, answers,
         )
         owner.settle(run_records={run_id: RunRecord(run, wrap_document(closure))})
     assert get_totals(owner) == ((UNIT, 0, 0) if expected == "settled" else (0, 0, UNIT))
-    assert owner.state.debits.run_records.list_incomplete_ids(0, "governance") == []
+    assert owner.state.debits.run_records.list_incomplete_ids(0) == []
     check_audit(owner)

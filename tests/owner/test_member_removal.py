@@ -12,7 +12,6 @@ from riverbend.consensus.file_quorum import FileQuorum
 from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.node import OwnerNode
 from riverbend.protocol.owner_calls import PublishDataset
-from riverbend.storage.format import FORMAT_VERSION, Manifest
 from riverbend.system.configuration import Member
 from tests.deploy.joiners import provision_joiner
 from tests.deploy.waiting import wait_until
@@ -101,8 +100,7 @@ def test_an_import_counts_the_copies_again_after_a_concurrent_removal(monkeypatc
     members = [Member(name, f"{name}:1", f"{name}:2") for name in "abcde"]
     replica, snapshots, peers = mock.AsyncMock(members=members), mock.AsyncMock(), mock.AsyncMock()
     replica.get_file_quorum = lambda: FileQuorum({m.name for m in members}, 5 - len(members))
-    snapshots.get_manifest = lambda _: Manifest(FORMAT_VERSION, entry.schema, 0, (), (), ())
-    snapshots.touch_snapshot = mock.Mock()
+    snapshots.get_manifest = lambda _: entry
     snapshots.list_snapshot_ids = lambda: {entry.snapshot_id}
     peers.list_peers = lambda: [
         mock.Mock(

@@ -14,7 +14,7 @@ from riverbend.system.errors import InvalidRequestError
 from tests.owner.state_harness import UNIT, OwnerHarness
 
 FIRST_DAY = (datetime.date(2027, 1, 1) - datetime.date(1970, 1, 1)).days
-# With a share of 0.73 of 10, this is the mean amount of the 365 days.
+# With a share of 0.73 of 10, each of the 365 days unlocks this much.
 DAILY = UNIT // 50
 SHARE = 73 * UNIT // 100
 
@@ -39,16 +39,9 @@ def get_balance(owner):
 
 
 def test_the_share_unlocks_day_by_day_from_a_week_in_advance(owner):
-    for day_index, expected_day_count in ((0, 7), (91, 96.5), (182, 186), (364, 365)):
+    for day_index, expected_day_count in ((0, 7), (1, 8), (100, 107), (358, 365), (364, 365)):
         set_day(owner, day_index)
         assert get_balance(owner) == expected_day_count * DAILY
-
-
-@pytest.mark.parametrize("day_index", [358, 363, 364])
-def test_a_share_that_is_set_in_the_last_week_unlocks_at_once(owner, day_index):
-    set_day(owner, day_index)
-    owner.set_policy(paced_share=UNIT // 2)
-    assert get_balance(owner) == 5 * UNIT
 
 
 def test_a_run_takes_at_most_a_three_hundredth_of_the_balance(owner):
@@ -124,10 +117,10 @@ def test_a_share_that_is_set_later_covers_what_remains_over_the_remaining_days()
     set_day(owner, 265)
     owner.set_policy(paced_share=UNIT // 2, accountant="zcdp")
     assert get_balance(owner) == 3 * UNIT * 7 // 100
-    set_day(owner, 298)
+    set_day(owner, 308)
     # Setting the same share again neither unlocks nor forfeits anything.
     owner.set_policy(paced_share=UNIT // 2)
-    assert get_balance(owner) == 3 * UNIT * (7 + 93 // 3) // 100
+    assert get_balance(owner) == 3 * UNIT // 2
 
 
 def test_the_paced_part_follows_the_budget_and_never_passes_what_remains(owner):
@@ -144,7 +137,7 @@ def test_repeated_small_runs_cannot_pass_the_unlocked_part_of_a_researcher_cap(o
     results = [owner.hold(str(index), 1000) for index in range(8)]
     assert results == ["held"] * 7 + ["pace_limit"]
     assert owner.hold("other", 1000, researcher="other") == "held"
-    set_day(owner, 2)
+    set_day(owner, 1)
     assert [owner.hold(name, 1000) for name in "ab"] == ["held", "pace_limit"]
 
 
@@ -158,7 +151,7 @@ def test_a_new_year_starts_with_a_week_of_its_own_share(owner):
 
 def test_wall_clocks_alone_unlock_at_most_a_week(owner):
     set_day(owner, 300, has_uptime=False)
-    assert get_balance(owner) == 7 * DAILY + 358 * DAILY * 7 // 364
+    assert get_balance(owner) == 14 * DAILY
     set_day(owner, 0, has_uptime=False)
     assert get_balance(owner) == 7 * DAILY
 
@@ -180,7 +173,7 @@ def test_a_recovered_ledger_gives_the_same_balance(owner):
     records = owner.state.ledger.list_records(0, 1000, 2**20)
     restored.apply_command(commands.AdoptRecords(restored.state.ledger.record_hash, records))
     assert restored.get_budget() == owner.get_budget() == owner.copy().get_budget()
-    assert get_balance(restored) == 7 * DAILY + 358 * DAILY * 30 // 364 - 1500
+    assert get_balance(restored) == 37 * DAILY - 1500
 
 
 def test_a_share_above_one_is_refused(owner):

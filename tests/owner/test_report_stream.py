@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 from types import SimpleNamespace
 from unittest import mock
 
@@ -12,9 +11,9 @@ from riverbend.owner.leader import reports
 from riverbend.owner.leader.escrow_window import EscrowWindow
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.link_estimator import LinkEstimator
-from riverbend.protocol.hub_calls import Outcome, Report
+from riverbend.protocol.hub_calls import Report
 from riverbend.system.errors import OverloadedError
-from tests.owner.state_harness import DATASET, SENDER, UNIT, OwnerHarness
+from tests.owner.state_harness import SENDER, UNIT, OwnerHarness
 
 
 class ScriptedHub:
@@ -51,7 +50,7 @@ async def open_stream(window_size):
     state = mock.Mock(debits=SimpleNamespace(outbox={}))
     needs_report = asyncio.Event()
     queue = mock.Mock(needs_report=needs_report, resume_work=needs_report.set, verdicts={})
-    queue.window, queue.routes = EscrowWindow(state), {}
+    queue.window = EscrowWindow(state)
     receipts = mock.Mock(position=0, is_awaited=False, is_behind=lambda: False)
     receipts.build_report = lambda session, number, _: Report(session, number, budgets=["any"])
     with mock.patch.object(reports, "_RETRY_SECONDS", 3600):
@@ -93,59 +92,19 @@ def test_refused_reports_are_repeated_in_order_once_their_predecessor_is_answere
     asyncio.run(refuse_reports())
 
 
-def build_stream(owner):
-    """Return a stream whose debits all have a receipt, and its link's estimator."""
-    link = mock.Mock(get_time=lambda: 0.0, estimator=LinkEstimator(), run_group="governance")
-    queue = mock.Mock(verdicts={}, window=EscrowWindow(owner.state))
-    queue.sender.id = SENDER
-    queue.sender.may_have_left.return_value = False
-    position = owner.state.ledger.position
-    stream = reports.ReportStream(owner.state, link, 1, queue, mock.Mock(position=position))
-    return stream, link.estimator
-
-
 def test_no_envelope_overtakes_one_that_waits_for_the_window():
     owner = OwnerHarness()
     owner.integrate()
     for run_id, epsilon in {"first": 1000, "large": UNIT * 6 // 10, "later": 1000}.items():
         assert owner.hold(run_id, epsilon) == "held"
-    stream, _ = build_stream(owner)
-    claims = stream._build_claims()
+    link = mock.Mock(get_time=lambda: 0.0, estimator=LinkEstimator())
+    queue = mock.Mock(verdicts={}, window=EscrowWindow(owner.state))
+    queue.sender.id = SENDER
+    queue.sender.may_have_left.return_value = False
+    position = owner.state.ledger.position
+    stream = reports.ReportStream(owner.state, link, 1, queue, mock.Mock(position=position))
+    claims, _ = stream._build_claims()
     assert [claim.run_id for claim in claims.values()] == ["first"]
-
-
-@pytest.mark.parametrize(
-    ("outcome", "has_left", "is_window_free"),
-    [(Outcome.OPEN, True, False), (Outcome.OPEN, False, True), (Outcome.REFUSED, True, True)],
-)
-def test_a_lost_envelope_fills_the_window_until_its_verdict(outcome, has_left, is_window_free):
-    """The hub answers a query that has replaced the first envelope, which is then repeated."""
-    owner = OwnerHarness()
-    owner.integrate()
-    for run_id in ("first", "second"):
-        assert owner.hold(run_id, UNIT * 4 // 10) == "held"
-    stream, _ = build_stream(owner)
-    claims = stream._build_claims()
-    assert [claim.run_id for claim in claims.values()] == ["first"]
-
-    stream._queue.sender.may_have_left = lambda debit: has_left and debit.position in claims
-    stream._measure_report = mock.AsyncMock(return_value=[outcome])
-    stream._has_failed[1], stream._retry_events[1] = True, asyncio.Event()
-    asyncio.run(stream._deliver_report(Report(1, 1), 0, claims, False))
-    assert (not stream._queue.window.sent_charges[DATASET]) == is_window_free
-    run_ids = [claim.run_id for claim in stream._build_claims().values() if claim.partial]
-    assert is_window_free or run_ids == ["first"]
-
-
-def test_an_envelope_of_an_earlier_session_fills_the_window():
-    owner = OwnerHarness()
-    owner.integrate()
-    for run_id in ("sent", "unsent"):
-        assert owner.hold(run_id, UNIT * 4 // 10) == "held"
-    stream, _ = build_stream(owner)
-    stream._queue.sender.may_have_left = lambda debit: debit.entry.run_id == "sent"
-    stream._count_earlier_envelopes()
-    assert [claim.run_id for claim in stream._build_claims().values()] == ["sent"]
 
 
 @pytest.mark.parametrize(("byte_count", "expected"), [(2000, True), (50_000, False)])
@@ -154,19 +113,3 @@ def test_only_a_large_outstanding_envelope_prevents_a_new_measurement(byte_count
     estimator.record_report(0, 3, 47_000)
     estimator.outstanding_byte_count = byte_count
     assert estimator.may_send_padding(now=0) == expected
-
-
-def test_envelopes_leave_in_slices_while_runs_wait_for_a_narrow_link():
-    owner = OwnerHarness()
-    owner.integrate()
-    for run_id in "abcde":
-        assert owner.hold(run_id, 1000) == "held"
-    stream, estimator = build_stream(owner)
-
-    def list_sent_runs():
-        return [claim.run_id for claim in stream._build_claims().values() if claim.partial]
-
-    estimator.max_report_bytes = len(owner.state.debits.find_debit("a").partial)
-    assert [list_sent_runs() for _ in range(3)] == [["a"], ["b"], []]
-    estimator.max_report_bytes = math.inf
-    assert list_sent_runs() == ["c", "d", "e"]

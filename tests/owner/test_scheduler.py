@@ -236,19 +236,3 @@ def test_every_run_gets_its_own_candidate_despite_slow_stuck_and_crashing_worker
         hospital.run_for(generator.expovariate(50))
     hospital.run_for(1000)
     assert max(map(hospital.get_wait, works)) < 1000
-
-
-@pytest.mark.parametrize("is_stuck", [False, True])
-def test_contended_cores_hedge_a_stuck_job_but_none_that_waits_like_the_others(is_stuck):
-    hospital, works = HospitalModel(worker_count=4), []
-    hospital.slowdowns, hospital.shares_cores = dict.fromkeys(hospital.workers, 14), True
-    statistics = [create_statistic(0.02, 0.3) for _ in range(24)]
-    for index, statistic in enumerate(statistics):
-        if is_stuck and index == 16:
-            hospital.slowdowns[hospital.workers[0]] = math.inf
-        works.append(hospital.submit_run(statistic, 0.28, f"researcher-{index}"))
-        hospital.run_for(0.5)
-    hospital.run_for(30)
-    assert max(map(hospital.get_wait, works)) < math.inf
-    hedges = [item for item in hospital.attempts if item.is_hedge and item.start_time > 5]
-    assert len(hedges) == is_stuck

@@ -59,8 +59,8 @@ def test_a_verification_in_progress_does_not_bring_back_a_removed_snapshot(tmp_p
     async def verify_and_remove():
         await asyncio.gather(store.verify_installed_snapshots(), store.remove_snapshot(path.name))
 
-    manifest = store._install_files(path.name, store.get_staging_path(path.name))
-    store._install_files = lambda *_: manifest
+    manifest = store._install_files(path.name)
+    store._install_files = lambda _: manifest
     asyncio.run(verify_and_remove())
     assert not store.has_snapshot(path.name) and not path.exists()
 

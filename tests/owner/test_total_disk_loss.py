@@ -2,7 +2,6 @@
 
 import contextlib
 import shutil
-import threading
 
 import riverbend
 from tests.console.studies import approve_study, submit_study
@@ -34,21 +33,3 @@ def test_a_dataset_without_rows_stays_listed_and_revocable_and_is_a_problem(crea
         data_owner.revoke_request(request.id, reason="No longer needed")
     with cluster.connect(request.author) as researcher:
         assert researcher.get_request(request.id).decisions[DATASET].state == "revoked"
-
-
-def test_a_vouch_waits_for_the_only_intact_replica_while_it_starts(create_cluster):
-    cluster = create_cluster(hospital_count=1)
-    intact_name, *empty_names = names = cluster.get_node_names(HOSPITAL)
-    cluster.stop(*names)
-    for name in empty_names:
-        shutil.rmtree(cluster.load_node_config(name).data_directory)
-        cluster.start(name)
-    addresses = [cluster.wait_until_reachable(name).address for name in empty_names]
-    late_start = threading.Timer(2, cluster.start, [intact_name])
-    late_start.start()
-    with cluster.connect(f"{HOSPITAL}-operator") as operator:
-        operator.vouch(addresses[0], start_timeout_seconds=120)
-        assert all(operator.get_group_status().values())
-    late_start.join()
-    cluster.wait_until_ready(names)
-    assert not any(node.problems for node in cluster.get_status(names))

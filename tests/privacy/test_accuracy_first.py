@@ -151,47 +151,6 @@ def test_a_paced_limit_sets_the_best_margin_and_another_researcher_reuses_it(clu
         set_policy(cluster, cluster.datasets[1], paced_share=0)
 
 
-def test_each_hospital_adds_the_noise_of_its_own_epsilon_and_pays_for_it(cluster, rika, tmp_path):
-    request_id, remaining_rho = integrate_study(cluster), get_remaining_rho(cluster)
-    options = {"epsilon": "0.000001", "owner_epsilons": {"hospital-01": "1"}}
-    results = [
-        rika.wait_for_result(rika.submit_run(request_id, NOBODY, **options).id) for _ in range(3)
-    ]
-    assert results[0].epsilons == {"hospital-01": 1, "hospital-02": Decimal("0.000001")}
-    assert remaining_rho - get_remaining_rho(cluster) == pytest.approx(1.5)
-    # The standard deviations are about 400 and 400 million.
-    first, second = (max(abs(r.partials[name][0]) for r in results) for name in results[0].epsilons)
-    assert 0 < first < 20_000 < second
-    export_result(results[0], path := tmp_path / "result.jsonl")
-    assert verify_export(path, rika.asynchronous.profile.ca_certificate).rows == results[0].rows
-    key = results[0].run.id
-    rika.submit_run(request_id, NOBODY, idempotency_key=key, **options)
-    with pytest.raises(ConflictError):
-        rika.submit_run(request_id, NOBODY, epsilon="0.000001", idempotency_key=key)
-
-
-@pytest.mark.parametrize(
-    "owner_epsilons", [{"hospital-01": 1000}, {"hospital-01": "0.05"}, {"hospital-03": 1}, [1]]
-)
-def test_invalid_owner_epsilons_are_refused(cluster, rika, owner_epsilons):
-    request_id = integrate_study(cluster)
-    with pytest.raises(InvalidRequestError, match=r"owner_epsilons|epsilon of hospital-01"):
-        rika.submit_run(request_id, NOBODY, epsilon="0.1", owner_epsilons=owner_epsilons)
-
-
-def test_a_hospital_with_a_low_paced_balance_pays_less_than_the_other(cluster, rika):
-    request_id = integrate_study(cluster, paced=True)
-    set_policy(cluster, cluster.datasets[1], paced_share="0.7")
-    try:
-        options = {"relative_margin": 0.3, "idempotency_key": "key"}
-        result = rika.execute_run(request_id, EVERYONE, **options)
-    finally:
-        set_policy(cluster, cluster.datasets[1], paced_share=0)
-    assert result.accuracy.is_met and list(result.run.owner_epsilons) == ["hospital-01"]
-    assert result.charges["hospital-01"] > 1.2 * float(result.charges["hospital-02"])
-    assert rika.execute_run(request_id, EVERYONE, **options).run.id == result.run.id
-
-
 def test_a_target_out_of_reach_returns_what_was_paid_for(cluster, rika):
     result = rika.execute_run(integrate_study(cluster), NOBODY, relative_margin=0.001)
     assert (result.accuracy.stop_reason, result.accuracy.run_ids) == (
@@ -239,34 +198,6 @@ def test_commands(cluster, cli):  # noqa: F811
         "The relative noise margin was met" in cli.run(*command, "--relative-margin", "10%").stdout
     )
     assert "only one of" in cli.read_error(3, *command, "--margin", 700, "--epsilon", 1)
-
-
-def test_every_view_of_a_run_shows_its_higher_epsilons(cluster, rika, cli, tmp_path):  # noqa: F811
-    request_id, options = integrate_study(cluster), {"owner_epsilons": {"hospital-01": "1.5"}}
-    result = rika.wait_for_result(rika.submit_run(request_id, NOBODY, epsilon="0.1", **options).id)
-    run_id, profile = result.run.id, cluster.get_profile_path("rika")
-    export_result(result, path := tmp_path / "result.jsonl")
-    report = verify_export(path, rika.asynchronous.profile.ca_certificate)
-    assert report.epsilons == {"hospital-01": Decimal("1.5"), "hospital-02": Decimal("0.1")}
-    assert "hospital-01=1.5" in cli.run("audit", "verify", path, "--profile", profile).stdout
-    assert "0.1 to 1.5" in cli.run("run", "list", "--profile", profile).stdout
-    output = cli.read_json("run", "wait", run_id, "--profile", profile)
-    assert list(output["owner_epsilons"]) == ["hospital-01"]
-
-    async def read_pages():
-        async with serve_console(profile) as url, aiohttp.ClientSession() as session:
-            paths = f"runs/{run_id}", f"requests/{request_id}"
-            return [await (await session.get(url + path)).text() for path in paths]
-
-    run_page, request_page = asyncio.run(read_pages())
-    assert "at epsilon 0.1 to 1.5, with" in run_page and ">0.1 to 1.5<" in request_page
-
-
-def test_an_earlier_run_counts_although_a_hospital_had_a_higher_epsilon(cluster, rika):
-    request_id, options = integrate_study(cluster), {"owner_epsilons": {"hospital-01": "1.5"}}
-    result = rika.wait_for_result(rika.submit_run(request_id, NOBODY, epsilon="0.1", **options).id)
-    assert rika.find_earlier_run(request_id, NOBODY, epsilon="1.5") is None
-    assert rika.find_earlier_run(request_id, NOBODY, epsilon="0.1").id == result.run.id
 
 
 def test_console(cluster):

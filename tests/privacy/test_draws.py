@@ -90,11 +90,9 @@ def test_malformed_draws_are_refused():
 
 
 def test_several_laplace_draws_are_refused():
-    plaintext = bytes(16) + pack_draws(DRAWS)
-    run = SimpleNamespace(compute_id=str, get_epsilon=lambda _: 5)
+    plaintext, run = bytes(16) + pack_draws(DRAWS), SimpleNamespace(compute_id=str, epsilon=5)
     partial = SimpleNamespace(owner="hospital-01", commitment=hashlib.sha256(plaintext).digest())
-    draws = verify_draws(plaintext, partial, build_gaussian_release(cell_count=2), run)
-    assert [draw._replace(values=list(draw.values)) for draw in draws] == DRAWS
+    assert verify_draws(plaintext, partial, build_gaussian_release(cell_count=2), run) == DRAWS
     with pytest.raises(PermissionDeniedError, match="several Laplace draws"):
         verify_draws(plaintext, partial, build_release(cell_count=2), run)
 

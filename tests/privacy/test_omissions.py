@@ -112,6 +112,6 @@ def test_result_and_its_export_name_the_hospitals(create_cluster, monkeypatch, t
         debits = owner.list_debits(cluster.datasets[0])
     sent_counts = [read_omitted_count(item.openings["hospital-01"][1]) for item in results]
     assert [debit.noised_omitted_count for debit in debits] == sent_counts
-    assert "a software error left out" in describe_release(results[0].request.release)[-1]
+    assert "an error in Riverbend left out" in describe_release(results[0].request.release)[-1]
     verify_export(tmp_path / "ledger.jsonl", ca_path)
     assert (tmp_path / "ledger.jsonl").read_text().count("noised_omitted_count") == 2

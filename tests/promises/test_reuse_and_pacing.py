@@ -134,7 +134,6 @@ def test_nobody_pays_for_a_paced_run_that_one_hospital_would_decline(cluster, ri
     with cluster.connect("rika") as new_client, pytest.raises(ConflictError) as refusal:
         execute_run(new_client, request_id, "0.005")
     assert f"{dataset} would decline the run as pace_limit" in str(refusal.value)
-    assert f"You can leave out {dataset}, or use" in str(refusal.value)
     assert rika.get_request(request_id).run_count == 1
     assert execute_run(rika, request_id, "0.005", idempotency_key="first").rows == first.rows
     assert execute_run(rika, request_id, str(refusal.value).split()[-1]).state == "complete"

@@ -111,8 +111,11 @@ def is_close(actual, expected, tolerance):
     return actual == expected
 
 
-def assert_same_rows(plan, table, expected_rows, tolerance=1e-5):
-    """Assert that `table` has each expected row, and otherwise only cells without patients."""
+def assert_same_rows(plan, table, expected_rows, tolerance=1e-5, allows_filled_cells=False):
+    """Assert that `table` has each expected row, and otherwise only cells without patients.
+
+    With `allows_filled_cells`, a window over the cells may give values to the empty ones.
+    """
     is_noised = [column.is_noised for column in plan.release.columns]
 
     def get_key(row):
@@ -135,4 +138,4 @@ def assert_same_rows(plan, table, expected_rows, tolerance=1e-5):
         candidates.remove(matches[0])
     for row in (row for rows in rows_by_key.values() for row in rows):
         has_value = any(value for value, noised in zip(row, is_noised, strict=True) if noised)
-        assert not has_value, f"unexpected row {row}"
+        assert allows_filled_cells or not has_value, f"unexpected row {row}"

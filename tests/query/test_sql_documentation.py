@@ -32,7 +32,7 @@ def test_sql_block_equals_plain_duckdb(sql, snapshot, plain_database):
     plan = compile_sql(sql)
     table = run_noiseless(remove_bound(plan), snapshot, {})
     _, expected_rows = run_plain(plain_database, sql, {})
-    assert_same_rows(plan, table, expected_rows)
+    assert_same_rows(plan, table, expected_rows, allows_filled_cells="OVER" in sql)
 
 
 def test_request_and_declarations_are_valid():

@@ -66,4 +66,7 @@ def test_example_equals_plain_duckdb(path, snapshot, plain_database):
     # DuckDB truncates a quantile of decimals to their scale.
     components = [item for cells in plan.release.tables for item in cells.components]
     units = [10**-item.scale for item in components if item.kind == "histogram"]
-    assert_same_rows(plan, table, expected_rows, max(get_bin_width(plan, table), 1e-5, *units))
+    has_window = "OVER (ORDER BY" in statistic.sql
+    assert_same_rows(
+        plan, table, expected_rows, max(get_bin_width(plan, table), 1e-5, *units), has_window
+    )

@@ -79,11 +79,6 @@ def test_the_bins_of_a_quantile_do_not_depend_on_the_rows_per_patient(snapshot):
         ("stddev(1 / (total_cost - 50) / 100)", 1e3),
         ("sum(total_cost * 1e13)", 1e-15),
         ("regr_slope(total_cost, age / 7000)", 1e-3),
-        ("regr_intercept(total_cost / -3, 2.5e0 * age / 7)", 1),
-        ("covar_samp(total_cost::DOUBLE, age * -1e-3)", 1e3),
-        ("corr(total_cost / -3, age / 7)", 100),
-        ("var_pop(age * 1e-40)", 1e80),
-        ("stddev(ln(total_cost))", 100),
     ],
 )
 def test_one_patients_doubles_keep_their_significant_digits(snapshot, aggregate, factor):

@@ -5,7 +5,6 @@ import random
 from decimal import Decimal
 
 import pytest
-from msgspec.structs import replace
 
 from riverbend.model.schema import load_schema
 from riverbend.query.analysis.patient_time import compute_min_deadline_seconds
@@ -211,17 +210,3 @@ def test_a_variance_that_would_lose_the_digits_of_the_outer_row_is_refused():
         FROM visits b WHERE a.patient_id = b.patient_id) AS x FROM visits a)"""
     with pytest.raises(InvalidRequestError, match="too wide"):
         compile_sql(sql, bounds={"total": [0, 10]})
-
-
-@pytest.mark.parametrize(("row_limit", "is_wide"), [(16_384, False), (100_000, True)])
-def test_a_sum_is_computed_twice_only_if_the_schema_admits_an_overflow(
-    row_limit, is_wide, mixed_snapshot
-):
-    # A term is at most 2e14 hundredths, so 46,117 of them overflow.
-    sql = """SELECT count(*) FROM (SELECT 1 FROM visits GROUP BY patient_id, age
-        HAVING coalesce(sum(total_cost * 200000), 0) > 1.1e16)"""
-    schema = replace(load_schema("visits"), patient_row_limit=row_limit)
-    plan = compile_statistic(make_statistic(sql), schema)
-    assert ("wide#" in repr(plan.aggregations)) == is_wide
-    assert plan.release == compile_sql(sql).release
-    assert_equals_duckdb(sql, plan, mixed_snapshot)

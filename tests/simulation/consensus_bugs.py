@@ -8,7 +8,6 @@ from riverbend.consensus import messages, raft_state
 from riverbend.consensus.core import RaftCore
 from riverbend.consensus.election import Election, get_majority
 from riverbend.consensus.leadership import Leadership
-from riverbend.consensus.membership_changes import MembershipChanges
 from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.records import Position
 from riverbend.consensus.requests import RequestTracker
@@ -152,6 +151,6 @@ CONSENSUS_BUGS = {
     "counting a rejection's hint": Injection(Leadership, "_handle_rejection", _count_hint),
     "compacting the witnessed record": replace_result(ConsensusNode, "can_compact_log", True),
     "changing membership before the first commit": limit_to_caller(
-        MembershipChanges, "_can_change_membership", _ASSUME_FIRST_COMMIT
+        Leadership, "_can_change_membership", _ASSUME_FIRST_COMMIT
     ),
 }

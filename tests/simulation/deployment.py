@@ -8,8 +8,7 @@ from typing import NamedTuple
 from riverbend.hub.node import HubNode
 from riverbend.owner.node import OwnerNode
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.routing import GroupCall
-from riverbend.system.configuration import GOVERNANCE_GROUP, HUB_GROUP, NodeConfig
+from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.errors import UnavailableError
 from tests.simulation.connection import SimulatedConnection
 from tests.simulation.disk import Disk
@@ -50,30 +49,28 @@ class NodeProcess(Process):
         self.is_listening = False
         self.pass_crash_point = self.replica.pass_crash_point
         self._group_name = group.name
-        self._checker, self._is_hub = deployment.checker, group.is_hub
+        self._checker = deployment.checker
         config = NodeConfig(
             name=name,
-            group=HUB_GROUP if group.is_hub else group.name,
-            run_group=group.name if group.name in deployment.run_groups else GOVERNANCE_GROUP,
+            group=group.name,
             members=list(group.checker.members),
             hub_addresses=list(deployment.groups[HUB_GROUP].replicas),
-            worker_count=2 if group.is_hub else 1,
+            worker_count=2 if group.name == HUB_GROUP else 1,
             archive_run_count=deployment.archive_run_count,
             max_open_runs_per_researcher=deployment.max_open_run_count,
             **dict.fromkeys(("ca_certificate", "certificate", "private_key"), ""),
             **dict.fromkeys(("data_directory", "witness_directory"), ""),
         )
         self.activate()
-        self.node = (HubNode if group.is_hub else OwnerNode)("", config)
+        self.node = (HubNode if group.name == HUB_GROUP else OwnerNode)("", config)
         machine = self._machine = self.node.replica.state_machine
         self.first_command, self.has_external_copy = (
             machine.first_command,
             machine.has_external_copy,
         )
         self.get_migration_problem = machine.get_migration_problem
-        if not group.is_hub:
-            hub = self._observe_client(self.node.hub)
-            hub.share_connections = lambda: self._observe_client(type(hub).share_connections(hub))
+        if group.name != HUB_GROUP:
+            self.node.hub.call = partial(self._call_hub, self.node.hub.call)
         self.replica.on_start, self.replica.on_crash = self._start_serving, self._handle_crash
         for callback_name in ("on_applied", "on_role_change", "on_restored"):
             setattr(self.replica, callback_name, partial(self._notify, callback_name))
@@ -106,7 +103,7 @@ class NodeProcess(Process):
         self._machine.flush()
 
     def observe_membership(self, index):
-        if self._is_hub:
+        if self._group_name == HUB_GROUP:
             self.node.state.observe_membership(index)
 
     def begin_epoch(self, is_history_lost):
@@ -126,17 +123,12 @@ class NodeProcess(Process):
         self.pass_crash_point("before a call")
         self._checker.envelopes.observe_frame(self.replica, body.startswith(_PULL_TAG, 1))
 
-    def _observe_client(self, client):
-        client.call = partial(self._call_hub, partial(type(client).call, client))
-        return client
-
     async def _call_hub(self, call_hub, call, *arguments):
         owner, envelopes = self._group_name, self._checker.envelopes
         loss_count = self._checker.losses.count_losses(owner)
-        session_id = self.node.state.session_id if isinstance(call, GroupCall) else b""
         self._run_check(envelopes.observe_call, owner, self.replica, call)
         reply = await call_hub(call, *arguments)
-        self._run_check(envelopes.observe_reply, owner, call, reply, loss_count, session_id)
+        self._run_check(envelopes.observe_reply, owner, call, reply, loss_count)
         return reply
 
     def _run_check(self, check, *arguments):
@@ -150,7 +142,7 @@ class NodeProcess(Process):
     def _start_serving(self):
         self.activate()
         self.node.start_task(self.node.start_serving())
-        self.is_listening = not self._is_hub
+        self.is_listening = self._group_name != HUB_GROUP
         self._watch_blob_repair()
 
     def _watch_blob_repair(self):
@@ -186,7 +178,6 @@ class Shape(NamedTuple):
     voter_counts: dict | None = None
     # That of the hub. It applies only with voter_counts.
     learner_count: int = 0
-    run_group_count: int = 0
 
 
 _DRAWN_SHAPE = Shape()
@@ -213,14 +204,13 @@ class Deployment:
         self._start_time = _NEW_YEAR_TIME - (shape.seconds_to_new_year or drawn_seconds)
         if voter_counts := shape.voter_counts or {}:
             self.owners, self._learner_count = list(voter_counts)[1:], shape.learner_count
-        self.run_groups = [f"hub-runs-{number + 1}" for number in range(shape.run_group_count)]
         self.checker = PromiseChecker(self)
         self.client_process = Process(self, "clients", simulation.schedule)
         self.groups = {}
         self._processes = {}
         # By group name: the (index, term) of each entry in the backup that it was restored from.
         self._restored_positions = collections.defaultdict(set)
-        for name in (HUB_GROUP, *self.owners, *self.run_groups):
+        for name in (HUB_GROUP, *self.owners):
             voter_count = voter_counts.get(name, choose([3, 3, 3, 3, 3, 3, 4, 5]))
             self._create_group(name, voter_count, choose([10, 40, 1000]))
 
@@ -306,7 +296,6 @@ class Deployment:
         for replica in old_group.replicas.values():
             replica.lose_power()
         side = "hub" if group_name == HUB_GROUP else "hospital"
-        side = "run group" if group_name in self.run_groups else side
         self.simulation.path_counts[f"{side} {kind}"] += 1
         self.checker.observe_loss(group_name, kind)
         voter_count = sum(not member.is_learner for member in old_group.checker.members)
@@ -323,6 +312,6 @@ class Deployment:
             disk.sync()
             disk.is_restored |= is_marked
             replica.has_lost_disk = name in backup.lost_disk_names
-            replica.has_lost_blobs = group.is_hub
+            replica.has_lost_blobs = group_name == HUB_GROUP
             entries = (entry for batch in disk.batches for entry in batch.entries)
             positions.update((entry.index, entry.term) for entry in entries)

@@ -8,7 +8,6 @@ from riverbend.protocol import hub_calls, ledger
 from riverbend.protocol.closures import DELIVERED, RunRecord
 from riverbend.protocol.documents import PartialDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.routing import GroupCall
 
 
 @dataclass
@@ -24,8 +23,6 @@ class _Session:
     outstanding_charges: dict = field(default_factory=dict)
     # The signed runs, by sequence.
     pulled_runs: dict = field(default_factory=dict)
-    # By report number: the receipts that no reply has confirmed yet.
-    unconfirmed_receipts: dict = field(default_factory=dict)
 
 
 class EnvelopeChecker:
@@ -67,12 +64,9 @@ class EnvelopeChecker:
     # Calls
 
     def observe_call(self, owner, replica, call):
-        call = call.call if isinstance(call, GroupCall) else call
         if isinstance(call, hub_calls.Report):
             is_deposed = replica is not self._deployment.groups[owner].find_leader()
             self._path_counts["report of a deposed leader"] += is_deposed
-            if call.receipt and (session := self._sessions.get((owner, call.session))):
-                session.unconfirmed_receipts[call.number] = call.receipt
             for answer in call.answers:
                 if answer.partial:
                     self._check_claim(owner, self._sessions.get((owner, call.session)), answer)
@@ -126,18 +120,9 @@ class EnvelopeChecker:
 
     # Replies
 
-    def observe_reply(self, owner, call, reply, loss_count, session_id=b""):
-        """loss_count is what LossHistory.count_losses returned at the start of the call.
-
-        For a GroupCall, session_id is the nonce of the session with the governance group.
-        """
+    def observe_reply(self, owner, call, reply, loss_count):
+        """loss_count is what LossHistory.count_losses returned at the start of the call."""
         match call:
-            case GroupCall(call=hub_calls.OpenSession()):
-                # Without a loss count, its first report is no sync of the ledger.
-                self._sessions[owner, reply.number] = _Session(session_id, reply.generation, None)
-                self._path_counts[f"session with a {reply.copy_state} run group"] += 1
-            case GroupCall():
-                self.observe_reply(owner, call.call, reply, loss_count)
             case hub_calls.OpenSession():
                 self._observe_session(owner, call, reply, loss_count)
             case hub_calls.Report():
@@ -162,18 +147,14 @@ class EnvelopeChecker:
 
     def _observe_outcomes(self, owner, session, report, outcomes):
         is_current = session.loss_count == self._losses.count_losses(owner)
-        # The hub applies reports without a gap, so a reply also confirms those that it overtakes.
-        for number in [key for key in session.unconfirmed_receipts if key <= report.number]:
-            signed = session.unconfirmed_receipts.pop(number)
-            receipt = decode(signed.payload, ledger.ReceiptDocument)
+        if report.receipt:
+            receipt = decode(report.receipt.payload, ledger.ReceiptDocument)
             self._checker.ledgers.observe_receipt(owner, receipt)
         if report.is_complete and is_current:
             self._losses.observe_sync(owner)
             self._losses.share_partials(session.settled_ids, owner)
         for answer, outcome in zip(report.answers, outcomes, strict=True):
-            # The envelopes of a run group that stops answering leave the window without a verdict.
-            if outcome != hub_calls.Outcome.OPEN or session.loss_count is None:
-                session.outstanding_charges.pop(answer.run_id, None)
+            session.outstanding_charges.pop(answer.run_id, None)
             if outcome in (hub_calls.Outcome.REFUSED, hub_calls.Outcome.INTERRUPTED):
                 self.unaccepted_keys.add((answer.run_id, owner))
 

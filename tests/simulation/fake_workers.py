@@ -127,7 +127,7 @@ class FakeWorker:
     def _create_candidate(self, task, signed_run, run):
         credentials = self._process.node.credentials
         owner = credentials.identity.group
-        epsilon = task.draw_epsilons.get(run.compute_id(), run.get_epsilon(owner))
+        epsilon = task.draw_epsilons.get(run.compute_id(), run.epsilon)
         inputs = (task.noise_secret, task.snapshot_id, signed_run.payload, epsilon)
         digest = hashlib.sha256(encode(inputs)).digest()
         # In place of the omitted count, the checker gets the epsilon that the noise really has.

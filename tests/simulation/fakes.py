@@ -133,15 +133,6 @@ class FakeSnapshotStore:
     """Every replica has the one snapshot."""
 
     def __init__(self, config):
-        self.temporary_ids = set()
-
-    def unmark_temporary(self, snapshot_ids):
-        pass
-
-    async def remove_idle_staging(self, max_idle_seconds):
-        pass
-
-    def touch_snapshot(self, snapshot_id):
         pass
 
     def has_snapshot(self, snapshot_id):
@@ -155,7 +146,7 @@ class FakeSnapshotStore:
         return set()
 
     def get_manifest(self, snapshot_id):
-        return SimpleNamespace(schema=SCHEMA, checked_identifiers=None, exclusion_digest="")
+        return SimpleNamespace(schema=SCHEMA)
 
     async def install_snapshot(self, snapshot_id):
         return True

@@ -10,11 +10,6 @@ from tests.simulation.replica import SimulatedReplica
 CONVERGENCE_TIMEOUT_SECONDS = 60
 
 
-def is_hub_group(name):
-    """The governance group is called "hub", and the run groups "hub-runs-1" and so on."""
-    return name.startswith("hub")
-
-
 class SimulatedGroup:
     """Replicas named <name>-1, <name>-2 and so on, which the caller starts.
 
@@ -33,7 +28,6 @@ class SimulatedGroup:
     ):
         self.simulation = simulation
         self.name = name
-        self.is_hub = is_hub_group(name)
         self.create_state_machine = create_state_machine
         self.snapshot_interval = snapshot_interval
         # The names of the replicas that have a subscriber whenever they run.

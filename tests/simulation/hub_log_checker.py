@@ -28,18 +28,14 @@ class Attempt:
 class HubLogChecker:
     """It skips the entries that a restored hub replays, which may never have been committed."""
 
-    def __init__(self, deployment, checker, group=HUB_GROUP):
-        self._group, self.generation = group, 0
+    def __init__(self, deployment, checker):
+        self.generation = 0
         # By (run id, generation), over all losses: each attempt, and those with a signed closure.
         self.attempts, self.signed_keys = {}, set()
         # By run id: the answers of its latest attempt.
         self.answers = {}
         # By (run id, owner): the commitment of the partial that some generation has accepted.
         self.accepted_commitments = {}
-        if group != HUB_GROUP:
-            # These views span all groups of the hub, whose generations have distinct ids.
-            for name in ("attempts", "signed_keys", "answers", "accepted_commitments"):
-                setattr(self, name, getattr(checker.hub, name))
         # In the hub's present history, by run id: the attempt that awaits its closure, and the
         # contributors of each closure by generation.
         self.open_attempts, self.closures = {}, collections.defaultdict(dict)
@@ -86,8 +82,7 @@ class HubLogChecker:
             else:
                 self._observe_report(logged.owner, logged.report)
                 reports.append((logged, outcomes))
-        if self._group == HUB_GROUP:
-            self._checker.requests.observe_hub_state(state)
+        self._checker.requests.observe_hub_state(state)
         if not isinstance(result, RiverbendError):
             self._observe_result(command, result, state)
         elif isinstance(command, commands.CommitArchive):
@@ -100,7 +95,7 @@ class HubLogChecker:
                 self._check_verdict(logged.owner, *row, decided_ids, state)
         for blob in blob_checker.list_refused_blobs(command, result):
             self._observe_refused_blob(blob)
-        blob_checker.check_blob_copies(self._deployment.groups[self._group], state)
+        blob_checker.check_blob_copies(self._deployment.groups[HUB_GROUP], state)
 
     def _start_generation(self, generation):
         assert not generation or generation not in self._generations, "a generation id is reused"
@@ -129,13 +124,12 @@ class HubLogChecker:
                 self.archived_blob_ids.update(dict(command.released_counts))
                 self._deployment.on_archive_step("commit")
             case commands.DropBlob() if result:
-                assert self._checker.losses.counts[self._group], "a blob was lost"
+                assert self._checker.losses.counts[HUB_GROUP], "a blob was lost"
                 self._path_counts["blob lost on every disk"] += 1
                 # The hub ends the session of each owner whose receipts were in the blob.
                 owners = [name for name, item in state.owners.records.items() if not item.is_open]
                 self.synced_owners.difference_update(owners)
-                ledger_owners = owners if self._group == HUB_GROUP else []
-                self._checker.losses.observe_loss(self._group, "restore", ledger_owners)
+                self._checker.losses.observe_loss(HUB_GROUP, "restore", owners)
 
     def _observe_admission(self, admission, entry):
         if isinstance(entry, RiverbendError):
@@ -156,7 +150,7 @@ class HubLogChecker:
     # Reports
 
     def _observe_refused_blob(self, blob):
-        replicas = self._deployment.groups[self._group].replicas
+        replicas = self._deployment.groups[HUB_GROUP].replicas
         copies = [
             replicas[name].disk.blobs.get(blob.id, b"")
             for name in blob.incarnations
@@ -240,10 +234,8 @@ class HubLogChecker:
     def _open_attempt(self, run):
         assert (run.id, self.generation) not in self.attempts, "a generation opened a run twice"
         document = decode(decode(run.signed, Signed).payload, RunDocument)
-        is_integrated = self._checker.requests.states.get(document.request_id) == "integrated"
-        if self._group != HUB_GROUP:
-            is_integrated = document.request_id in self._checker.run_groups.integrated_ids
-        assert is_integrated, "an unapproved run is admitted"
+        request_state = self._checker.requests.states[document.request_id]
+        assert request_state == "integrated", "an unapproved run is admitted"
         assert not self.closures[run.id], "a final run was opened again"
         submission_time = self._checker.results.submission_times[run.id]
         start_times = max(submission_time, self._generation_start_time), self._simulation.now
@@ -281,5 +273,5 @@ class HubLogChecker:
                 commitment = run.commitments[run.owners.index(owner)]
                 if commitment:
                     self.accepted_commitments[run.id, owner] = commitment
-                self._checker.losses.add_partial_holder(run.id, owner, self._group)
+                self._checker.losses.add_partial_holder(run.id, owner, HUB_GROUP)
                 self._checker.on_transition(owner)

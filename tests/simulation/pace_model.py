@@ -61,10 +61,8 @@ class PaceModel:
         return sorted([0, (date - self._year_start).days, self._count_days() - 1])[1]
 
     def get_unlocked_fraction(self, first_day=0):
-        day_count = self._count_days() - first_day
-        advance = min(Fraction(7, day_count), 1)
-        progress = Fraction(max(self._get_day() - first_day, 0), max(day_count - 1, 1))
-        return advance + (1 - advance) * progress
+        day_count = max(self._get_day() - first_day, 0) + 7
+        return min(Fraction(day_count, self._count_days() - first_day), 1)
 
     def add_daily_charge(self, entry):
         """Return what the researcher of entry has been charged today, refunded or not."""
@@ -77,10 +75,11 @@ class PaceModel:
         amount = Fraction(share.total - share.base, self._count_days() - share.first_day)
         return max(amount, self.compute_balance(used)) // 5
 
-    def compute_limit(self, used, researcher):
-        """Return the largest charge that researcher may have now."""
-        total = self._daily_charges[self._year_start.year, self._get_day(), researcher]
-        daily_limit = self.compute_daily_cap(used) - total
+    def compute_least_limit(self, used):
+        """Return the largest charge that every researcher may have now."""
+        today = (self._year_start.year, self._get_day())
+        totals = [total for key, total in self._daily_charges.items() if key[:2] == today]
+        daily_limit = self.compute_daily_cap(used) - max(totals, default=0)
         return min(self.compute_balance(used) // 300, daily_limit)
 
     def compute_balance(self, used):

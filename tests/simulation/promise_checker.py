@@ -14,7 +14,6 @@ from tests.simulation.ledger_checker import LedgerChecker
 from tests.simulation.loss_history import LossHistory
 from tests.simulation.request_checker import RequestChecker
 from tests.simulation.result_checker import ResultChecker
-from tests.simulation.run_group_checker import RunGroupChecker
 
 _HEALTH_POLL_SECONDS = 0.1
 
@@ -34,11 +33,6 @@ class PromiseChecker:
         self.losses = LossHistory(deployment.simulation, deployment.owners)
         self.changes = ChangeChecker(deployment.simulation)
         self.hub = HubLogChecker(deployment, self)
-        # By the name of each group of the hub.
-        self.hub_logs = {HUB_GROUP: self.hub} | {
-            name: HubLogChecker(deployment, self, name) for name in deployment.run_groups
-        }
-        self.run_groups = RunGroupChecker(deployment, self)
         self.requests = RequestChecker(deployment, self)
         self.envelopes = EnvelopeChecker(deployment, self)
         self.ledgers = LedgerChecker(deployment, self)
@@ -57,41 +51,36 @@ class PromiseChecker:
 
     def observe_state(self, group, index, state):
         """A replica has opened or converted its state, in which index is the last entry."""
-        if group not in self.hub_logs and index >= self._applied_indexes[group]:
+        if group != HUB_GROUP and index >= self._applied_indexes[group]:
             self._advance_index(group, index)
             self.ledgers.observe_ledger(group, state.ledger, is_replayed=True)
 
     def observe_epoch(self, group, index, state):
         if index > self._epoch_indexes[group]:
             self._epoch_indexes[group] = index
-            if group not in self.hub_logs:
+            if group != HUB_GROUP:
                 self.ledgers.observe_epoch(group)
             elif not self._deployment.is_replayed(group, index):
                 self.ledgers.observe_epoch(group)
-                self.hub_logs[group].observe_command(None, None, state)
+                self.hub.observe_command(None, None, state)
 
     def observe_apply(self, group, index, encoded_command, result, state):
         if not self._advance_index(group, index):
             return
         is_replayed = self._deployment.is_replayed(group, index)
-        if group not in self.hub_logs:
+        if group != HUB_GROUP:
             self.ledgers.observe_command(group, decode_union(encoded_command, OwnerCommand), result)
             self.ledgers.observe_ledger(group, state.ledger, is_replayed)
         elif not is_replayed:
-            command = decode_union(encoded_command, HubCommand)
-            self.hub_logs[group].observe_command(command, result, state)
-            if self._deployment.run_groups:
-                self.run_groups.observe_command(group, command, result, state)
+            self.hub.observe_command(decode_union(encoded_command, HubCommand), result, state)
 
     def observe_loss(self, group, kind):
-        is_run_group = group in self._deployment.run_groups
-        self.losses.observe_loss(group, kind, [] if is_run_group else None)
+        self.losses.observe_loss(group, kind)
         self._applied_indexes[group] = self._epoch_indexes[group] = -1
-        if group in self.hub_logs:
+        if group == HUB_GROUP:
             self.is_hub_healthy = False
-            self.hub_logs[group].observe_loss()
-            if not is_run_group:
-                self.requests.observe_hub_loss()
+            self.hub.observe_loss()
+            self.requests.observe_hub_loss()
             return
         if group in self.hub.overtaken_owners:
             self._deployment.simulation.path_counts["restore after a report overtook another"] += 1
@@ -116,12 +105,11 @@ class PromiseChecker:
             self._deployment.simulation.schedule(_HEALTH_POLL_SECONDS, *arguments)
 
     def has_only_final_runs(self):
-        return not any(log.open_attempts for log in self.hub_logs.values())
+        return not self.hub.open_attempts
 
     def has_no_refused_envelope(self):
         """Tell whether the hub's disks hold only envelopes that a closure lists."""
         commitments = set(self.envelopes.list_sent_commitments())
         commitments.difference_update(*self.results.released_commitments.values())
         plaintexts = list(map(self.ledgers.get_plaintext, commitments))
-        groups = map(self._deployment.groups.get, self.hub_logs)
-        return not any(blob_checker.has_envelope(group, plaintexts) for group in groups)
+        return not blob_checker.has_envelope(self._deployment.groups[HUB_GROUP], plaintexts)

@@ -141,7 +141,7 @@ class SimulatedReplica:
         self.crash()
         self.disk = disk.copy() if disk else Disk()
         self.has_lost_disk = True
-        self.has_lost_blobs = self._group.is_hub
+        self.has_lost_blobs = self._group.name == "hub"
 
     def arm_crash(self, effect_count, on_crash_point):
         """Crash after effect_count more effects, and then call on_crash_point."""

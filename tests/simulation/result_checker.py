@@ -96,7 +96,7 @@ class ResultChecker:
     def check_status(self, read, status, generation=None):
         """generation is that of the call, if it selects a closure."""
         if status.state in FINAL_RUN_STATES:
-            self.check_result(read.run_id, status)
+            self._check_result(read.run_id, status)
         else:
             assert not (status.partials or status.closure), "an open run shows partials"
         if self._is_same_history(read):
@@ -126,7 +126,7 @@ class ResultChecker:
             is_late = shown == PENDING and earlier_answers.get(owner) in (None, PENDING, "deadline")
             assert shown == committed or is_late, "a run's status is stale or invented"
 
-    def check_result(self, run_id, status):
+    def _check_result(self, run_id, status):
         self._path_counts[f"{status.state} result"] += 1
         assert status.closure, "a result was shown without its closure"
         closure = self.observe_closure(status.run, status.closure)

@@ -9,7 +9,6 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from riverbend.model.request_file import load_request_draft
-from riverbend.protocol.documents import get_owner
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.errors import InvalidRequestError
@@ -65,9 +64,6 @@ class ReuseWorkload(NetworkWorkload):
             reuse = self._random.choice([UNSET, UNSET, *["allowed"] * 6, "never", "check"])
             if reuse == "check":
                 run, reuse = replace(run, is_check=True), "allowed"
-            if self._simulation.draw_chance(0.3):
-                owner = get_owner(self._random.choice(run.datasets))
-                run = replace(run, owner_epsilons={owner: min(2 * run.epsilon, self.epsilon)})
             self.runs[-1] = researcher, replace(run, parameters=parameters, reuse=reuse)
         return self.runs[-1]
 

@@ -3,7 +3,7 @@
 import pytest
 
 from riverbend.consensus import messages
-from riverbend.consensus.membership_changes import MembershipChanges
+from riverbend.consensus.leadership import Leadership
 from riverbend.system.errors import ConflictError
 from tests.consensus.key_value import KeyValueStore
 from tests.simulation.bug_search import count_paths
@@ -179,9 +179,7 @@ def test_grown_groups_survive_two_images_of_any_age():
     ],
 )
 def test_seeds_catch_a_growth_that_a_voter_has_missed(caller, name, result):
-    bug = limit_to_caller(
-        MembershipChanges, caller, replace_result(MembershipChanges, name, result)
-    )
+    bug = limit_to_caller(Leadership, caller, replace_result(Leadership, name, result))
     with inject_bug(bug), pytest.raises(AssertionError, match="lacks committed"):
         for seed in SEEDS:
             run_seed(seed)

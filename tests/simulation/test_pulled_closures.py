@@ -41,30 +41,3 @@ def test_a_closure_is_stored_long_before_the_deadline(monkeypatch, fault):
         for node in scenario.deployment.list_nodes(OWNER):
             assert expected and node.state.debits.run_records.find_closure(run_id) == expected
         assert bool(fetches) == bool(fault)
-
-
-def test_an_open_run_is_fetched_only_once_after_a_gap():
-    fetches, discarded_queues = [], set()
-
-    def take_page(queue, max_byte_count, take=closure_queue.ClosureQueue.take_page):
-        if queue not in discarded_queues:
-            discarded_queues.add(queue)
-            queue.discard_items()
-        return take(queue, max_byte_count)
-
-    with open_scenario(1) as scenario:
-        scenario.is_lost = lambda body: fetches_records(body) and fetches.append(body)
-        other_replicas = scenario.list_replicas(scenario.deployment.owners[1])
-        for replica in other_replicas:
-            replica.pause()
-        run_id = scenario.submit_run(deadline_seconds=600, owner_count=2)
-        assert scenario.wait_for_answer(run_id) == "delivered"
-        with mock.patch.object(closure_queue.ClosureQueue, "take_page", take_page):
-            scenario.simulation.run_for(10)
-        assert len(fetches) == 1
-        for replica in other_replicas:
-            replica.resume()
-        scenario.simulation.run_for(8)
-        expected = scenario.get_status(run_id).closure
-        for node in scenario.deployment.list_nodes(OWNER):
-            assert expected and node.state.debits.run_records.find_closure(run_id) == expected

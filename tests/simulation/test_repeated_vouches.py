@@ -2,7 +2,6 @@
 
 import pytest
 
-from riverbend.consensus import messages
 from riverbend.consensus.raft_state import DivergedError
 from riverbend.consensus.status import describe_problem
 from riverbend.system.errors import ConflictError
@@ -110,27 +109,3 @@ def test_a_restart_after_a_vouch_gives_up_no_voter(is_given_up):
     else:
         scenario.network.heal()
         scenario.wait_until(lambda: has_key(third, key))
-
-
-@pytest.mark.parametrize("is_erased", [False, True])
-def test_leader_whose_first_entry_reached_nobody_rejoins(is_erased):
-    scenario = create_unchecked_scenario()
-    scenario.commit_write(scenario.replicas[0])
-    scenario.run_for(1)
-    backups = dict.fromkeys(scenario.replicas) if is_erased else copy_disks(scenario.replicas)
-    scenario.commit_write(scenario.replicas[0])
-    scenario.run_for(1)
-    restore_disks(backups, is_rebooted=False)
-    for replica in scenario.replicas:
-        vouch_for(replica)
-    scenario.network.should_hold = lambda _, __, message: isinstance(message, messages.Append)
-    scenario.wait_until(lambda: any(item.node.core.leadership for item in scenario.replicas))
-    leader, *others = sorted(scenario.replicas, key=lambda item: not item.node.core.leadership)
-    scenario.split_network(others)
-    scenario.network.should_hold = lambda sender, _, message: (
-        sender == leader.name and isinstance(message, messages.Append)
-    )
-    scenario.wait_until(lambda: any(replica.is_leader for replica in others))
-    key = scenario.commit_write(others[0])
-    scenario.network.heal()
-    scenario.wait_until(lambda: has_key(leader, key))

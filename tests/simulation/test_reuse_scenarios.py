@@ -100,11 +100,10 @@ def test_a_new_day_reaches_the_hubs_balance_and_expires_a_request():
         request_id = scenario.run_task(workload.submit_request((DATASET,), 100, **fields))
         scenario.run_task(workload.decide_request(request_id, DATASET, "approve"))
         # Neither group's clocks suffice alone.
-        for group, day_count, answer in ((OWNER, 0, "delivered"), ("hub", 2, "expired")):
+        for group, day_count, answer in ((OWNER, 7, "delivered"), ("hub", 9, "expired")):
             for replica in scenario.list_replicas(group):
                 deployment.clock_offsets[replica.name] = 2 * 86_400
             scenario.simulation.run_for(10)
             [status] = scenario.run_task(workload.researchers[0].call_hub(ListDatasets([DATASET])))
-            unlocked = 7 * 10**8 + 93 * 10**8 * day_count // 99
-            assert compute_balance(status.budget) == unlocked - status.budget.spent
+            assert compute_balance(status.budget) == day_count * 10**8 - status.budget.spent
             assert scenario.wait_for_answer(submit_run(scenario)) == answer

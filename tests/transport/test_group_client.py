@@ -86,19 +86,6 @@ def test_progress_notices_postpone_the_hedge_until_they_stop(start_group):
     asyncio.run(check())
 
 
-@pytest.mark.parametrize(("pause_count", "expected_seconds"), [(1, 0.05), (6, 1.5)])
-def test_only_repeated_slow_pings_outlast_a_quick_one(identities, pause_count, expected_seconds):
-    async def measure_round_trip():
-        target = endpoint.Endpoint("127.0.0.1:1", identities[1], "hub")
-        for seconds in [3] * pause_count:
-            target._record_round_trip(seconds)
-            assert target.round_trip_seconds == seconds
-        target._record_round_trip(0.001)
-        return target.round_trip_seconds
-
-    assert asyncio.run(measure_round_trip()) == pytest.approx(expected_seconds)
-
-
 def test_a_preferred_address_is_used_once_connected_and_not_after_it_was_silent(start_group):
     async def check():
         async with start_group() as (client, current, other):

@@ -4,24 +4,12 @@ import asyncio
 
 import pytest
 
-from riverbend import (
-    ConflictError,
-    InvalidRequestError,
-    NotFoundError,
-    PermissionDeniedError,
-    UnavailableError,
-)
+from riverbend import ConflictError, NotFoundError, PermissionDeniedError, UnavailableError
 from riverbend.protocol.encoding import Signed
-from riverbend.protocol.hub_calls import (
-    MAX_RUNS_MESSAGE,
-    NEEDS_ZCDP_MESSAGE,
-    STALE_ATTEMPT_MESSAGE,
-    SubmitRun,
-)
+from riverbend.protocol.hub_calls import MAX_RUNS_MESSAGE, SubmitRun
 from tests.transport.test_group_client import identities, start_group  # noqa: F401
 
 NOT_FOUND, UNKNOWN = NotFoundError("no request"), UnavailableError("no commit")
-PENDING = ConflictError("the request is pending")
 SUBMISSION = SubmitRun(Signed(b"", b"", b""), is_key_new=True)
 
 
@@ -32,12 +20,6 @@ SUBMISSION = SubmitRun(Signed(b"", b"", b""), is_key_new=True)
         ([NOT_FOUND, UNKNOWN], UnavailableError),
         ([UNKNOWN, PermissionDeniedError("revoked")], UnavailableError),
         ([UNKNOWN, ConflictError(f"{MAX_RUNS_MESSAGE}, 1")], UnavailableError),
-        ([UNKNOWN, PENDING], UnavailableError),
-        ([UNKNOWN, ConflictError("the idempotency_key already names run 1")], UnavailableError),
-        ([UNKNOWN, InvalidRequestError(NEEDS_ZCDP_MESSAGE)], UnavailableError),
-        ([UNKNOWN, InvalidRequestError("parameter age must be text")], InvalidRequestError),
-        ([UNKNOWN, ConflictError(STALE_ATTEMPT_MESSAGE)], ConflictError),
-        ([PENDING, PENDING], ConflictError),
         ([NOT_FOUND, NOT_FOUND], NotFoundError),
         ([UNKNOWN, ConflictError("the request is rejected")], ConflictError),
     ],

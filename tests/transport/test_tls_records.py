@@ -84,20 +84,6 @@ def test_data_of_any_size_survives_any_split(credentials, chunk_size):
     asyncio.run(check_transfer(credentials, byte_counts, chunk_size))
 
 
-def test_each_record_is_delivered_with_its_last_byte(credentials):
-    async def transfer_data(chunk_size):
-        pair = await StreamPair(credentials).complete_handshake()
-        records = [pair.encrypt_data(b"%d" % index) for index in range(10)]
-        ciphertext = b"".join(records)
-        for offset in range(0, len(ciphertext), chunk_size):
-            pair.server.data_received(ciphertext[offset : offset + chunk_size])
-            record_count = (offset + chunk_size) // len(records[0])
-            assert pair.receiver.data == b"0123456789"[:record_count]
-
-    for chunk_size in range(1, 50):
-        asyncio.run(transfer_data(chunk_size))
-
-
 class HeapStatistics(ctypes.Structure):
     """glibc's struct mallinfo2."""
 

@@ -11,7 +11,6 @@ import signal
 import socket
 import sys
 import threading
-from collections.abc import Sequence
 from typing import NoReturn
 
 import msgspec
@@ -34,7 +33,7 @@ class Combination(msgspec.Struct, frozen=True):
     """The arguments of combine_partials, with the parameters in their encoded form."""
 
     release: ReleaseSpec
-    partials: Sequence[Sequence[int]]
+    partials: list[list[int]]
     epsilons: int | list[int]
     domains: dict[str, ParameterDomain]
     parameters: EncodedParameters
@@ -54,9 +53,6 @@ class Combiner:
 
     def fork_child(self) -> None:
         """Fork a child, unless that is unsafe or gains nothing. close() must follow."""
-        # The system libraries of macOS are not safe in a forked child.
-        if sys.platform != "linux" or not hasattr(os, "fork"):
-            return
         if count_cores() < 2 or "numpy" in sys.modules or threading.active_count() > 1:
             return
         self._connection, child_connection = socket.socketpair()
@@ -79,8 +75,7 @@ class Combiner:
             return None
         with connection, contextlib.suppress(OSError, InvalidRequestError):
             if not find_plain_scan(combination.release):
-                partials = list(map(list, combination.partials))
-                connection.sendall(encode(msgspec.structs.replace(combination, partials=partials)))
+                connection.sendall(encode(combination))
                 connection.shutdown(socket.SHUT_WR)
                 return decode(_receive_message(connection), list[ResultColumn])
         return None

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 from riverbend.aggregator.cutoffs import CutoffCount
 from riverbend.model.expressions import Constant, Expression, Operation
@@ -17,28 +17,18 @@ from riverbend.model.relations import (
     list_column_sources,
     walk_relation,
 )
-from riverbend.model.release import Component, Measure, ReleaseSpec
-
-
-class _Origin(NamedTuple):
-    """A measure, its last component, and that component's bounds after the casts to a column."""
-
-    measure: Measure
-    component: Component
-    low: float
-    high: float
+from riverbend.model.release import ReleaseSpec
 
 
 def widen_biased_intervals(
     release: ReleaseSpec, counts: Sequence[CutoffCount], intervals: list[dict[str, Any]]
 ) -> list[dict[str, Any]]:
-    """Return intervals in which each end that a detected cut-off can pass is moved past it."""
+    """Return intervals in which each end that a detected cut-off can pass is the column's limit."""
     detected = [count for count in counts if count.is_detected]
     if not detected:
         return intervals
     totals = _find_increasing_totals(release)
     ranges = {item.column: item.limits for item in release.column_ranges or ()}
-    origins = _find_measures(release)
     widened = [dict(row) for row in intervals]
     for column in release.columns:
         causes = {count.cause for count in detected if column.name in count.columns}
@@ -49,53 +39,11 @@ def widen_biased_intervals(
             limits = (-math.inf, math.inf)
         ends = [end / 10**value_type.scale for end in limits]
         low, high = (False, True) if value_type.kind == "boolean" else ends
-        max_loss = math.inf
-        if column.source in origins and causes <= {"rows", "groups", "join"}:
-            origin = origins[column.source]
-            if origin.measure.function in ("mean", "quantile_cont", "quantile_disc"):
-                low, high = origin.low, origin.high
-            elif origin.component.kind == "patient_count":
-                # Each affected patient is missing at most once from a cell.
-                max_loss = sum(count.high for count in detected if column.name in count.columns)
-        # An aggregate of keys has no interval if noise cannot change it, but a cut-off can.
-        is_number = value_type.kind in ("integer", "decimal", "double")
         for row in widened if causes else ():
-            if interval := row.get(column.name, (low, high) if is_number else None):
-                row_high = interval[1] + max_loss if max_loss < math.inf else high
-                ends = [interval[0] if keeps_low else low, row_high]
-                row[column.name] = None if value_type.kind == "date" else tuple(ends)
+            if interval := row.get(column.name):
+                is_date = value_type.kind == "date"
+                row[column.name] = None if is_date else (interval[0] if keeps_low else low, high)
     return widened
-
-
-def _find_measures(release: ReleaseSpec) -> dict[Expression, _Origin]:
-    """Return the columns that are one cell's measure, or a cast of it to another type of number."""
-    origins: dict[Expression, _Origin] = {}
-
-    def find_origin(expression: Expression) -> _Origin | None:
-        if not (isinstance(expression, Operation) and expression.operator == "cast"):
-            return origins.get(expression)
-        origin, kind = find_origin(expression.arguments[0]), expression.type.kind
-        if origin is None or kind not in ("integer", "decimal"):
-            return origin if kind == "double" else None
-        # The cast rounds a value, and so can move it past a bound with more decimal places.
-        factor = 10**expression.type.scale
-        low, high = (round(end * factor, 6) for end in (origin.low, origin.high))
-        return origin._replace(low=math.floor(low) / factor, high=math.ceil(high) / factor)
-
-    for node in reversed(list(walk_relation(release.output))):
-        if isinstance(node, Scan):
-            table = release.tables[node.table_index]
-            measures = {measure.name: measure for measure in table.measures}
-            for column, name in zip(node.columns, node.sources, strict=True):
-                if measure := measures.get(name):
-                    item = table.components[measure.component_indexes[-1]]
-                    low, high = (end / 10**item.scale for end in (item.lower, item.upper))
-                    origins[column] = _Origin(measure, item, low, high)
-        elif isinstance(node, Project):
-            for definition in node.definitions:
-                if origin := find_origin(definition.expression):
-                    origins[definition.output] = origin
-    return origins
 
 
 def _find_increasing_totals(release: ReleaseSpec) -> set[Expression | None]:

@@ -14,7 +14,7 @@ import numpy as np
 from riverbend.aggregator.bounds import Bounds, concatenate_bounds, create_bounds
 from riverbend.aggregator.evaluator import ZERO_SUFFIX, Evaluator, Presence, Table
 from riverbend.aggregator.ranges import Flags, Floats, Indexes, count_ranges
-from riverbend.model.expressions import Column, Expression
+from riverbend.model.expressions import Expression
 from riverbend.model.relations import Aggregate, WindowFunction
 
 # The argument that does not change an aggregate, apart from NULL.
@@ -100,8 +100,8 @@ def _is_zero_or_null(bounds: Bounds) -> Flags:
 def _assume_empty(table: Table, presence: Presence) -> Table:
     """Return table with the enclosures that each row has if its cell of presence is empty."""
     enclosures = {
-        name: item
-        for name, item in table.keep_enclosures().bounds.items()
+        name: replace(item, lows=item.lows[:, :1], highs=item.highs[:, :1])
+        for name, item in table.bounds.items()
         if name.removesuffix(ZERO_SUFFIX) not in presence.empty_bounds
     }
     return Table(table.row_count, table.columns, enclosures | presence.empty_bounds)
@@ -158,15 +158,7 @@ def mask_empty_cells(
 ) -> Flags:
     """Return mask without the empty cells that would change function over item's inputs."""
     is_positional = isinstance(item, WindowFunction) and item.counts_absent_rows
-    # One empty cell changes these functions as much as a full one, so their estimates read only
-    # the cells that exceed their noise. A noised test, as in a percentile, selects cells itself.
-    needs_certain_cells = (
-        function in ("min", "max", "count_distinct")
-        and bool((mask == mask[:, :1]).all())
-        and not table.select_columns(*filter(None, (item.argument, item.condition))).bounds
-    )
     for presence in table.presences:
-        is_present = presence.mask[:, [1, 1, 2]] if needs_certain_cells else presence.mask
         empty_table = _assume_empty(table, presence)
         is_neutral = ~mask.any(axis=1, keepdims=True)
         if item.condition is not None and not is_positional:
@@ -175,8 +167,8 @@ def mask_empty_cells(
             values = evaluator.evaluate_bounds(item.argument, empty_table)
             identity = _IDENTITIES.get(function, math.nan)
             is_neutral |= values.is_null | ((values.lows == identity) & (values.highs == identity))
-        if not (is_present | is_neutral).all():
-            mask = mask & (is_present | is_neutral)
+        if not (presence.mask | is_neutral).all():
+            mask = mask & (presence.mask | is_neutral)
     return mask
 
 
@@ -199,18 +191,6 @@ def drop_empty_matches(table: Table, noised_names: Sequence[str]) -> Table:
             is_shown |= _is_zero_or_null(item)
         is_kept &= np.where(is_shown, presence.mask[:, 2:], presence.mask[:, :1])
     return table.take_rows(np.flatnonzero(is_kept))
-
-
-def drop_filled_cells(table: Table, window_columns: Sequence[Column]) -> Table:
-    """Return a result without the certainly empty cells to which a window gives a value.
-
-    Unlike a count of 0, a rank or a running total does not show that plain SQL lacks the row.
-    """
-    is_filled = np.zeros((table.row_count, 1), np.bool_)
-    for column in window_columns:
-        values = table.columns[column.name]
-        is_filled |= ~np.isnan(values) & ((values != 0) | (column.type.kind == "text"))
-    return table.take_rows(np.flatnonzero(compute_presence_mask(table)[:, 2:] | ~is_filled))
 
 
 def nullify_empty_matches(matches: Table, left_rows: Indexes) -> Table:

@@ -62,13 +62,6 @@ def list_full_join_halves(release: ReleaseSpec) -> list[Join]:
     ]
 
 
-def find_full_left_join(release: ReleaseSpec, union: UnionAll) -> Join | None:
-    """Return the left join in union's first branch, if union is a full join."""
-    if len(union.inputs) != 2 or set(union.columns).isdisjoint(release.full_join_columns or ()):
-        return None
-    return next(item for item in walk_relation(union.inputs[0]) if isinstance(item, Join))
-
-
 def find_copied_columns(group: Group, left: Table) -> dict[str, str]:
     """Map each output of a group by left row that copies a column of left to that column."""
     sources = [(key.output, key.expression) for key in group.keys] + [

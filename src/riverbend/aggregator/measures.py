@@ -57,20 +57,6 @@ def _compute_enclosure_margin(totals: Totals, noise: TotalNoise) -> float:
     return float(np.floor(np.min(margins)))
 
 
-def are_counts_exact(totals: Totals) -> bool:
-    """Return whether the noise of every table's row count is too small to hide one row."""
-    indexes = totals.release.row_count_indexes or ()
-    tables = zip(totals.release.tables, totals.noises, indexes, strict=False)
-    return all(
-        _compute_enclosure_margin(
-            totals, noises[index].sum_copies(table.components[index].bin_count)
-        )
-        == 0
-        for table, noises, index in tables
-        if index is not None
-    )
-
-
 def compute_enclosure_factor(totals: Totals) -> float:
     """Return the radius of a total's enclosure, in standard deviations of its noise."""
     noise = totals.get_heaviest_noise()._replace(scale=1e6)

@@ -21,21 +21,17 @@ from riverbend.aggregator.bounds import (
     get_centers,
 )
 from riverbend.aggregator.evaluator import ZERO_SUFFIX, Evaluator, Table
-from riverbend.aggregator.full_join_bounds import flag_uncertain_left_rows, widen_full_join
 from riverbend.aggregator.join_bounds import (
     JoinResult,
     aggregate_matches,
     concatenate_batches,
     find_copied_columns,
-    find_full_left_join,
     is_grouped_by_left_row,
     list_full_join_halves,
     widen_matches,
 )
-from riverbend.aggregator.lineage import list_window_columns
 from riverbend.aggregator.margins import TAIL_PROBABILITY
 from riverbend.aggregator.measures import (
-    are_counts_exact,
     bound_totals,
     choose_width,
     compute_enclosure_factor,
@@ -44,14 +40,9 @@ from riverbend.aggregator.measures import (
 )
 from riverbend.aggregator.order_bounds import OrderBounds, list_certain_keys
 from riverbend.aggregator.ranges import Flags, Floats, Indexes, sort_rows
-from riverbend.aggregator.rare_values import include_rare_values
 from riverbend.aggregator.text_intervals import add_number_columns
 from riverbend.aggregator.totals import ResultColumn, Totals
-from riverbend.aggregator.unidentified_rows import (
-    compute_identifying_keys,
-    remove_unidentified_bounds,
-    widen_unidentified_rows,
-)
+from riverbend.aggregator.unidentified_rows import find_identifying_names, widen_unidentified_rows
 from riverbend.aggregator.windows import (
     RANK_FUNCTIONS,
     execute_group,
@@ -109,10 +100,6 @@ def execute_output_plan(
         if has_inner_cell_join(release.output, release.tables):
             names = [item.source.name for item in release.columns if item.is_noised]
             table = empty_cells.drop_empty_matches(table, names)
-        # With more noise, an empty cell cannot be told from one with a patient, so its row stays.
-        if (window_names := list_window_columns(release)) and are_counts_exact(totals):
-            sources = [item.source for item in release.columns if item.name in window_names]
-            table = empty_cells.drop_filled_cells(table, sources)
         sort_columns = executor.evaluator.compute_sort_columns(release.order_by, table)
         order = sort_rows(sort_columns, table.row_count)
         columns = []
@@ -134,11 +121,10 @@ class _Executor:
         # The table index and measure of each column that is an unchanged measure.
         self._measures: dict[str, tuple[int, Measure]] = {}
         self._rank_names: set[str] = set()
-        # The ranks whose order has no noise.
+        # The ranks whose order has no noise, and whether a filter has read one of them.
         self._key_rank_names: set[str] = set()
+        self._has_key_rank_filter = False
         self._full_join_ids = set(map(id, list_full_join_halves(totals.release)))
-        # The rows that the left input may have, by the id of a full join's left join.
-        self._possible_left_tables: dict[int, Table] = {}
         value_count = max(totals.release.value_count, expected_pair_count // _PAIRS_PER_VALUE)
         self.width = choose_width(value_count)
         self.max_pair_count = 0
@@ -149,13 +135,14 @@ class _Executor:
         limits = _TYPE_LIMITS.get(column.type.kind, (-math.inf, math.inf))
         for item in self._totals.release.column_ranges or ():
             if item.column == column:
-                limits, values = item.limits, _clip_values(values, *item.limits)
+                limits, values = item.limits, np.clip(values, *item.limits) + 0
         arrays = [values]
         is_noised_rank = column.name in self._rank_names - self._key_rank_names
         if bounds and column.type.kind != "text" and not is_noised_rank:
             lows, highs = self._compute_intervals(column, values, bounds, table.selected_share)
+            # Adding 0 turns -0.0 into 0.0.
             arrays += [
-                _clip_values(ends, *limits)
+                np.clip(ends, *limits) + 0
                 for ends in (np.fmin(lows, values), np.fmax(highs, values))
             ]
         return ResultColumn(
@@ -199,11 +186,7 @@ class _Executor:
             case Group(input=Join() as join) if is_grouped_by_left_row(relation, join):
                 return self._execute_subquery(relation, join)
             case Group():
-                table, mask = self._mask_rows(relation.input)
-                groups = execute_group(self.evaluator, relation, table, mask)
-                if isinstance(relation.input, Scan):
-                    return include_rare_values(self._totals, relation, table, groups)
-                return groups
+                return execute_group(self.evaluator, relation, *self._mask_rows(relation.input))
         return self._select_rows(relation, *self._mask_rows(relation))
 
     def _mask_rows(self, relation: Relation) -> tuple[Table, Flags]:
@@ -213,13 +196,7 @@ class _Executor:
             branches = list(zip(tables, relation.sources, strict=True))
             width = max(item.shape[1] for item in masks)
             mask = np.concatenate([np.broadcast_to(item, (len(item), width)) for item in masks])
-            table = self._concatenate_branches(relation.columns, branches)
-            if join := find_full_left_join(self._totals.release, relation):
-                # Without an entry, the branch is no plain left join and its rows are unknown.
-                unknown_rows = Table(0, {}, has_uncertain_rows=True)
-                left = self._possible_left_tables.get(id(join), unknown_rows)
-                table = widen_full_join(self.evaluator, relation, table, mask, tables, left)
-            return table, mask
+            return self._concatenate_branches(relation.columns, branches), mask
         if not isinstance(relation, Window | Filter | Project):
             table = self.execute_relation(relation)
             return table, np.ones((table.row_count, 1), np.bool_)
@@ -235,6 +212,8 @@ class _Executor:
                 self._key_rank_names.update(names)
             return execute_window(self.evaluator, relation, table, mask), mask
         mask = mask & self.evaluator.evaluate_mask(relation.condition, table)
+        if self._key_rank_names & get_column_names(relation.condition):
+            self._has_key_rank_filter = True
         table = empty_cells.filter_presences(self.evaluator, table, relation.condition)
         rows = np.flatnonzero(mask.any(axis=1))
         return (table, mask) if len(rows) == len(mask) else (table.take_rows(rows), mask[rows])
@@ -243,19 +222,17 @@ class _Executor:
         """Return the rows of relation's table that the estimates in mask select."""
         if mask.all():
             return table
+        if self._has_key_rank_filter:
+            names = find_identifying_names(self._totals.release, relation)
+            if (widened := widen_unidentified_rows(table, mask, names)) is not table:
+                table = widened
+                for name in table.bounds:
+                    self._measures.pop(name, None)
         return replace(
-            self._widen_rows(relation, table.take_rows(np.flatnonzero(mask[:, 0])), table, mask),
+            table.take_rows(np.flatnonzero(mask[:, 0])),
             has_uncertain_rows=table.has_uncertain_rows or bool(find_uncertain_rows(mask).any()),
             selected_share=table.selected_share * _compute_share(mask),
         )
-
-    def _widen_rows(self, relation: Relation, rows: Table, candidates: Table, mask: Flags) -> Table:
-        """Return rows, which mask selects, with bounds for each of candidates that they may be."""
-        keys = compute_identifying_keys(self.evaluator, self._totals.release, relation, candidates)
-        widened = widen_unidentified_rows(rows, candidates, mask, keys)
-        for name in widened.bounds if widened is not rows else ():
-            self._measures.pop(name, None)
-        return widened
 
     def _scan_cells(self, scan: Scan) -> Table:
         totals, table_index = self._totals, scan.table_index
@@ -342,8 +319,7 @@ class _Executor:
             # A match with an empty cell is in the other half, and must not be listed again.
             possible_right = empty_cells.keep_empty_cells(possible_right)
         right = self._select_rows(join.right, possible_right, right_mask)
-        equalities = _find_equalities(join.condition, left, right)
-        pair_counts = list(map(len, self._list_candidates(equalities, left, right)))
+        pair_counts = list(map(len, self._list_candidates(join.condition, left, right)))
         self.max_pair_count = max(self.max_pair_count, sum(pair_counts))
         batch_numbers = (np.cumsum(pair_counts, dtype=np.intp) - 1).clip(0) // MAX_OUTPUT_ROWS
         batch_starts, parts = np.flatnonzero(np.diff(batch_numbers)) + 1, []
@@ -354,41 +330,10 @@ class _Executor:
         return concatenate_batches(parts)
 
     def _execute_join(self, join: Join) -> Table:
-        possible_left, left_mask = self._mask_rows(join.left)
-        left = self._select_rows(join.left, possible_left, left_mask)
-        if is_full_join := id(join) in self._full_join_ids:
-            self._possible_left_tables[id(join)] = possible_left
-            is_uncertain = ~np.asarray(left_mask[left_mask[:, 0]].all(axis=1, keepdims=True))
-            left = flag_uncertain_left_rows(left, is_uncertain | possible_left.has_uncertain_rows)
+        left = self.execute_relation(join.left)
         possible_right, right_mask = self._mask_rows(join.right)
         right = self._select_rows(join.right, possible_right, right_mask)
-        result = self._join_tables(join, left, right, possible_right, right_mask, False)
-        rows = result.table
-        has_noise = any(item.select_columns(join.condition).bounds for item in (left, right))
-        if is_full_join and has_noise:
-            rows = flag_uncertain_left_rows(rows, ~result.is_certain)
-        if join.kind != "inner" or join.condition is None or not has_noise:
-            return rows
-        left, right = left.keep_enclosures(), right.keep_enclosures()
-        public_equalities = [
-            pair
-            for pair in _find_equalities(join.condition, left, right)
-            if not any(item.select_columns(*pair).bounds for item in (left, right))
-        ]
-        candidates = self._list_candidates(public_equalities, left, right)
-        if sum(map(len, candidates)) > MAX_OUTPUT_ROWS:
-            is_uncertain = find_uncertain_rows(self.evaluator.evaluate_mask(join.condition, rows))
-            for source in (left, right) if is_uncertain.any() else ():
-                keys = compute_identifying_keys(self.evaluator, self._totals.release, join, source)
-                widened = remove_unidentified_bounds(rows, source, is_uncertain, keys)
-                for name in source.bounds if widened is not rows else ():
-                    self._measures.pop(name, None)
-                rows = widened
-            return rows
-        left_rows, right_rows = _list_pairs(candidates)
-        pairs = _combine_columns(left.take_rows(left_rows), right.take_rows(right_rows))
-        mask = self.evaluator.evaluate_mask(join.condition, pairs)
-        return self._widen_rows(join, rows, pairs, mask)
+        return self._join_tables(join, left, right, possible_right, right_mask, False).table
 
     def _join_tables(
         self,
@@ -400,8 +345,9 @@ class _Executor:
         is_subquery: bool,
     ) -> JoinResult:
         """Join left with right, which has the rows of possible_right that right_mask selects."""
-        equalities = _find_equalities(join.condition, left, right)
-        left_rows, right_rows = _list_pairs(self._list_candidates(equalities, left, right))
+        candidates = self._list_candidates(join.condition, left, right)
+        left_rows = np.repeat(np.arange(left.row_count), list(map(len, candidates)))
+        right_rows = np.array([row for rows in candidates for row in rows], np.intp)
         self.max_pair_count = max(self.max_pair_count, len(left_rows))
         mask = right_mask[right_mask[:, 0]][right_rows]
         if join.condition is not None:
@@ -458,9 +404,10 @@ class _Executor:
         return order_bounds.count_overlaps(slice(left.row_count, None))[: left.row_count]
 
     def _list_candidates(
-        self, equalities: Sequence[tuple[Expression, Expression]], left: Table, right: Table
+        self, condition: Expression | None, left: Table, right: Table
     ) -> list[list[int]]:
-        """Return, for each left row, the right rows whose estimates meet equalities."""
+        """Return, for each left row, the right rows that agree on condition's equalities."""
+        equalities = _find_equalities(condition, left, right)
         right_rows_by_key = defaultdict(list)
         for row, key in enumerate(self._compute_keys([pair[1] for pair in equalities], right)):
             right_rows_by_key[key].append(row)
@@ -475,23 +422,12 @@ class _Executor:
         return [tuple(key) for key in np.where(np.isnan(keys), math.inf, keys).tolist()]
 
 
-def _clip_values(values: Floats, low: float, high: float) -> Floats:
-    """np.clip lacks a loop for quadruple precision. Adding 0 turns -0.0 into 0.0."""
-    return np.minimum(np.maximum(values, low), high) + 0
-
-
 def _compute_share(mask: Flags, omitted_count: int = 0) -> float:
     """Return the share of the rows that may meet a condition whose estimates do.
 
     omitted_count more rows, which mask lacks, may meet the condition.
     """
     return max(int(mask[:, 0].sum()), 1) / max(int(mask.any(axis=1).sum()) + omitted_count, 1)
-
-
-def _list_pairs(candidates: Sequence[Sequence[int]]) -> tuple[Indexes, Indexes]:
-    """Return the left and the right row of each pair, given the right rows of each left row."""
-    left_rows = np.repeat(np.arange(len(candidates)), list(map(len, candidates)))
-    return left_rows, np.array([row for rows in candidates for row in rows], np.intp)
 
 
 def _combine_columns(left: Table, right: Table) -> Table:

@@ -1,8 +1,6 @@
 """The sum of the owners' partials, and what can be read from it without simulation."""
 
 import math
-import sys
-from array import array
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -16,9 +14,6 @@ from riverbend.aggregator.margins import (
 from riverbend.model.expressions import Value
 from riverbend.model.release import Measure, ReleaseSpec
 from riverbend.system.errors import InvalidRequestError
-
-# Below this many values, NumPy's fixed cost exceeds its gain.
-_MIN_VECTOR_VALUE_COUNT = 1000
 
 
 class ResultColumn(NamedTuple):
@@ -95,17 +90,4 @@ def add_partials(
     if set(map(len, partials)) != {count := release.value_count}:
         raise InvalidRequestError(f"expected one or more partials of {count} values each")
     noises = compute_total_noises(release, list_epsilons(epsilons, len(partials)))
-    return Totals(release, _add_values(partials), noises)
-
-
-def _add_values(partials: Sequence[Sequence[int]]) -> list[int]:
-    """Add exactly. NumPy is used only if it is loaded, since its import takes longer than a sum."""
-    is_large = len(partials) * len(partials[0]) >= _MIN_VECTOR_VALUE_COUNT
-    if is_large and "numpy" in sys.modules and all(isinstance(item, array) for item in partials):
-        import numpy as np
-
-        values = np.stack(partials)
-        if max(int(values.max()), -int(values.min())) * len(partials) < 2**63:
-            totals: list[int] = values.sum(axis=0).tolist()
-            return totals
-    return list(map(sum, zip(*partials, strict=True)))
+    return Totals(release, list(map(sum, zip(*partials, strict=True))), noises)

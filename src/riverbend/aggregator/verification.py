@@ -5,8 +5,8 @@ import hashlib
 from riverbend.model.release import ReleaseSpec
 from riverbend.protocol.documents import PartialDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.envelope import SALT_BYTES, check_commitment
-from riverbend.protocol.values import Draw, unpack_array_draws
+from riverbend.protocol.envelope import check_commitment, read_draws
+from riverbend.protocol.values import Draw
 from riverbend.system.errors import PermissionDeniedError
 from riverbend.transport.identity import Verifier
 
@@ -27,9 +27,7 @@ def verify_draws(
 ) -> list[Draw]:
     """Return the draws in plaintext if partial commits to it, and they fit release."""
     check_commitment(plaintext, partial.commitment)
-    draws = unpack_array_draws(
-        plaintext[SALT_BYTES:], run.compute_id(), run.get_epsilon(partial.owner)
-    )
+    draws = read_draws(plaintext, run.compute_id(), run.epsilon)
     if len(draws[0].values) != release.value_count:
         raise PermissionDeniedError(f"the partial of {partial.owner} has the wrong length")
     if len(draws) > 1 and not release.is_gaussian:

@@ -26,7 +26,7 @@ from riverbend.aggregator.empty_cells import (
     mask_empty_groups,
     nullify_sum,
 )
-from riverbend.aggregator.evaluator import EXACT_DTYPE, Evaluator, Table
+from riverbend.aggregator.evaluator import Evaluator, Table
 from riverbend.aggregator.implied_ranges import (
     clip_enclosures,
     estimate_variances,
@@ -64,7 +64,7 @@ def _aggregate_ranges(
     if item.condition is not None:
         mask = mask & (evaluator.evaluate_column(item.condition, table) == 1)
     if item.argument is None:
-        return count_ranges(mask, starts, ends).astype(EXACT_DTYPE)
+        return count_ranges(mask, starts, ends).astype(np.longdouble)
     values = evaluator.evaluate_column(item.argument, table)
     if item.function in ("first", "last"):
         order_by = item.order_by if isinstance(item, Aggregate) else ()
@@ -316,8 +316,8 @@ class _SortedWindow:
             self._evaluator, item, self._table, *frames, mask, is_restricted=True
         )
         variances = reduce_ranges("sum", np.where(mask, term_variances[self.order], 0), *frames)
-        counts = count_ranges(mask, *frames)
-        values = restrict_running_values(item, values, variances, counts, limits, self.partition[0])
+        variances /= count_ranges(mask, *frames)
+        values = restrict_running_values(item, values, variances, limits, self.partition[0])
         return values[np.argsort(self.order)]
 
     def _compute_sorted(self, item: WindowFunction, mask: Flags) -> Floats:
@@ -339,7 +339,7 @@ class _SortedWindow:
             case _:
                 starts, ends = self.find_frames(item)
                 return _aggregate_ranges(self._evaluator, item, self._table, starts, ends, mask)
-        return np.asarray(ranks + 1, EXACT_DTYPE)[:, None]
+        return np.asarray(ranks + 1, np.longdouble)[:, None]
 
     def find_frames(self, item: WindowFunction) -> tuple[Indexes, Indexes]:
         """Return the start and exclusive end of the sorted rows that item reads for each row."""
@@ -349,7 +349,7 @@ class _SortedWindow:
 
     def _evaluate_offset(self, offset: Expression) -> int:
         value = self._evaluator.evaluate_estimate(offset, Table(1, {}))[0]
-        return int(np.clip(float(value), -(2**53), 2**53))
+        return int(np.clip(value, -(2**53), 2**53))
 
     def _find_frame_boundary(
         self, frame: Frame, offset: Expression | None, *, is_end: bool

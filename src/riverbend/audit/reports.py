@@ -40,9 +40,7 @@ class ResultReport(msgspec.Struct, frozen=True, kw_only=True):
     request_id: str
     title: str
     researcher: str
-    # The run's epsilon, and that of each contributor's noise, which owner_epsilons or reuse raise.
     epsilon: Decimal
-    epsilons: dict[str, Decimal]
     parameters: EncodedParameters
     contributors: list[str]
     excluded: dict[str, str]

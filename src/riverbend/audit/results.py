@@ -12,7 +12,6 @@ from riverbend.aggregator.cutoffs import (
     CutoffCount,
     combine_cutoff_counts,
     list_cutoff_notices,
-    list_extreme_notices,
     list_omission_notices,
     list_version_notices,
 )
@@ -160,7 +159,7 @@ class ResultVerification:
         notices = list_version_notices(request.draft.statistic) + list_cutoff_notices(counts)
         omitted_counts = {owner: draw.omitted_count for owner, draw in partials.items()}
         omissions = list_omission_notices(request.release, omitted_counts, epsilons)
-        notices = [*omissions, *notices, *list_extreme_notices(request.release), *interval_notes]
+        notices = [*omissions, *notices, *interval_notes]
         note = "Exclusions are not signed: only a hospital's own ledger shows that it sent nothing."
         return ResultReport(
             run_id=run.compute_id(),
@@ -168,7 +167,6 @@ class ResultVerification:
             title=request.draft.title,
             researcher=run.researcher,
             epsilon=to_decimal(run.epsilon),
-            epsilons={owner: to_decimal(draw.epsilon) for owner, draw in partials.items()},
             parameters=run.parameters,
             contributors=list(partials),
             excluded=excluded,

@@ -1,6 +1,5 @@
 """`riverbend audit`: what left a hospital, exports, and their offline verification."""
 
-import functools
 import shlex
 from pathlib import Path
 
@@ -28,7 +27,6 @@ from riverbend.cli.output import (
 from riverbend.cli.run import wait_for_result
 from riverbend.system.configuration import Profile, load_config
 from riverbend.system.errors import InvalidRequestError
-from riverbend.views.blocks import Fields
 from riverbend.views.formatting import SHORT_ID_LENGTH
 from riverbend.views.results import INTERVAL_NOTE, tabulate_estimates
 
@@ -57,15 +55,13 @@ def export_file(
         if run_id:
             result = wait_for_result(client, run_id)
             path = path or Path(f"run-{result.run.id[:SHORT_ID_LENGTH]}.jsonl")
-            kept_path = export_result(result, path)
+            export_result(result, path)
         elif client.role == "researcher":
             raise InvalidRequestError("a researcher exports a result: pass --run RUN_ID")
         else:
             path = path or Path(f"{client.group}-ledger.jsonl")
             with show_progress("Reading the ledger") as on_progress:
-                kept_path = export_ledger(client, path, functools.partial(on_progress, "Entries"))
-    if kept_path:
-        print_note(f"The earlier {path} is now {kept_path}.")
+                export_ledger(client, path, lambda *counts: on_progress("Entries", *counts))
     if output_format == "table":
         print_text(f"Wrote {path}. Check it with: riverbend audit verify {shlex.quote(str(path))}")
     else:
@@ -114,16 +110,17 @@ def show_release(
     """Show one debit, and each value that was released for it with its meaning."""
     with connect(profile) as client, show_progress("Reading the ledger"):
         release = client.get_release(resolve_dataset_name(client, name), position)
-    title = {"title": release.request.draft.title}
+    fields = {"title": release.request.draft.title} | msgspec.structs.asdict(release.debit)
     if output_format == "json":
-        print_json(title | msgspec.structs.asdict(release.debit) | {"tables": release.tables})
+        print_json(fields | {"tables": release.tables})
         return
     if output_format == "table":
-        print_blocks([Fields(title), *release.list_blocks()])
-    for index, rows in enumerate(release.sent_tables if output_format == "csv" else []):
-        if index:
+        del fields["partial"]
+        print_record(fields, output_format)
+    for index, rows in enumerate(release.sent_tables if output_format == "csv" else release.tables):
+        if index or output_format == "table":
             print_text()
-        print_csv(rows, list(rows[0]))
+        (print_csv if output_format == "csv" else print_table)(rows, list(rows[0]))
     if not release.tables:
         print_note(f"The debit is {release.debit.state}, and the ledger has no values for it.")
 

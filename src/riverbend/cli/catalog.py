@@ -71,9 +71,6 @@ def query_catalog(
 @profile_option
 @parameters_option
 @click.option(
-    "--dataset", "datasets", multiple=True, metavar="NAME", help="Repeatable. Default: all."
-)
-@click.option(
     "--deadline",
     "deadline_seconds",
     type=float,
@@ -82,24 +79,16 @@ def query_catalog(
     help="Later hospitals are excluded.",
 )
 def refresh_catalog(
-    request_id: str,
-    profile: Path,
-    assignments: Sequence[str],
-    datasets: Sequence[str],
-    deadline_seconds: float,
+    request_id: str, profile: Path, assignments: Sequence[str], deadline_seconds: float
 ) -> None:
     """Run your own catalog, which is charged like any run, and publish its cells."""
     parameters = parse_assignments(assignments, "--param")
     with connect(profile) as client:
         with show_progress("Submitting the run"):
-            run = client.submit_run(
-                request_id, parameters, datasets or None, deadline_seconds=deadline_seconds
-            )
+            run = client.submit_run(request_id, parameters, deadline_seconds=deadline_seconds)
         print_text(f"Run {run.id} has started. If this is interrupted, use `riverbend run wait`.")
         with show_progress("Waiting for the hospitals"):
             result = client.wait_for_result(run.id)
     print_text(format_blocks(result.list_remarks()))
-    if not result.contributors:
-        raise RiverbendError("no hospital contributed, so the catalog keeps its earlier cells")
     if not result.is_published:
         raise RiverbendError("the publication of the cells is not confirmed")

@@ -1,9 +1,7 @@
 """`riverbend cluster`: a whole network on one machine."""
 
-import contextlib
 import re
 import shlex
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -31,7 +29,6 @@ _OPTION_NAMES = {
     "hospital_count": "--hospitals",
     "replica_count": "--replicas",
     "hub_replica_count": "--hub-replicas",
-    "run_group_count": "--run-groups",
     "researcher_count": "--researchers",
     "budget": "--budget",
     "policy_preset": "--policy",
@@ -48,9 +45,6 @@ _OPTION_NAMES = {
 @click.option("--hospitals", type=int, help="Default: 12, or one per file.")
 @click.option("--replicas", type=int, help="Per hospital, 3 to 5. Default: 3.")
 @click.option("--hub-replicas", type=int, help="3 to 5. Default: 3.")
-@click.option(
-    "--run-groups", type=int, help="Of the hub, besides the governance group. Default: 0."
-)
 @click.option("--researchers", type=int, help="Besides rika. Default: 10.")
 @click.option("--budget", metavar="EPSILON", help="Per dataset and year. Default: 10.")
 @click.option(
@@ -73,7 +67,6 @@ def start_cluster(
     hospitals: int | None,
     replicas: int | None,
     hub_replicas: int | None,
-    run_groups: int | None,
     researchers: int | None,
     budget: str | None,
     policy: str | None,
@@ -92,7 +85,6 @@ def start_cluster(
         "hospital_count": hospitals,
         "replica_count": replicas,
         "hub_replica_count": hub_replicas,
-        "run_group_count": run_groups,
         "researcher_count": researchers,
         "budget": budget,
         "policy_preset": policy,
@@ -136,30 +128,21 @@ def _build_settings(fields: dict[str, Any]) -> ClusterSettings:
     return settings
 
 
-@contextlib.contextmanager
-def _stop_on_error(cluster: LocalCluster) -> Iterator[None]:
-    try:
-        yield
-    except BaseException:
-        cluster.stop_cluster(force=True)
-        raise
-
-
 def _create_cluster(directory: Path, settings: ClusterSettings) -> LocalCluster:
     import_notes: list[str] = []
     with show_progress("Creating keys and configurations") as on_progress:
         cluster = LocalCluster.provision(directory, settings)
-        if settings.data_files:
-            with _stop_on_error(cluster):
-                cluster.start_nodes(on_progress)
         try:
             cluster.load_data(on_progress=on_progress, on_note=import_notes.append)
         except BaseException:
             # Otherwise the corrected command would find a cluster and ignore its options.
             cluster.delete()
             raise
-        with _stop_on_error(cluster):
+        try:
             cluster.start_cluster(on_progress)
+        except BaseException:
+            cluster.stop_cluster(force=True)
+            raise
     for note in import_notes:
         print_note(note)
     return cluster
@@ -198,16 +181,6 @@ def stop_node(directory: Path, name: str) -> None:
         cluster.load_node_config(name)
         cluster.stop(name)
     print_text(f"{name} is down.")
-
-
-@command.command("add-run-group")
-@directory_argument
-def add_run_group(directory: Path) -> None:
-    """Create and start a further group of a running cluster's hub."""
-    with show_progress("Starting nodes"):
-        name = LocalCluster(directory).add_run_group()
-    profile = shlex.quote(str(directory / "profiles/admin.toml"))
-    print_text(f"{name} has no slots yet. Try:\n  riverbend run-group balance --profile {profile}")
 
 
 @command.command("down")

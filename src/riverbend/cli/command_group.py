@@ -9,8 +9,7 @@ from riverbend.system.errors import InvalidRequestError, UnavailableError
 
 _INTERRUPTED_EXIT_CODE = 130
 # A message about an argument starts with its name, as in "row_count must be from 1 to 9".
-# Its option may follow in parentheses.
-_SUBJECT_PATTERN = r"^(the length of )?(\w+)(?: \(--[\w-]+\))?(?= )"
+_SUBJECT_PATTERN = r"^(the length of )?(\w+)(?= )"
 
 
 class Command(click.Command):

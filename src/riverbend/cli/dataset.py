@@ -9,7 +9,6 @@ import msgspec
 
 from riverbend import connect
 from riverbend.cli.command_group import CommandGroup
-from riverbend.cli.dataset_exclusions import exclude_patients
 from riverbend.cli.dataset_import import import_dataset
 from riverbend.cli.options import (
     format_option,
@@ -20,14 +19,12 @@ from riverbend.cli.options import (
 )
 from riverbend.cli.output import OutputFormat, print_note, print_record, print_rows, show_progress
 from riverbend.client.forecasts import describe_forecast, get_utc_date
-from riverbend.client.models import Budget, Dataset, Debit
+from riverbend.client.models import Dataset, Debit
 from riverbend.client.synchronous import Client
-from riverbend.model.schema import SCHEMA_DIRECTORY, load_schema
 from riverbend.privacy.accountant import Accountant
 from riverbend.protocol.budgets import PRESETS
 from riverbend.system.errors import InvalidRequestError, NotFoundError
 from riverbend.system.text import format_count, parse_assignments, quote_value
-from riverbend.views.formatting import FormattedNumber, format_amount
 from riverbend.views.schemas import list_table_names, tabulate_columns
 
 command = CommandGroup()
@@ -58,15 +55,8 @@ def list_datasets(profile: Path, output_format: OutputFormat) -> None:
             {"columns": tabulate_columns(dataset.schema).rows} if output_format == "json" else {}
         )
         rows.append(row | budget | schema)
-    amount_names = ["limit", "spent", "remaining"]
-    if any(dataset.budget.paced_share for dataset in datasets):
-        amount_names.append("unpaced_remaining")
-    if output_format == "table":
-        rows = [
-            row | {n: FormattedNumber(format_amount(getattr(item.budget, n))) for n in amount_names}
-            for row, item in zip(rows, datasets, strict=True)
-        ]
-    print_rows(rows, ["name", "table", "year", "accountant", *amount_names], output_format)
+    columns = ["name", "table", "year", "accountant", "limit", "spent", "remaining"]
+    print_rows(rows, columns, output_format)
 
 
 @command.command("schema")
@@ -74,17 +64,13 @@ def list_datasets(profile: Path, output_format: OutputFormat) -> None:
 @dataset_argument
 @format_option
 def show_schema(profile: Path, name: str | None, output_format: OutputFormat) -> None:
-    """List the columns of a dataset, or of a shipped schema such as visits or omop."""
-    if name and name in (path.stem for path in SCHEMA_DIRECTORY.glob("*.toml")):
-        schema = load_schema(name)
-    else:
-        with connect(profile) as client, show_progress("Calling the hub"):
-            schema = _find_dataset(client, resolve_dataset_name(client, name)).schema
-    print_rows(*tabulate_columns(schema), output_format)
+    """List a dataset's columns with their types and public domains."""
+    with connect(profile) as client, show_progress("Calling the hub"):
+        dataset = _find_dataset(client, resolve_dataset_name(client, name))
+    print_rows(*tabulate_columns(dataset.schema), output_format)
 
 
 command.add_command(import_dataset)
-command.add_command(exclude_patients)
 
 
 @command.command("confirm")
@@ -149,7 +135,7 @@ def show_budget(
         rows = [{column: key, "spent": total} for key, total in totals.items()]
         print_rows(rows, [column, "spent"], output_format)
         return
-    _print_budget(budget, output_format)
+    print_record(budget.get_displayed_fields(), output_format)
     if client.role in ("researcher", "admin"):
         print_note("This is what the hospital last reported to the hub.")
         return
@@ -267,7 +253,7 @@ def set_policy(
             status = client.set_policy(name, accountant=accountant, named_caps=named_caps, **fields)
         else:
             status = client.get_budget(name)
-    _print_budget(status, output_format)
+    print_record(status.get_displayed_fields(), output_format)
 
 
 @command.command("confirm-budget")
@@ -283,7 +269,7 @@ def confirm_budget(
     """State what remains of a budget, after both the hospital and the hub lost records."""
     with connect(profile) as client, show_progress("Calling the hospital"):
         status = client.confirm_budget(resolve_dataset_name(client, name), remaining)
-    _print_budget(status, output_format)
+    print_record(status.get_displayed_fields(), output_format)
 
 
 @command.command("open-year")
@@ -307,13 +293,6 @@ def resolve_dataset_name(client: Client, name: str | None) -> str:
             f"name a dataset: {client.group} has {', '.join(names) or 'none of its own'}"
         )
     return names[0]
-
-
-def _print_budget(budget: Budget, output_format: OutputFormat) -> None:
-    is_table = output_format == "table"
-    print_record(
-        budget.summarize_fields() if is_table else budget.get_displayed_fields(), output_format
-    )
 
 
 def _find_dataset(client: Client, name: str) -> Dataset:

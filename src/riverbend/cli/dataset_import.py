@@ -12,18 +12,12 @@ import msgspec
 
 from riverbend import connect
 from riverbend.cli.command_group import Command
-from riverbend.cli.dataset_exclusions import (
-    capacity_option,
-    complete_list_option,
-    read_patient_file,
-)
 from riverbend.cli.options import (
     format_option,
     mapping_option,
     optional_profile_option,
 )
 from riverbend.cli.output import OutputFormat, print_note, print_record, print_text, show_progress
-from riverbend.client.data_versions import check_increment_date, parse_data_through
 from riverbend.client.synchronous import Client
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import check_dataset_name
@@ -34,16 +28,14 @@ from riverbend.protocol.owner_calls import DatasetSchema, GetDatasetSchema
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import HUB_GROUP
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
-from riverbend.system.installation import require_kernels
 from riverbend.system.text import parse_assignments
 from riverbend.system.toml_files import find_file
 
 if TYPE_CHECKING:
     from riverbend.importing.importer import ImportReport
     from riverbend.importing.mapping import Mapping
-    from riverbend.importing.postgresql import DatabaseSource
 
-_PHASES = {"copying": "Copying tables", "reading": "Reading bytes", "writing": "Writing rows"}
+_PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
 
 
 @click.command("import", cls=Command)
@@ -51,8 +43,9 @@ _PHASES = {"copying": "Copying tables", "reading": "Reading bytes", "writing": "
     "paths",
     type=Path,
     nargs=-1,
-    metavar="[PATH]...",
-    help="CSV, compressed CSV or Parquet files, or directories of them.",
+    required=True,
+    metavar="PATH...",
+    help="CSV, compressed CSV or Parquet files, or directories of them: all of the rows.",
 )
 @optional_profile_option
 @click.option(
@@ -66,43 +59,6 @@ _PHASES = {"copying": "Copying tables", "reading": "Reading bytes", "writing": "
     metavar="FILE",
     help="A file or a shipped schema's name. Default: the dataset's current one, or visits.",
 )
-@click.option(
-    "--source",
-    "source_url",
-    metavar="URL",
-    help="In place of files: postgresql://USER@HOST:PORT/DATABASE. Set PGPASSWORD or ~/.pgpass.",
-)
-@click.option(
-    "--source-table",
-    "source_tables",
-    multiple=True,
-    metavar="TABLE=SOURCE",
-    help="A table's or view's name in the database. Repeatable.",
-)
-@click.option(
-    "--data-through", metavar="DATE", help="The last day that the rows cover. Results show it."
-)
-@click.option(
-    "--upsert",
-    is_flag=True,
-    help="Add the rows, and replace only those with their keys. Needs --data-through.",
-)
-@click.option(
-    "--key",
-    "key_assignments",
-    multiple=True,
-    metavar="TABLE=COLUMN,...",
-    help="A table's key for --upsert. Default: its own identifier. Repeatable.",
-)
-@click.option(
-    "--exclude-patients",
-    "exclusion_path",
-    type=Path,
-    metavar="FILE",
-    help="Also do as `dataset exclude-patients FILE`.",
-)
-@capacity_option
-@complete_list_option
 @mapping_option
 @click.option(
     "--column",
@@ -139,9 +95,6 @@ _PHASES = {"copying": "Copying tables", "reading": "Reading bytes", "writing": "
 @click.option("--allow-empty", is_flag=True, help="Publish files that have only a header.")
 @click.option("--allow-shrink", is_flag=True, help="Let a table lose over 20% of its rows.")
 @click.option(
-    "--allow-older", is_flag=True, help="Let the dataset's data date go back, or be removed."
-)
-@click.option(
     "--budget", default="10", metavar="EPSILON", help="Of the hospital's first dataset only."
 )
 @click.option(
@@ -156,14 +109,6 @@ def import_dataset(
     profile: Path | None,
     dataset: str | None,
     schema_name: str | None,
-    source_url: str | None,
-    source_tables: Sequence[str],
-    data_through: str | None,
-    upsert: bool,
-    key_assignments: Sequence[str],
-    exclusion_path: Path | None,
-    capacity: int,
-    complete_list: bool,
     mapping_name: str | None,
     columns: Sequence[str],
     delimiter: str | None,
@@ -177,32 +122,15 @@ def import_dataset(
     dry_run: bool,
     allow_empty: bool,
     allow_shrink: bool,
-    allow_older: bool,
     budget: str,
     work_directory: Path | None,
     output_format: OutputFormat,
 ) -> None:
-    """Replace a dataset's rows, or add to them with --upsert, without resetting its budget."""
-    require_kernels("an import")
+    """Replace a dataset's rows with those of the files, without downtime. No budget is reset."""
     from riverbend.importing.importer import import_files
     from riverbend.storage.snapshot import read_manifest
 
     parse_epsilon(budget, "budget", allow_zero=True)
-    data_date = parse_data_through(data_through)
-    source = _select_source(paths, source_url, source_tables)
-    if key_assignments and not upsert:
-        raise InvalidRequestError("--key needs --upsert")
-    if exclusion_path and (upsert or dry_run):
-        raise InvalidRequestError("--exclude-patients applies to neither --upsert nor --dry-run")
-    if upsert and not dry_run:
-        check_increment_date(data_date)
-    if complete_list and not exclusion_path:
-        raise InvalidRequestError("--complete-list needs --exclude-patients FILE")
-    excluded_patients = read_patient_file(exclusion_path) if exclusion_path else None
-    keys = {
-        table: [name.strip() for name in names.split(",")]
-        for table, names in parse_assignments(key_assignments, "--key").items()
-    }
     mapping = _load_mapping(
         mapping_name,
         columns,
@@ -224,20 +152,15 @@ def import_dataset(
             schema = load_schema(schema_name)
         else:
             dataset, schema = _find_current_dataset(client, dataset)
-        threshold_secret, exclusion_list = b"", None
+        threshold_secret = b""
         if client and not dry_run:
             dataset = _check_target(client, dataset or f"{client.group}/{schema.table}")
             threshold_secret = client.get_threshold_secret(dataset)
-            exclusion_list = client.get_exclusion_list(
-                dataset, excluded_patients, capacity, is_complete=complete_list
-            )
-        if client and _is_hospital_operator(client) and not (upsert or allow_older):
-            client.check_data_through(dataset or f"{client.group}/{schema.table}", data_date)
         if client and schema_name:
             name = dataset or f"{client.group}/{schema.table}"
             schema = _keep_settings(client, name, schema, _is_shipped_schema(schema_name))
         report = import_files(
-            source,
+            paths,
             schema,
             directory,
             mapping=mapping,
@@ -245,31 +168,15 @@ def import_dataset(
             on_invalid=on_invalid,
             expected_rows=expected_rows,
             threshold_secret=threshold_secret,
-            exclusion_list=exclusion_list,
-            is_increment=upsert,
             on_progress=lambda phase, *counts: on_progress(_PHASES[phase], *counts),
         )
         # Files without any row need --allow-empty instead. A refusal precedes the upload, so that
         # it leaves no rows on the replicas.
-        allow_shrink = allow_shrink or upsert or not report.row_count
+        allow_shrink = allow_shrink or not report.row_count
         if client and _is_hospital_operator(client) and not allow_shrink:
             name = dataset or f"{client.group}/{schema.table}"
             client.check_row_counts(name, report.table_row_counts, report.snapshot_id)
-        if client and dataset and report.snapshot_id and upsert:
-            on_progress("Merging on a replica", 0, 1)
-            increment = Path(directory, report.snapshot_id)
-            merged = client.upsert_rows(dataset, increment, keys=keys, data_through=str(data_date))
-            row_count = report.row_count - merged.excluded_row_count
-            report.notes.append(f"the increment added or replaced {row_count:,} rows")
-            report = msgspec.structs.replace(
-                report,
-                snapshot_id=merged.snapshot_id,
-                row_count=sum(merged.table_row_counts.values()),
-                table_row_counts=merged.table_row_counts,
-                excluded_row_count=merged.excluded_row_count,
-                excluded_patient_count=merged.excluded_patient_count,
-            )
-        elif client and dataset and report.snapshot_id:
+        if client and dataset and report.snapshot_id:
             if not report.row_count and not allow_empty:
                 raise InvalidRequestError(
                     f"the files have no rows; pass --allow-empty to make {dataset} empty"
@@ -277,15 +184,7 @@ def import_dataset(
             on_upload = functools.partial(on_progress, "Uploading bytes")
             client.upload_snapshot(Path(directory, report.snapshot_id), on_upload)
             previous = _get_schema(client, dataset)
-            client.publish_dataset(
-                dataset,
-                report.snapshot_id,
-                budget,
-                allow_shrink=allow_shrink,
-                allow_older=allow_older,
-                data_through=data_date,
-                exclusion_list=exclusion_list,
-            )
+            client.publish_dataset(dataset, report.snapshot_id, budget, allow_shrink=allow_shrink)
             if not previous and not client.get_budget(dataset).limit:
                 report.notes.append(
                     f"{dataset} has a budget of 0 until a data owner sets one with "
@@ -297,29 +196,7 @@ def import_dataset(
                     f"the schema of {dataset} changed, so a run excludes it unless its request "
                     "still has the same keys, bounds and types"
                 )
-    if excluded_patients:
-        line_count = sum(bool(line.strip()) for line in excluded_patients)
-        report.notes.append(
-            f"excluded patients with rows in this import: {report.excluded_patient_count:,}, "
-            f"including those of earlier lists; {exclusion_path} lists {line_count:,}"
-        )
     _print_report(report, dataset, output_format)
-
-
-def _select_source(
-    paths: Sequence[Path], url: str | None, tables: Sequence[str]
-) -> "Sequence[Path] | DatabaseSource":
-    from riverbend.importing.postgresql import DatabaseSource
-
-    # The message on a missing file would quote a URL's password.
-    has_url_path = any(str(path).startswith(("postgres:/", "postgresql:/")) for path in paths)
-    if bool(paths) == (url is not None) or has_url_path:
-        raise InvalidRequestError("pass either the PATH of each file, or --source URL")
-    if url is not None:
-        return DatabaseSource(url, parse_assignments(tables, "--source-table"))
-    if tables:
-        raise InvalidRequestError("--source-table needs --source URL")
-    return paths
 
 
 def _load_mapping(name: str | None, assignments: Sequence[str], **options: Any) -> "Mapping":
@@ -408,8 +285,6 @@ def _print_report(report: "ImportReport", dataset: str | None, output_format: Ou
     counts = f"{report.row_count:,} rows"
     if report.skipped_row_count:
         counts += f" ({report.skipped_row_count:,} invalid rows skipped)"
-    if report.excluded_row_count:
-        counts += f" ({report.excluded_row_count:,} rows of excluded patients left out)"
     if report.snapshot_id:
         print_text(f"{dataset} now has {counts}, as snapshot {report.snapshot_id}.")
     else:

@@ -50,9 +50,9 @@ def wait_for_group(profile: Path, timeout_seconds: float, output_format: OutputF
             unhealthy = [row["name"] or row["address"] for row in rows if row["problems"]]
             if not unhealthy:
                 break
-            problem = next(problem for row in rows for problem in row["problems"])
-            description = f"Waiting for {', '.join(unhealthy)} ({problem})"
-            on_progress(description, len(rows) - len(unhealthy), len(rows))
+            on_progress(
+                f"Waiting for {', '.join(unhealthy)}", len(rows) - len(unhealthy), len(rows)
+            )
     _print_group(rows, output_format)
     if unhealthy:
         raise UnavailableError(f"not healthy after {timeout_seconds:g} s: {', '.join(unhealthy)}")

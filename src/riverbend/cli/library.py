@@ -23,7 +23,7 @@ def list_library(profile: Path, output_format: OutputFormat) -> None:
     """List the approved requests that every researcher may run."""
     with connect(profile) as client, show_progress("Calling the hub"):
         rows = list(map(msgspec.structs.asdict, client.list_library()))
-    columns = ["id", "approval_count", "dataset_count", "epsilon", "run_count", "max_runs", "title"]
+    columns = ["id", "dataset_count", "epsilon", "run_count", "max_runs", "title"]
     print_rows(rows, columns, output_format)
 
 

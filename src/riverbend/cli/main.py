@@ -12,13 +12,11 @@ import io
 import os
 import signal
 import sys
-import warnings
 
 import click
 
 from riverbend.cli.command_group import CommandGroup
 from riverbend.protocol.version import SOFTWARE_VERSION
-from riverbend.system.configuration import LOGIN_PROFILE_PATH
 from riverbend.system.core_dumps import disable_core_dumps
 from riverbend.system.errors import (
     ConflictError,
@@ -28,33 +26,25 @@ from riverbend.system.errors import (
     RiverbendError,
     UnavailableError,
 )
-from riverbend.system.installation import require_kernels
 
 COMMANDS = {
     "demo": "Run one study on a temporary cluster.",
-    "login": "Sign in as a researcher with your institution's account.",
     "request": "Check, submit, review and decide requests.",
-    "notification": "Get email or webhooks about waiting requests, decisions and comments.",
     "run": "Run integrated requests and read their results.",
     "catalog": "Query published catalogs, at no charge and without an approval.",
     "library": "List the requests that every researcher may run; submit the starter set.",
-    "cohort": "Convert cohort definitions from ATLAS to SQL.",
     "model": "Fit regression models.",
     "dataset": "Import datasets; show budgets, ledgers and policies.",
     "console": "Serve your web console on this machine.",
     "audit": "Export a ledger or a result, and verify an export offline.",
     "cluster": "Start and stop a whole network on this machine.",
     "certificate": "Request, sign, renew and revoke certificates.",
-    "issuer": "Run the service that certifies researchers after a login.",
     "profile": "Create and inspect a user's profile.",
     "data-owner": "Add, list and remove a hospital's data owners.",
     "hospital": "Remove a hospital from the network, or admit it again.",
     "node": "Configure, check, run, back up and restore a replica.",
     "group": "Show and change the replicas of a hospital or the hub.",
-    "run-group": "Spread the runs of a large network over several groups of the hub.",
 }
-# These start or open nodes, and import modules that exist only on Linux.
-NODE_COMMANDS = ("demo", "cluster", "node")
 _GC_THRESHOLD = 200_000
 # Exit code 2 is a usage error, and 1 is any other failure.
 _EXIT_CODES: dict[type[Exception], int] = {
@@ -80,8 +70,6 @@ def create_app(selected_name: str) -> click.Group:
     for name, summary in COMMANDS.items():
         command = click.Command(name)
         if name == selected_name:
-            if name in NODE_COMMANDS:
-                require_kernels(f"`riverbend {name}`")
             command = importlib.import_module(f"riverbend.cli.{name.replace('-', '_')}").command
         command.help, command.short_help = command.help or summary, summary
         app.add_command(command, name)
@@ -111,10 +99,7 @@ def _handle_unraisable(unraisable: "sys.UnraisableHookArgs") -> None:
         # An exception within this hook would be discarded too.
         while hook_frame in dict(traceback.walk_stack(sys._current_frames()[thread_id])):
             time.sleep(0.01)
-        if hasattr(signal, "pthread_kill"):
-            signal.pthread_kill(thread_id, number)
-        else:
-            signal.raise_signal(number)
+        signal.pthread_kill(thread_id, number)
 
     if unraisable.exc_type in (KeyboardInterrupt, SystemExit):
         number = signal.SIGINT if unraisable.exc_type is KeyboardInterrupt else signal.SIGTERM
@@ -126,8 +111,7 @@ def _handle_unraisable(unraisable: "sys.UnraisableHookArgs") -> None:
 def _exit_on_signal(signal_number: int, _frame: object) -> None:
     """Raise SystemExit, so that a command deletes its temporary files and stops its children."""
     # A closed terminal sends SIGHUP twice: from the shell, and from the kernel.
-    if hasattr(signal, "SIGHUP"):
-        signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
     sys.exit(128 + signal_number)
 
 
@@ -139,15 +123,12 @@ def main() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     signal.signal(signal.SIGTERM, _exit_on_signal)
-    # Windows has no SIGHUP, and nohup has set SIG_IGN.
-    if hasattr(signal, "SIGHUP") and signal.getsignal(signal.SIGHUP) is not signal.SIG_IGN:
+    # nohup has set SIG_IGN.
+    if signal.getsignal(signal.SIGHUP) is not signal.SIG_IGN:
         signal.signal(signal.SIGHUP, _exit_on_signal)
     sys.unraisablehook = _handle_unraisable
-    warnings.formatwarning = lambda message, *_, **__: f"warning: {message}\n"
     # Importing NumPy would otherwise start one spinning thread per core, and no command uses BLAS.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    if os.path.isfile(login_profile := os.path.expanduser(LOGIN_PROFILE_PATH)):
-        os.environ.setdefault("RIVERBEND_PROFILE", login_profile)
     # Imports create about 100,000 lasting objects, and collections would only traverse them.
     gc.set_threshold(_GC_THRESHOLD)
     exit_code: object = None

@@ -27,12 +27,14 @@ from riverbend.deploy.backup import create_backup, restore_backup
 from riverbend.deploy.configuration import create_node_config, parse_member
 from riverbend.deploy.diagnostics import check_node
 from riverbend.deploy.local.processes import get_node_command
-from riverbend.system.configuration import GOVERNANCE_GROUP, NodeConfig, load_config
+from riverbend.system.configuration import NodeConfig, load_config
 from riverbend.system.errors import NotFoundError, RiverbendError
+from riverbend.system.retries import iterate_attempts
 from riverbend.views.formatting import format_value
 
 command = CommandGroup()
 
+_START_TIMEOUT_SECONDS, _POLL_SECONDS = 20.0, 0.2
 
 config_argument = click.argument(
     "config_path", type=Path, metavar="CONFIG", help="The node's node.toml."
@@ -63,13 +65,7 @@ backup_argument = click.argument(
     "hub_addresses",
     multiple=True,
     metavar="HOST:PORT",
-    help="Each hub replica for a hospital's node, and the governance group's for a run group's.",
-)
-@click.option(
-    "--run-group",
-    default=GOVERNANCE_GROUP,
-    metavar="NAME",
-    help="The consensus group of a hub node.",
+    help="Each hub replica, for a hospital's node.",
 )
 @private_key_option
 @proxy_option
@@ -111,7 +107,6 @@ def initialize_node(
     members: Sequence[str],
     data_directory: Path,
     hub_addresses: Sequence[str],
-    run_group: str,
     private_key: Path | None,
     proxy: str,
     peer_proxy: str,
@@ -129,7 +124,6 @@ def initialize_node(
         data_directory=str(data_directory.absolute()),
         witness_directory=witness_directory and str(witness_directory.absolute()),
         hub_addresses=list(hub_addresses),
-        run_group=run_group,
         proxy=proxy,
         peer_proxy=peer_proxy,
         listen_host=listen_host,
@@ -176,8 +170,14 @@ def vouch_for_node(name: str, profile: Path, is_confirmed: bool) -> None:
     """Declare a recovering replica's disk current, when its group cannot recover by itself."""
     with connect(profile) as client:
         with show_progress("Asking the replicas"):
-            members = describe_group(client.wait_for_replicas())
-        absent = [row["name"] or row["address"] for row in members if row["role"] == "unreachable"]
+            # A replica that is still starting may have the newest data.
+            for _ in iterate_attempts(_START_TIMEOUT_SECONDS, _POLL_SECONDS):
+                members = describe_group(client.get_group_status())
+                absent = [
+                    row["name"] or row["address"] for row in members if row["role"] == "unreachable"
+                ]
+                if not absent:
+                    break
         rows = [row for row in members if name in (row["name"], row["address"])]
         if not rows:
             raise NotFoundError(f"the group has no replica {name!r}; see `riverbend group status`")
@@ -186,7 +186,7 @@ def vouch_for_node(name: str, profile: Path, is_confirmed: bool) -> None:
             print_text(f"No answer from {', '.join(absent)}, which may have newer data.")
         require_confirmation(question, is_confirmed)
         with show_progress(f"Calling {name}"):
-            client.vouch(rows[0]["address"], start_timeout_seconds=0)
+            client.vouch(rows[0]["address"])
     print_text(f"{name} now counts as current. Its vouch.log records that {client.name} vouched.")
 
 

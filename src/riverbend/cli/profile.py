@@ -57,7 +57,7 @@ def initialize_profile(
     """Create a profile from a signed certificate."""
     files = get_identity_files(certificate, ca_certificate, private_key)
     subject = create_profile(path, files, list(hub_addresses), list(hospital_addresses), proxy)
-    print_text(f"Wrote {path} for {subject.name} (role {subject.role}, group {subject.group}).")
+    print_text(f"Wrote {path} for {subject.role} {subject.name} of {subject.group}.")
 
 
 @command.command("show")

@@ -23,10 +23,9 @@ def describe_result(result: "ResultTable") -> dict[str, object]:
     return (
         {"id": run.id, "request_id": run.request_id}
         | {"parameters": run.parameters, "epsilon": run.epsilon, "interval_kind": INTERVAL_NAME}
-        | ({"owner_epsilons": run.owner_epsilons} if run.owner_epsilons else {})
         | {
             name: getattr(result, name)
-            for name in (*fields, "charges", "data_versions", "cutoff_counts", "cutoff_notices")
+            for name in (*fields, "charges", "cutoff_counts", "cutoff_notices")
         }
     )
 

@@ -119,7 +119,7 @@ def submit_run(
     is_confirmed: bool,
     output_format: OutputFormat,
 ) -> None:
-    """Run an integrated request. This is charged to each dataset that contributes."""
+    """Run an integrated request. This spends epsilon of each dataset that contributes."""
     parameters, names = parse_assignments(assignments, "--param"), datasets or None
     if [epsilon, margin, relative_margin].count(None) < 2:
         raise InvalidRequestError("give only one of --epsilon, --margin and --relative-margin")
@@ -322,7 +322,6 @@ def report_run(run_id: str, profile: Path, path: Path | None, output_format: Out
         report = client.build_report(run_id)
     if path:
         path.write_text(report.to_html(), encoding="utf-8")
-        print_note(f"Wrote {path}. {report.chart_error}".strip())
     elif output_format == "json":
         print_json(report.to_dict())
     elif output_format == "csv":
@@ -353,12 +352,7 @@ def list_runs(
     columns = ["id", "state", "submitted_at", "request_id", "epsilon", "title", "parameters"]
     if output_format == "csv":
         columns = [name for name in Run.__struct_fields__ if name != "owners"]
-    rows = [_describe_run(run) for run in runs[:limit]]
-    for row, run in zip(rows, runs, strict=False):
-        # The table has no column for owner_epsilons.
-        if run.owner_epsilons and output_format == "table":
-            row["epsilon"] = run.format_epsilon()
-    print_rows(rows, columns, output_format)
+    print_rows([_describe_run(run) for run in runs[:limit]], columns, output_format)
     note_truncation(runs, limit)
 
 

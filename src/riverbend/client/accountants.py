@@ -32,8 +32,6 @@ class Comparison(NamedTuple):
     usual_epsilon: Decimal
     expected_run_count: int
     capacities: dict[Accountant, Capacity]
-    # Whether capacities are those of the paced share, if the budget has one.
-    is_paced: bool
 
 
 def find_usual_run(debits: Sequence[Debit]) -> tuple[str, Decimal]:
@@ -44,11 +42,7 @@ def find_usual_run(debits: Sequence[Debit]) -> tuple[str, Decimal]:
 
 
 def compare_accountants(
-    spending: Spending,
-    epsilon: Decimal,
-    release: ReleaseSpec | None,
-    today: datetime.date,
-    is_paced: bool = False,
+    spending: Spending, epsilon: Decimal, release: ReleaseSpec | None, today: datetime.date
 ) -> Comparison:
     """Compare them for runs of release, at the number of debits a day that the year has had."""
     budget = spending.budget
@@ -57,17 +51,14 @@ def compare_accountants(
     expected_count = max(math.ceil(runs_per_day * count_days_left(today)), 1)
 
     def compute_capacity(accountant: Accountant) -> Capacity:
-        def count_runs(candidate: Decimal) -> int:
-            return budget.count_runs(candidate, release, accountant, is_paced=is_paced)
-
         def is_too_large(candidate: Decimal) -> bool:
-            return count_runs(candidate) < expected_count
+            return budget.count_runs(candidate, release, accountant) < expected_count
 
         index = bisect.bisect_left(_EPSILONS, True, key=is_too_large)
         largest = _EPSILONS[index - 1] if index else Decimal(0)
-        return Capacity(count_runs(epsilon), largest)
+        return Capacity(budget.count_runs(epsilon, release, accountant), largest)
 
     accountants: list[Accountant] = ["basic", "zcdp"] if budget.accountant == "basic" else ["zcdp"]
     return Comparison(
-        epsilon, expected_count, {name: compute_capacity(name) for name in accountants}, is_paced
+        epsilon, expected_count, {name: compute_capacity(name) for name in accountants}
     )

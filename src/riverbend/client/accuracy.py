@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from riverbend.client import models
@@ -53,22 +53,16 @@ class AccuracyClient(ResearcherClient):
         if relative_margin is not None and reuse is None:
             reuse = True
 
-        async def execute_step(
-            epsilon: Epsilon | None, owner_epsilons: Mapping[str, Epsilon], key: str
-        ) -> Result:
+        async def execute_step(epsilon: Epsilon | None, key: str) -> Result:
             arguments = request_id, parameters, datasets, epsilon, deadline_seconds, key
             run = await self.submit_run(
-                *arguments,
-                margin=margin,
-                reuse=reuse,
-                owner_epsilons=owner_epsilons,
-                _is_key_new=is_key_new,
+                *arguments, margin=margin, reuse=reuse, _is_key_new=is_key_new
             )
             return await self.wait_for_result(run.id, on_progress=on_progress)
 
         try:
             if relative_margin is None:
-                return await execute_step(epsilon, {}, key)
+                return await execute_step(epsilon, key)
             if epsilon is not None or margin is not None:
                 raise InvalidRequestError("give only one of epsilon, margin and relative_margin")
             request = await self.get_request(request_id)
@@ -82,7 +76,7 @@ class AccuracyClient(ResearcherClient):
 
     async def _refine_run(
         self,
-        execute_step: Callable[[Epsilon, Mapping[str, Epsilon], str], Awaitable[Result]],
+        execute_step: Callable[[Epsilon, str], Awaitable[Result]],
         request: models.Request,
         datasets: Sequence[str] | None,
         relative_margin: "Margin",
@@ -91,40 +85,22 @@ class AccuracyClient(ResearcherClient):
         is_key_new: bool,
     ) -> Result:
         from riverbend.aggregator.accuracy import list_numeric_columns
-        from riverbend.client.accuracy_plans import (
-            AccuracyReport,
-            RefinementPlan,
-            compute_epsilon_factors,
-            parse_targets,
-        )
+        from riverbend.client.accuracy_plans import AccuracyReport, RefinementPlan, parse_targets
 
         release = request.document.release
         targets = parse_targets(relative_margin, list_numeric_columns(release), "relative_margin")
         limit = await self.find_epsilon_limit(request.id, datasets)
         # A repeated call must resubmit the same runs, although the budgets have changed since.
-        earlier_steps = [] if is_key_new else await self._list_steps(request.id, key)
-        if not earlier_steps:
+        earlier_epsilons = [] if is_key_new else await self._list_step_epsilons(request.id, key)
+        if not earlier_epsilons:
             _check_first_step(request, limit.epsilon, limit.source)
-        max_epsilon = max([limit.epsilon, *(parse_epsilon(run.epsilon) for run in earlier_steps)])
-        plan = RefinementPlan(targets, max_epsilon, reuse and release.is_gaussian, limit.is_paced)
+        affordable_epsilon = max([limit.epsilon, *earlier_epsilons])
+        plan = RefinementPlan(targets, affordable_epsilon, reuse and release.is_gaussian)
         run_ids: list[str] = []
 
-        def list_factors(owners: Iterable[str]) -> list[float]:
-            return compute_epsilon_factors(limit.list_limits(owners), max_epsilon, limit.is_paced)
-
         async def execute_next_step() -> Result:
-            if earlier_steps:
-                step = earlier_steps.pop(0)
-                plan.epsilon, owner_epsilons = parse_epsilon(step.epsilon), step.owner_epsilons
-            else:
-                epsilons = plan.list_epsilons(list_factors(limit.by_owner))
-                owner_epsilons = {
-                    owner: to_decimal(epsilon)
-                    for owner, epsilon in zip(limit.by_owner, epsilons, strict=True)
-                    if epsilon > plan.epsilon
-                }
-            step_key = _get_step_key(key, len(run_ids))
-            result = await execute_step(to_decimal(plan.epsilon), owner_epsilons, step_key)
+            plan.epsilon = earlier_epsilons.pop(0) if earlier_epsilons else plan.epsilon
+            result = await execute_step(to_decimal(plan.epsilon), _get_step_key(key, len(run_ids)))
             run_ids.append(result.run.id)
             return result
 
@@ -132,12 +108,11 @@ class AccuracyClient(ResearcherClient):
         while result.contributors and not failure:
             epsilons = list(map(parse_epsilon, result.epsilons.values()))
             margins = await asyncio.to_thread(_measure_result, result, epsilons)
-            factors = list_factors(result.epsilons)
             if len(run_ids) == 1:
-                limits = limit.list_limits(result.epsilons)
-                plan.add_stored_draws(epsilons, limits, request.document.draft.epsilon, factors)
-            plan.record_result(epsilons, margins, factors)
-            if plan.stop_reason and not earlier_steps:
+                limits = [limit.by_owner.get(owner, limit.epsilon) for owner in result.epsilons]
+                plan.add_stored_draws(epsilons, limits, request.document.draft.epsilon)
+            plan.record_result(epsilons, margins)
+            if plan.stop_reason and not earlier_epsilons:
                 break
             try:
                 refined = await execute_next_step()
@@ -159,15 +134,15 @@ class AccuracyClient(ResearcherClient):
             )
         return result
 
-    async def _list_steps(self, request_id: str, key: str) -> list[models.Run]:
-        """Return each run that an earlier call with key has submitted."""
+    async def _list_step_epsilons(self, request_id: str, key: str) -> list[int]:
+        """Return the epsilon of each run that an earlier call with key has submitted."""
         build_run = functools.partial(self._build_run, request_id, None, None, None)
-        steps: list[models.Run] = []
+        epsilons: list[int] = []
         with contextlib.suppress(NotFoundError):
             while True:
-                run_id = build_run(idempotency_key=_get_step_key(key, len(steps))).compute_id()
-                steps.append(await self.get_run(run_id))
-        return steps
+                run_id = build_run(idempotency_key=_get_step_key(key, len(epsilons))).compute_id()
+                epsilons.append(parse_epsilon((await self.get_run(run_id)).epsilon))
+        return epsilons
 
 
 def _get_step_key(key: str, index: int) -> str:

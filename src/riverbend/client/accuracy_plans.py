@@ -5,7 +5,7 @@ the simulations behind the constants.
 """
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from decimal import Decimal
 from typing import Literal
 
@@ -26,10 +26,6 @@ StopReason = Literal["met", "unaffordable", "no_progress", "interrupted"]
 
 # The probe's epsilon is this fraction of the largest affordable one.
 _PROBE_FRACTION = 1 / 16
-# A paced limit is a small part of a balance, so a refinable probe takes this fraction of it.
-_PACED_PROBE_FRACTION = 1 / 8
-# A refinement that would pass this fraction of the largest epsilon checks its estimate there.
-_CHECKPOINT_FRACTION = 1 / 2
 # The next epsilon is this much above the estimate of the least sufficient one.
 _SAFETY_FACTOR = 1.15
 # Past this relative margin, the estimate says little about the epsilon that is needed.
@@ -71,11 +67,7 @@ def _parse_target(value: object, label: str, is_relative: bool) -> float:
         target = math.nan
     if not 0 < target < (1 if is_relative else math.inf):
         expected = "between 0 and 1, such as 0.1 or 10%" if is_relative else "above 0, such as 500"
-        is_share = text.endswith("%") and not is_relative
-        advice = "; for a share, use --relative-margin (relative_margin)" if is_share else ""
-        raise InvalidRequestError(
-            f"{label} must be a number {expected}, got {quote_value(value)}{advice}"
-        )
+        raise InvalidRequestError(f"{label} must be a number {expected}, got {quote_value(value)}")
     return target
 
 
@@ -86,43 +78,17 @@ class EpsilonLimit(msgspec.Struct, frozen=True):
     source: str
     # The same for each hospital alone.
     by_owner: dict[str, int] = {}
-    is_paced: bool = False
-
-    def list_limits(self, owners: Iterable[str]) -> list[int]:
-        """Return the limit of each of owners. One without a report has the least."""
-        return [self.by_owner.get(owner, self.epsilon) for owner in owners]
 
 
 def find_epsilon_limit(pricing: RunPricing, budgets: Sequence[BudgetStatus]) -> EpsilonLimit:
     """Return the limit of a run, given the reported budgets of its datasets."""
     epsilon, source, by_owner = pricing.request.draft.epsilon, "the request's epsilon", {}
-    is_paced = False
     for budget in budgets:
         by_owner[get_owner(budget.dataset)] = max_epsilon = pricing.find_max_epsilon(budget)
         if max_epsilon < epsilon:
-            is_paced = pricing.find_limit(budget).reason == "pace_limit"
-            name = "paced limit" if is_paced else "budget"
+            name = "paced limit" if pricing.find_limit(budget).reason == "pace_limit" else "budget"
             epsilon, source = max_epsilon, f"the {name} or cap of {budget.dataset}"
-    return EpsilonLimit(epsilon, source, by_owner, is_paced)
-
-
-def compute_epsilon_factors(
-    owner_limits: Sequence[int], least_limit: int, is_paced: bool
-) -> list[float]:
-    """Return each hospital's multiple of a run's epsilon, rounded down to tenths.
-
-    For a given total variance, epsilons in proportion to the square roots of owner_limits minimize
-    the sum of the shares that the hospitals pay of their limits. Unless least_limit is_paced, it
-    does not reflect the demand for a balance, and all hospitals pay equally.
-    """
-    if not is_paced:
-        return [1.0] * len(owner_limits)
-    return [max(math.isqrt(100 * limit // least_limit), 10) / 10 for limit in owner_limits]
-
-
-def _tighten_target(target: float) -> float:
-    """Return the margin over the estimate that is within target of each value in its interval."""
-    return target / (1 + target)
+    return EpsilonLimit(epsilon, source, by_owner)
 
 
 def describe_margins(margins: Mapping[str, float]) -> str:
@@ -175,20 +141,12 @@ class RefinementPlan:
 
     Run at `epsilon` and call record_result until `stop_reason` is set. Epsilons are in units of
     1e-9, and max_epsilon is an EpsilonLimit's. With is_refinable, a run pays only for the rho that
-    it adds, so all runs together cost no more than one at max_epsilon. If a hospital runs at a
-    multiple of `epsilon`, pass those of compute_epsilon_factors as `factors`, parallel to epsilons.
+    it adds, so all runs together cost no more than one at max_epsilon.
     """
 
-    def __init__(
-        self,
-        targets: Mapping[str, float],
-        max_epsilon: int,
-        is_refinable: bool,
-        is_paced: bool = False,
-    ) -> None:
+    def __init__(self, targets: Mapping[str, float], max_epsilon: int, is_refinable: bool) -> None:
         assert max_epsilon > 0
-        fraction = _PACED_PROBE_FRACTION if is_paced and is_refinable else _PROBE_FRACTION
-        self.epsilon = math.ceil(max_epsilon * fraction)
+        self.epsilon = math.ceil(max_epsilon * _PROBE_FRACTION)
         self.stop_reason: StopReason | None = None
         # For the column that is furthest from its target, at the largest epsilon that is allowed.
         self.best_margin = math.inf
@@ -198,43 +156,26 @@ class RefinementPlan:
         self._previous_margins: Mapping[str, float] = {}
 
     def add_stored_draws(
-        self,
-        epsilons: Sequence[int],
-        owner_limits: Sequence[int],
-        request_epsilon: int,
-        factors: Sequence[float] = (),
+        self, epsilons: Sequence[int], owner_limits: Sequence[int], request_epsilon: int
     ) -> None:
         """Raise the limit by what is free. epsilons are the probe's, parallel to owner_limits."""
         combine = math.hypot if self._is_refinable else max
-        factors = factors or [1] * len(epsilons)
         limits = [
             # A draw of the probe's precision may be the probe's own, which counts toward the limit.
-            min(combine(stored * (stored > self.epsilon * factor + 1), limit), request_epsilon)
-            / factor
-            for stored, limit, factor in zip(epsilons, owner_limits, factors, strict=True)
+            int(combine(stored, limit)) if stored > self.epsilon + 1 else limit
+            for stored, limit in zip(epsilons, owner_limits, strict=True)
         ]
-        self._max_epsilon = max(self._max_epsilon, int(min(limits)))
+        self._max_epsilon = max(self._max_epsilon, min(*limits, request_epsilon))
 
-    def list_epsilons(self, factors: Sequence[float]) -> list[int]:
-        """Return each hospital's epsilon in the next run."""
-        return [int(self.epsilon * factor) for factor in factors]
-
-    def record_result(
-        self, epsilons: Sequence[int], margins: Mapping[str, float], factors: Sequence[float] = ()
-    ) -> None:
+    def record_result(self, epsilons: Sequence[int], margins: Mapping[str, float]) -> None:
         """Plan the next run, given each partial's epsilon and each column's relative margin."""
-        previous_margins = self._previous_margins
+        least_epsilon, previous_margins = min(epsilons), self._previous_margins
         self._previous_margins, self.stop_reason = margins, None
-        targets = {name: _tighten_target(target) for name, target in self._targets.items()}
-        name = max(targets, key=lambda name: margins.get(name, 0) / targets[name])
-        margin, target = margins.get(name, 0), targets[name]
+        name = max(self._targets, key=lambda name: margins.get(name, 0) / self._targets[name])
+        margin, target = margins.get(name, 0), self._targets[name]
 
-        # For each partial: the run's epsilon that it suffices for, and its variance at epsilon 1.
-        pairs = zip(epsilons, factors or [1] * len(epsilons), strict=True)
-        partials = sorted([(item / factor, factor**-2.0) for item, factor in pairs], reverse=True)
-        least_epsilon = math.ceil(partials[-1][0])
-        total_variance = sum([item**-2.0 for item in epsilons])
-        total_weight = sum([weight for _, weight in partials])
+        variances = sorted([item**-2.0 for item in epsilons])
+        total_variance = sum(variances)
 
         def find_epsilon(assumed_margin: float) -> int:
             """Return the least epsilon that takes assumed_margin to target."""
@@ -242,18 +183,16 @@ class RefinementPlan:
                 return 0
             # Partials that are more precise than the result keep their variance.
             remainder = total_variance * (target / assumed_margin) ** 2
-            refined_weight = total_weight
-            for stored, weight in partials[:-1]:
-                if refined_weight >= remainder * stored**2:
-                    break
-                remainder, refined_weight = remainder - weight / stored**2, refined_weight - weight
-            return math.ceil(math.sqrt(refined_weight / max(remainder, MAX_EPSILON_UNITS**-4.0)))
+            count = len(variances)
+            while count > 1 and variances[-count] * count < remainder:
+                remainder, count = remainder - variances[-count], count - 1
+            return math.ceil(math.sqrt(count / max(remainder, MAX_EPSILON_UNITS**-4.0)))
 
         def is_last_step(epsilon: int) -> bool:
             return 2 * epsilon**2 > self._max_epsilon**2 or least_epsilon >= self._max_epsilon
 
-        max_epsilon = self._max_epsilon
-        best_variance = sum([weight / max(stored, max_epsilon) ** 2 for stored, weight in partials])
+        least_variance = self._max_epsilon**-2.0
+        best_variance = sum([min(item, least_variance) for item in variances])
         self.best_margin = margin * math.sqrt(best_variance / total_variance)
         previous_margin = previous_margins.get(name, math.inf)
         doubled_epsilon = math.isqrt(2 * least_epsilon**2) + 1
@@ -280,13 +219,7 @@ class RefinementPlan:
             if is_last_step(epsilon):
                 # A miss would be final.
                 epsilon = max(epsilon, find_epsilon(high_margin * _SAFETY_FACTOR))
-            checkpoint = int(max_epsilon * _CHECKPOINT_FRACTION)
-            has_checkpoint = self._is_refinable and doubled_epsilon <= checkpoint
-            if has_checkpoint and find_epsilon(high_margin) > max_epsilon:
-                epsilon = min(epsilon, checkpoint)
-            self.epsilon = min(epsilon, max_epsilon)
-        if self.stop_reason and all(margins.get(k, 0) <= v for k, v in self._targets.items()):
-            self.stop_reason = "met"
+            self.epsilon = min(epsilon, self._max_epsilon)
 
 
 class AccuracyReport(msgspec.Struct, frozen=True, kw_only=True):

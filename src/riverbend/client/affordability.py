@@ -6,7 +6,7 @@ from typing import NamedTuple
 from riverbend.model.epsilon import to_decimal
 from riverbend.privacy import accountant, charges, pacing
 from riverbend.protocol.budgets import UNLISTED_KEY, BudgetStatus
-from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
+from riverbend.protocol.documents import RequestDocument
 from riverbend.system.errors import ConflictError
 
 # Other runs lower a paced limit between the hub's report and this run's debit.
@@ -34,47 +34,30 @@ class RunPricing:
         cost = accountant.compute_cost(budget.policy, epsilon, self._squared_shares)
         return charges.compute_charge(budget, cost).epsilon
 
-    def list_cap_limits(
-        self, budget: BudgetStatus, *, is_worst_case: bool = False
-    ) -> list[ChargeLimit]:
-        """Return what is left of each yearly cap that applies."""
-        policy, is_library = budget.policy, self.request.draft.all_researchers
-        caps = {
-            "request": policy.request_cap,
-            "researcher": policy.get_researcher_cap(self._researcher),
-            "library": policy.get_library_cap() if is_library else None,
-        }
-        return [
-            ChargeLimit(self._subtract_usage(budget, scope, cap, is_worst_case), f"{scope}_cap")
-            for scope, cap in caps.items()
-            if cap is not None
-        ]
-
-    def _subtract_usage(
-        self, budget: BudgetStatus, scope: str, cap: int, is_worst_case: bool
-    ) -> int:
-        """A cap whose use is not listed is unused, or with is_worst_case at its bound."""
-        amounts = (budget.cap_usage or {}).get(scope, {})
-        default = amounts.get(UNLISTED_KEY, 0) if is_worst_case else 0
-        key = self._request_id if scope == "request" else self._researcher
-        return max(cap - amounts.get(key, default), 0)
-
     def find_limit(self, budget: BudgetStatus, *, is_worst_case: bool = False) -> ChargeLimit:
-        """Return the lowest limit."""
-        policy, pace_caps = budget.policy, {}
-        is_paced = self.request.draft.paced and policy.paced_share
+        """Return the lowest limit. A cap whose use is not listed is unused, or at its bound."""
+        draft, policy, researcher = self.request.draft, budget.policy, self._researcher
+        researcher_cap = policy.get_researcher_cap(researcher)
+        caps = [
+            ("request_cap", "request", policy.request_cap),
+            ("researcher_cap", "researcher", researcher_cap),
+            ("library_cap", "library", policy.get_library_cap() if draft.all_researchers else None),
+        ]
+        is_paced = draft.paced and policy.paced_share
         locked = 0 if is_paced else pacing.compute_paced_remaining(budget)
         limits = [ChargeLimit(charges.compute_remaining(budget) - locked, "budget_exhausted")]
         if is_paced:
             limits.append(ChargeLimit(pacing.compute_run_limit(budget), "pace_limit"))
-            pace_caps["paced_today"] = pacing.compute_daily_cap(budget)
-            if (cap := policy.get_researcher_cap(self._researcher)) is not None:
-                pace_caps["paced_researcher"] = pacing.compute_unlocked_cap(budget, cap)
-        limits += self.list_cap_limits(budget, is_worst_case=is_worst_case)
-        limits += (
-            ChargeLimit(self._subtract_usage(budget, scope, cap, is_worst_case), "pace_limit")
-            for scope, cap in pace_caps.items()
-        )
+            caps.append(("pace_limit", "paced_today", pacing.compute_daily_cap(budget)))
+            if researcher_cap is not None:
+                unlocked_cap = pacing.compute_unlocked_cap(budget, researcher_cap)
+                caps.append(("pace_limit", "paced_researcher", unlocked_cap))
+        for reason, scope, cap in caps:
+            if cap is not None:
+                amounts = (budget.cap_usage or {}).get(scope, {})
+                default = amounts.get(UNLISTED_KEY, 0) if is_worst_case else 0
+                used = amounts.get(self._request_id if scope == "request" else researcher, default)
+                limits.append(ChargeLimit(cap - used, reason))
         limit = min(limits, key=lambda item: max(item.charge, 0))
         return limit._replace(charge=max(limit.charge, 0))
 
@@ -97,14 +80,11 @@ class RunPricing:
         return bisect.bisect_left(range(upper_bound), True, lo=1, key=is_too_large) - 1
 
     def build_refusal(
-        self, declines: list[tuple[BudgetStatus, str]], run: RunDocument
+        self, declines: list[tuple[BudgetStatus, str]], epsilon: int
     ) -> ConflictError:
         """Return the error for a run that would be declined, given each budget and its reason."""
         budget, reason = min(declines, key=lambda item: self.find_max_epsilon(item[0]))
-        epsilon = run.get_epsilon(get_owner(budget.dataset))
-        amounts, remedies = "", []
-        if len(declines) < len(run.datasets):
-            remedies.append(f"leave out {', '.join(item.dataset for item, _ in declines)}")
+        amounts = remedy = ""
         if not self.is_affordable(budget, epsilon, is_worst_case=False):
             amounts = (
                 f": its full price is {to_decimal(self.compute_charge(budget, epsilon)):f}, and "
@@ -112,9 +92,8 @@ class RunPricing:
                 f"{to_decimal(self.find_limit(budget).charge):f}"
             )
             if max_epsilon := self.find_max_epsilon(budget):
-                remedies.append(f"use an epsilon of at most {to_decimal(max_epsilon):f}")
-        remedy = f". You can {', or '.join(remedies)}" if remedies else ""
+                remedy = f", or use an epsilon of at most {to_decimal(max_epsilon):f}"
         return ConflictError(
-            f"{budget.dataset} would decline the run as {reason}{amounts}. "
-            f"Nothing was charged{remedy}"
+            f"{budget.dataset} would decline the run as {reason}{amounts}. Nothing was charged. "
+            f"Leave out {', '.join(item.dataset for item, _ in declines)}{remedy}"
         )

@@ -10,8 +10,7 @@ from collections.abc import Callable, Sequence
 from typing import Literal, Self
 
 from riverbend.client import models
-from riverbend.client.renewal import load_credentials
-from riverbend.model.request_file import MAX_TITLE_LENGTH, parse_dataset_names
+from riverbend.model.request_file import parse_dataset_names
 from riverbend.model.statistic import check_count
 from riverbend.protocol import calls, hub_calls
 from riverbend.protocol.calls import Call, Reply
@@ -29,7 +28,7 @@ from riverbend.system.futures import discard_outcome
 from riverbend.system.text import quote_value
 from riverbend.transport.endpoint import DEFAULT_PING_DELAY_SECONDS, Endpoint
 from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, GroupClient
-from riverbend.transport.identity import Role
+from riverbend.transport.identity import Credentials, Role
 
 # A waiting call is hedged this long after its reply was due.
 WAIT_MARGIN_SECONDS = 0.5
@@ -60,10 +59,10 @@ class BaseClient:
     ) -> None:
         check_timeout(timeout_seconds)
         self.profile = load_config(profile, Profile)
-        self.credentials = load_credentials(self.profile)
+        self.credentials = Credentials(self.profile)
         identity = self.credentials.identity
         self.name, self.role, self.group = identity.name, identity.role, identity.group
-        self.credentials.check_own_identity()
+        self.credentials.revocations.check_identity(identity)
         self._timeout_seconds = timeout_seconds
         hub_addresses, owner_addresses = self.profile.hub_addresses, self.profile.owner_addresses
         if address and owner_addresses and address not in hub_addresses:
@@ -244,7 +243,6 @@ class BaseClient:
         author: str | None = None,
         decision: hub_calls.DecisionState | None = None,
         search: str | None = None,
-        study: str | None = None,
         before: str | None = None,
         limit: int = 1000,
         allow_omissions: bool = False,
@@ -254,17 +252,14 @@ class BaseClient:
         decision selects by the decision of the profile's hospital, so that state="pending" and
         decision="pending" are a data owner's inbox. before is the last id of the previous page.
         search is a part of the author's name or of the title, in any case, or an id's prefix.
-        study selects the requests with exactly that study.
         allow_omissions accepts a list without what only list_absent_hospitals can return.
         """
         check_count(limit, "limit", hub_calls.MAX_PAGE_SIZE)
-        if study is not None:
-            check_count(len(study), "the length of study", MAX_TITLE_LENGTH)
         author = author and author.lower()
         before = before and await self.resolve_id("request", before)
         rows = await self.call_hub(
             hub_calls.ListRequests(
-                state, author, decision, before, limit, search, None, allow_omissions, study
+                state, author, decision, before, limit, search, None, allow_omissions
             )
         )
         return models.ModelList(map(models.build_request_summary, rows))

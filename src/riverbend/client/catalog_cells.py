@@ -15,16 +15,13 @@ from riverbend.aggregator.cutoffs import (
     CutoffCount,
     combine_cutoff_counts,
     list_cutoff_notices,
-    list_extreme_notices,
     list_omission_notices,
     list_text_notices,
 )
 from riverbend.aggregator.margins import compute_total_noises
 from riverbend.aggregator.totals import Totals
-from riverbend.client.data_versions import build_data_versions
 from riverbend.client.models import Run
 from riverbend.client.result_table import ResultTable
-from riverbend.model.release import ReleaseSpec
 from riverbend.protocol.closures import DELIVERED, derive_final_state
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import Signed
@@ -51,9 +48,7 @@ class CatalogCells:
         run: Run,
         signed_run: Signed,
         identifying_keys: Sequence[KeySet],
-        publication_ids: Sequence[str] = (),
     ) -> None:
-        self.data_versions = build_data_versions(run.owners, publication_ids)
         self.request = request
         self.run = run
         self.signed_run = signed_run
@@ -80,13 +75,10 @@ class CatalogResult(ResultTable):
         self.state = derive_final_state(list(answers.values()))
         self.excluded = {owner: item for owner, item in answers.items() if item != DELIVERED}
         self.contributors = [owner for owner in answers if owner not in self.excluded]
-        self.data_versions = {
-            owner: item for owner, item in cells.data_versions.items() if owner in self.contributors
-        }
         self._partials = {owner: cells.partials[owner] for owner in self.contributors}
         self._query = compile_cell_query(sql, self.request.release, cells.identifying_keys)
         self._reduction = CellReduction(self._query.release)
-        self._release, self._is_by_hospital = self._reduction.release, by_hospital
+        self._release = self._reduction.release
         self.columns = [column.name for column in self._release.columns]
         self.cutoff_counts = self._combine_cutoff_counts(self.contributors)
         self.rows, self.intervals = [], []
@@ -102,7 +94,6 @@ class CatalogResult(ResultTable):
         self._omission_notices = list_omission_notices(self.request.release, counts, epsilons)
         self._version_notices = []
         self.cutoff_notices = self._omission_notices + list_cutoff_notices(self.cutoff_counts)
-        self.cutoff_notices += list_extreme_notices(self._release)
         self.cutoff_notices += list_text_notices(self.rows, self.intervals)
 
     def _combine_cutoff_counts(self, owners: Sequence[str]) -> list[CutoffCount]:
@@ -113,18 +104,18 @@ class CatalogResult(ResultTable):
             replace(count, columns=_list_affected_columns(self._query, count)) for count in counts
         ]
 
-    def _compute_table(self, owners: Sequence[str], release: ReleaseSpec) -> CombinedTable:
+    def _compute_table(self, owners: Sequence[str]) -> CombinedTable:
         partials, reduction = [self._partials[owner] for owner in owners], self._reduction
         noises = compute_total_noises(self.request.release, [item.epsilon for item in partials])[0]
         totals = Totals(
-            release,
+            reduction.release,
             reduction.reduce_values([item.values for item in partials]),
             [[noise.sum_copies(reduction.term_count) for noise in noises]],
         )
-        return build_table(release, read_columns(totals, {}))
+        return build_table(reduction.release, read_columns(totals, {}))
 
     def _add_rows(self, owners: Sequence[str], labels: dict[str, str]) -> None:
-        table = self._compute_table(owners, self._release)
+        table = self._compute_table(owners)
         # One hospital's noise can hide a cut-off that the total shows, and the reverse.
         counts = [*self.cutoff_counts, *self._combine_cutoff_counts(owners)]
         self.rows += (labels | row for row in table.rows)
@@ -134,17 +125,7 @@ class CatalogResult(ResultTable):
     @functools.cached_property
     def rows_by_owner(self) -> dict[str, list[dict[str, Any]]]:
         """The rows that each contributor's cells give alone."""
-        return {owner: self.compute_rows(self._release, owner) for owner in self.contributors}
-
-    def compute_rows(self, release: ReleaseSpec, owner: str | None = None) -> list[dict[str, Any]]:
-        """Return rows, or rows_by_owner[owner], for another output plan of the same components."""
-        if owner or not self._is_by_hospital:
-            return self._compute_table([owner] if owner else self.contributors, release).rows
-        return [
-            {self.columns[0]: name} | row
-            for name in self.contributors
-            for row in self.compute_rows(release, name)
-        ]
+        return {owner: self._compute_table([owner]).rows for owner in self.contributors}
 
     @property
     def charges(self) -> dict[str, Decimal]:
@@ -158,7 +139,6 @@ class CatalogResult(ResultTable):
             f"The cells are those of run {self.run.id}, of {self.run.submitted_at:%Y-%m-%d}. "
             "Nothing was spent.",
             f"Contributors: {', '.join(self.contributors) or 'none'}",
-            *self.list_data_dates(),
             *self.caveats.list_exclusions(),
         ]
 

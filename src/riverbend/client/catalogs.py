@@ -29,7 +29,6 @@ from riverbend.system.caches import LruCache
 from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
-    NotFoundError,
     PermissionDeniedError,
     RiverbendError,
     UnavailableError,
@@ -72,20 +71,6 @@ def _list_answers(row: CatalogRow, run: models.Run, datasets: Sequence[str]) -> 
 
 def _build_run_call(catalog: CatalogDocument, datasets: list[str]) -> GetCatalogRun:
     return GetCatalogRun(catalog.request_id, catalog.run_id, catalog.generation, datasets)
-
-
-def _explain_missing_cells(request: models.Request) -> str:
-    if not request.document.draft.catalog:
-        return "it was submitted without catalog = true"
-    if request.state == "pending":
-        counts = f"{request.count_approvals()} of {len(request.datasets)}"
-        return f"it is pending, with {counts} approvals"
-    if request.state != "integrated":
-        return f"it was {request.state}"
-    cause = f"its author, {request.author}, has"
-    if request.run_count:
-        return f"{cause} read no result of it to which a hospital contributed"
-    return f"{cause} not run `riverbend catalog refresh`"
 
 
 class CatalogClient(ResearcherClient):
@@ -167,11 +152,7 @@ class CatalogClient(ResearcherClient):
 
     async def _fetch_row(self, request_id: str) -> CatalogRow:
         request_id = await self.resolve_id("request", request_id)
-        try:
-            rows = await self.call_hub(catalogs.ListCatalogs(request_id))
-        except NotFoundError as error:
-            cause = _explain_missing_cells(await self.get_request(request_id))
-            raise NotFoundError(f"{error}: {cause}") from None
+        rows = await self.call_hub(catalogs.ListCatalogs(request_id))
         if [decode(row.catalog.payload, CatalogDocument).request_id for row in rows] != [
             request_id
         ]:
@@ -225,9 +206,7 @@ class CatalogClient(ResearcherClient):
         request = await self.get_request_document(run.request_id)
         schemas = {dataset.schema for dataset in await self.list_datasets(run.datasets)}
         keys = await asyncio.to_thread(list_identifying_keys, request.draft.statistic, schemas)
-        assert status.closure
-        closure = decode_closure(status.closure, status.run)
-        return CatalogCells(request, run, status.run, keys, closure.publication_ids)
+        return CatalogCells(request, run, status.run, keys)
 
     async def _load_cells(
         self, row: CatalogRow, datasets: Sequence[str] | None

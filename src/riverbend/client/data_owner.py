@@ -156,12 +156,7 @@ class DataOwnerClient(BaseClient):
     async def _find_decisions(
         self, decision: DecisionDocument
     ) -> owner_calls.RecordedDecisions | None:
-        return await self._find_recorded_decisions(decision.request_id, decision.dataset)
-
-    async def _find_recorded_decisions(
-        self, request_id: str, dataset: str
-    ) -> owner_calls.RecordedDecisions | None:
-        call = owner_calls.GetDecisions(request_id, dataset)
+        call = owner_calls.GetDecisions(decision.request_id, decision.dataset)
         with contextlib.suppress(RiverbendError):
             return await self.call_hospital(call, _OPTIONAL_READ_SECONDS)
         return None
@@ -181,14 +176,12 @@ class DataOwnerClient(BaseClient):
     async def list_inbox(
         self, *, author: str | None = None, search: str | None = None
     ) -> list[models.RequestSummary]:
-        """Return the newest MAX_PAGE_SIZE unexpired requests that await one's own decision."""
+        """Return the newest MAX_PAGE_SIZE requests that await a decision on one's own datasets."""
         summaries = await self.list_requests(
             state="pending", decision="pending", author=author, search=search, limit=MAX_PAGE_SIZE
         )
         datasets = {budget.dataset for budget in await self.list_budgets()}
-        return models.ModelList(
-            item for item in summaries if item.dataset in datasets and not item.is_expired
-        )
+        return models.ModelList(item for item in summaries if item.dataset in datasets)
 
     async def preview_approval(
         self, requests: Sequence[models.Request]
@@ -283,10 +276,6 @@ class DataOwnerClient(BaseClient):
                     f"no researcher can have the name {quote_value(name)}; give the lowercase name "
                     "that requests and the ledger show"
                 )
-        if budget == "default":
-            raise InvalidRequestError(
-                "budget has no default to return to; give a number, such as 10"
-            )
         amounts = {
             "budget": budget,
             "escrow_allowance": escrow_allowance,

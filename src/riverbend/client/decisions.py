@@ -6,7 +6,6 @@ from riverbend.client.models import Request
 from riverbend.protocol.documents import DecisionDocument, get_owner
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import Decision, DecisionState
-from riverbend.protocol.ledger import DecisionEntry
 from riverbend.protocol.owner_calls import RecordedDecisions
 from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError
 
@@ -32,12 +31,6 @@ class DecisionOutcome(NamedTuple):
         if self.error_type or self.request is None:
             raise (self.error_type or UnavailableError)(self.remark)
         return self.request
-
-
-def read_decision(entry: DecisionEntry) -> Decision:
-    """Return the decision in an entry of a hospital's ledger."""
-    document = decode(entry.decision.payload, DecisionDocument)
-    return Decision(STATES_BY_KIND[document.kind], entry.data_owner, document.reason)
 
 
 def assess_approval(request: Request, dataset: str, data_owner: str) -> DecisionOutcome:
@@ -77,14 +70,12 @@ def assess_block(
         remark = "The request was already withdrawn."
     elif request.state == "integrated" and is_rejection:
         remark = (
-            "The request was already approved by all, so the rejection acts as a revocation: "
+            "The request was already integrated, so the rejection acts as a revocation: "
             f"{get_owner(decision.dataset)} takes part in no further run. This is final."
         )
     elif request.state == "rejected" and not is_rejection:
-        remark = "The request was still waiting, so it is rejected for every hospital."
+        remark = "The request was not yet integrated, so it is rejected for every hospital."
     if recorded and recorded.approval and recorded.approval.data_owner != data_owner:
-        effect = "is now rejected for every hospital" if is_rejection else "is now revoked here"
-        remark = remark or f"The request {effect}."
         remark += f" Your decision overrides the approval of {recorded.approval.data_owner}."
     return DecisionOutcome(request, remark.strip(), error_type)
 
@@ -99,7 +90,7 @@ def assess_unconfirmed(
         remark = f"{describe_outage(hospital)} The decision may still apply; repeating it is safe."
         return DecisionOutcome(None, remark, UnavailableError)
     document = decode(entry.decision.payload, DecisionDocument)
-    standing = read_decision(entry)
+    standing = Decision(STATES_BY_KIND[document.kind], entry.data_owner, document.reason)
     if (entry.data_owner, document) != (data_owner, decision):
         effect = _describe_earlier(standing, decision.reason)
     elif decision.kind == "approve":

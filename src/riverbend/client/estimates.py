@@ -12,20 +12,13 @@ import msgspec
 
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
-from riverbend.aggregator.cutoffs import (
-    CutoffCount,
-    combine_cutoff_counts,
-    list_cutoff_notices,
-    list_extreme_notices,
-)
+from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
 from riverbend.aggregator.description import ErrorEstimate
 from riverbend.client import model_checks
 from riverbend.client.bound_proposals import BoundProposal, propose_bounds
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
-from riverbend.client.models import Budget, Dataset
+from riverbend.client.models import Dataset
 from riverbend.client.reviews import add_other_warnings, review_statistic
-from riverbend.client.synthetic_execution import create_executor
-from riverbend.cohorts.names import describe_codes
 from riverbend.model.catalog_columns import map_catalog_columns
 from riverbend.model.design import CohortSize
 from riverbend.model.epsilon import to_decimal
@@ -42,9 +35,9 @@ from riverbend.model.statistic import (
 from riverbend.query.plan import CostClass
 from riverbend.system.text import format_count
 from riverbend.views.blocks import Block, Fields, Section
-from riverbend.views.formatting import format_amount, format_value
+from riverbend.views.formatting import format_value
 from riverbend.views.markup import render_notebook
-from riverbend.views.requests import build_code_sections, build_noise_section, describe_cost
+from riverbend.views.requests import build_noise_section, describe_cost
 from riverbend.views.results import Caveats, tabulate_estimates
 
 if TYPE_CHECKING:
@@ -54,22 +47,14 @@ DEFAULT_DRY_RUN_ROWS = 200_000
 MAX_DRY_RUN_ROWS = 20_000_000
 
 
-class CapBalance(msgspec.Struct, frozen=True):
-    """What a researcher can still spend on a new request under a cap, such as researcher_cap."""
-
-    name: str
-    remaining: Decimal
-
-
 class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
-    """The cost and accuracy of a valid request. total_epsilon adds up the runs' epsilons."""
+    """The cost and accuracy of a valid request. Costs are per dataset, by basic composition."""
 
     title: str
     datasets: list[str]
     epsilon_per_run: Decimal
     max_runs: int
     total_epsilon: Decimal
-    is_paced: bool
     cell_count: int
     # The noised integers in one owner's partial.
     value_count: int
@@ -82,20 +67,11 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
     summary: list[str]
     # Probable mistakes in the SQL.
     warnings: list[str]
-    # As in Review.
-    codes: dict[str, list[str]]
     executor: Literal["kernels", "duckdb"]
     # Why owners would execute it with DuckDB, which is slower; None if they would not.
     fallback_reason: str | None
     cost_class: CostClass
     release: ReleaseSpec
-    # By dataset, the cap that leaves the caller the least. A dataset without caps is absent.
-    caps: dict[str, CapBalance] = {}
-
-    def get_spendable(self, budget: Budget) -> Decimal:
-        """Return the part of budget that the caller can spend on this request."""
-        spendable, cap = budget.get_spendable(self.is_paced), self.caps.get(budget.dataset)
-        return min(spendable, cap.remaining) if cap else spendable
 
     def list_blocks(self, datasets: Sequence[Dataset] = ()) -> list[Block]:
         """Return the check's report, compared with the budgets of datasets."""
@@ -105,10 +81,22 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
             "cost": describe_cost(self.epsilon_per_run, self.max_runs),
             "columns_read": self.columns_read or "none",
             "output_columns": self.columns,
+            "executor": self.executor,
+            "cost_class": self.cost_class,
         }
-        if budgets := [dataset.budget for dataset in datasets]:
-            fields |= self._summarize_budgets(budgets)
-        notes = [note for budget in budgets for note in self._list_budget_notes(budget)]
+        budgets, notes = [dataset.budget for dataset in datasets], []
+        if least := min(budgets, key=lambda budget: budget.remaining, default=None):
+            fields["least_budget_left"] = f"{least.remaining:f}, at {least.dataset}"
+        for budget in budgets:
+            name, remaining = budget.dataset, budget.remaining
+            if remaining < budget.compute_charge(self.epsilon_per_run, 1, self.release):
+                notes.append(f"{name} has epsilon {remaining:f} left, too little for one run.")
+            if budget.accountant == "zcdp":
+                notes.append(
+                    f"{name} uses the zCDP accountant, so its budget is charged differently."
+                )
+            elif self.release.is_gaussian:
+                notes.append(f"{name} uses the basic accountant, which refuses Gaussian noise.")
         if self.fallback_reason:
             notes.append(f"Hospitals would use DuckDB, which is slower: {self.fallback_reason}")
         return [
@@ -118,46 +106,7 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
             build_noise_section(self.errors),
             Section("Cohort size", [self.cohort_size.describe_need()] if self.cohort_size else []),
             Section("Release", self.summary),
-            *build_code_sections(self.codes),
         ]
-
-    def _summarize_budgets(self, budgets: Sequence[Budget]) -> dict[str, str]:
-        fields = {}
-        if any(budget.accountant == "zcdp" for budget in budgets):
-            one_run, all_runs = (
-                max(item.compute_charge(self.epsilon_per_run, n, self.release) for item in budgets)
-                for n in (1, self.max_runs)
-            )
-            fields["charge"] = (
-                f"up to {format_amount(one_run)} of a dataset's budget per run; "
-                f"{format_amount(all_runs)} for all {self.max_runs} runs"
-            )
-        least = min(budgets, key=self.get_spendable)
-        amount = format_amount(self.get_spendable(least))
-        return fields | {
-            "least_budget_left": f"{amount}{self._name_part(least)}, at {least.dataset}"
-        }
-
-    def _name_part(self, budget: Budget) -> str:
-        if self.get_spendable(budget) < budget.get_spendable(self.is_paced):
-            return f" for you under its {self.caps[budget.dataset].name.replace('_', ' ')}"
-        part = "paced" if self.is_paced else "unpaced"
-        return f" for {part} requests" if budget.paced_share else ""
-
-    def _list_budget_notes(self, budget: Budget) -> list[str]:
-        name, epsilon = budget.dataset, self.epsilon_per_run
-        if budget.accountant == "basic" and self.release.is_gaussian:
-            return [f"{name} uses the basic accountant, which refuses Gaussian noise."]
-        notes, charge = [], budget.compute_charge(epsilon, 1, self.release)
-        spendable = self.get_spendable(budget)
-        run_count = budget.count_runs(epsilon, self.release, is_paced=self.is_paced, cap=spendable)
-        if run_count < self.max_runs:
-            outcome = f"enough for {format_count(run_count, 'run')}"
-            notes.append(
-                f"{name} has {format_amount(spendable)} left{self._name_part(budget)}, "
-                f"{outcome if run_count else 'too little for one run'}."
-            )
-        return notes + (budget.list_pace_notices(charge) if self.is_paced else [])
 
     def _repr_html_(self) -> str:
         return render_notebook("", self.list_blocks())
@@ -228,12 +177,10 @@ def check_draft(
         epsilon_per_run=to_decimal(draft.epsilon),
         max_runs=draft.max_runs,
         total_epsilon=to_decimal(draft.epsilon * draft.max_runs),
-        is_paced=bool(draft.paced),
         cell_count=sum(table.cell_count for table in release.aggregate_tables),
         value_count=release.value_count,
         columns=model_checks.list_output_columns(draft.statistic, release),
         columns_read=list(plan.columns_read),
-        codes=describe_codes(plan, draft.statistic),
         errors=model_checks.estimate_run_errors(draft, release),
         cohort_size=model_checks.estimate_needed_size(draft, release),
         summary=review.summary,
@@ -252,6 +199,7 @@ def dry_run_draft(
     row_count: int = DEFAULT_DRY_RUN_ROWS,
 ) -> DryRun:
     """Run draft on row_count synthetic rows. An omitted parameter takes its first value."""
+    from riverbend.engine.executor import prepare_statistic
     from riverbend.engine.synthetic import create_synthetic_snapshot
     from riverbend.privacy.noise import add_noise
     from riverbend.privacy.sampler import KEY_BYTES
@@ -269,9 +217,9 @@ def dry_run_draft(
     with tempfile.TemporaryDirectory(prefix="riverbend-dry-run-") as directory:
         snapshot_id = create_synthetic_snapshot(schema, row_count, 0, Path(directory))
         snapshot = open_snapshot(Path(directory, snapshot_id))
-        execute_plan = create_executor(plan, snapshot)
+        prepared = prepare_statistic(plan, snapshot)
         if draft.statistic.model:
-            fit = model_checks.dry_run_model(draft, plan.release, execute_plan, encoded)
+            fit = model_checks.dry_run_model(draft, prepared, encoded)
             return create_dry_run(
                 columns=fit.columns,
                 rows=fit.rows,
@@ -282,7 +230,7 @@ def dry_run_draft(
                 cutoff_notices=list(fit.notices),
                 coefficients=fit,
             )
-        exact_values = execute_plan(decoded)
+        exact_values = prepared.execute(decoded)
         cutoffs = count_cutoffs(plan, snapshot, decoded)
         proposal = propose_bounds(draft.statistic, snapshot, decoded)
     partials = [
@@ -298,7 +246,7 @@ def dry_run_draft(
         cutoffs=cutoffs,
         proposal=proposal,
         cutoff_counts=cutoff_counts,
-        cutoff_notices=list_cutoff_notices(cutoff_counts) + list_extreme_notices(plan.release),
+        cutoff_notices=list_cutoff_notices(cutoff_counts),
     )
 
 

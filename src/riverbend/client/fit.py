@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from decimal import Decimal
 from typing import TYPE_CHECKING
 
-from riverbend.client.data_versions import describe_data_dates
 from riverbend.client.result import Result
 from riverbend.inference.coefficients import exponentiate_coefficients, tabulate_coefficients
 from riverbend.inference.regression import ModelEstimate, estimate_model
@@ -12,7 +11,6 @@ from riverbend.inference.rounds import Round, build_round, list_noise_variances
 from riverbend.model.design import FIT_ID, build_design
 from riverbend.model.epsilon import parse_epsilon, to_decimal
 from riverbend.views.blocks import Block, Fields
-from riverbend.views.formatting import Table, format_amount_range
 from riverbend.views.markup import render_notebook
 from riverbend.views.results import Caveats
 
@@ -79,7 +77,7 @@ class Fit:
             estimate = estimate_model(design, read_rounds(results))
         self.failure, self.is_converged = estimate.failure, estimate.failure is None
         count = estimate.counts.get("patients")
-        self.patient_count = count.round_value() if count else None
+        self.patient_count = max(round(count.value), 0) if count else None
         self.dispersion = estimate.dispersion
         self.covariance: list[list[float]] = estimate.covariance.tolist()
         notices = Caveats(len(results[0].run.datasets), self.excluded).list_exclusions()
@@ -95,10 +93,6 @@ class Fit:
         """Return the attributes that are plain values, and the notices."""
         fields = {name: value for name, value in vars(self).items() if name not in _OBJECT_NAMES}
         return fields | {"notices": self.table.notices}
-
-    def to_table(self) -> Table:
-        """Return the coefficients, and any notices as a column."""
-        return self.table.to_table()
 
     def to_csv(self) -> str:
         """Return the coefficients as CSV."""
@@ -125,10 +119,8 @@ class Fit:
         return [
             f"Fit {self.id}, whose last run is {self.run_ids[-1]}: {len(self.contributors)} of "
             f"{len(self.contributors) + len(self.excluded)} hospitals contributed{patients}. "
-            f"A whole fit has epsilon {self.epsilon:f}, and this one has charged each hospital "
-            f"{format_amount_range(map(Decimal, self.charges.values()))}.",
+            f"A whole fit costs each epsilon {self.epsilon:f}.",
             f"Contributors: {', '.join(self.contributors) or 'none'}",
-            *describe_data_dates(self.data_versions),
         ]
 
     def _repr_html_(self) -> str:

@@ -31,8 +31,6 @@ if TYPE_CHECKING:
     from riverbend.client.fit import Fit
     from riverbend.client.report import Report
 
-_SEARCHED_RUN_COUNT = 10_000
-
 
 class FittingClient(ResearcherClient):
     """A researcher's calls, with those for models and reports."""
@@ -106,24 +104,12 @@ class FittingClient(ResearcherClient):
         return await asyncio.to_thread(Fit, results)
 
     async def build_report(self, run_id: str) -> "Report":
-        """Return the report of a run or a fit, given its id or a round's. It spends nothing."""
+        """Return the report of a run, or of the fit of which it is a round. It spends nothing."""
         from riverbend.client.report import Report
 
-        try:
-            run_id = await self.resolve_id("run", run_id)
-        except (InvalidRequestError, NotFoundError):
-            if not (run_id := await self._find_fit_run(run_id)):
-                raise
         result = await self.wait_for_result(run_id)
         fit = await self.get_fit(result.run.id) if result.request.draft.statistic.model else None
         return Report(result, fit)
-
-    async def _find_fit_run(self, fit_id: str) -> str:
-        """Return the id of the latest round of a fit among one's recent runs, or ""."""
-        async for row in self._iterate_runs(None, None, _SEARCHED_RUN_COUNT, allows_omissions=True):
-            if decode(row.run, RunDocument).parameters.get(FIT_ID) == fit_id:
-                return row.id
-        return ""
 
     async def _find_round(self, request_id: str, key: str) -> models.Run | None:
         with contextlib.suppress(NotFoundError):

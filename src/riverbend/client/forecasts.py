@@ -35,50 +35,21 @@ class ApprovalPreview(NamedTuple):
     """The most that some requests can take from one budget, beside the other approved ones."""
 
     spending: Spending
-    # Within the caps and spendable.
     charge: Decimal
-    # The part of the remaining budget that these requests can spend.
-    spendable: Decimal
-    # The price of all runs, other than those of library requests.
     uncapped_charge: Decimal
-    library_count: int
-    # The most that one researcher can spend on the library requests.
-    library_charge: Decimal
-    # The most that all researchers can spend on them.
-    total_library_charge: Decimal
-    # The largest price of one run of a paced request.
-    paced_run_charge: Decimal
     other_approval_count: int
     other_charge: Decimal
-    # "paced" or "unpaced" if the budget has a paced share and the requests are all of that kind.
-    budget_part: str
 
     @property
     def needs_confirmation(self) -> bool:
-        """Whether the requests could take over a tenth of what is left for them."""
-        return self.charge > self.spendable * _CONFIRMED_SHARE or not self.spendable
-
-    def describe_spendable(self) -> str:
-        """Return a text such as "the 3 left in 2027 for unpaced requests"."""
-        suffix = f" for {self.budget_part} requests" if self.budget_part else ""
-        return f"the {format_amount(self.spendable)} left in {self.spending.budget.year}{suffix}"
+        """Whether the requests could take over a tenth of what is left."""
+        return self.charge > self.spending.budget.remaining * _CONFIRMED_SHARE
 
     def list_remarks(self, today: datetime.date) -> list[str]:
         """Return the sentences that put charge in context."""
-        remarks, price = [], format_amount(self.uncapped_charge)
-        if self.library_count:
-            subject = format_count(self.library_count, "library request").removeprefix("1 ")
-            remarks.append(
-                f"One researcher can spend up to {format_amount(self.library_charge)} on the "
-                f"{subject}, and all researchers together up to "
-                f"{format_amount(self.total_library_charge)}."
-            )
-            if self.uncapped_charge:
-                remarks.append(f"All runs of the other requests would cost {price}.")
-        elif self.charge < self.uncapped_charge:
-            limit = "a cap is reached" if self.charge < self.spendable else "nothing is left"
-            remarks.append(f"All runs would cost {price}, but they stop once {limit}.")
-        remarks += self.spending.budget.list_pace_notices(self.paced_run_charge)
+        remarks = []
+        if self.charge < self.uncapped_charge:
+            remarks.append(f"Without the caps it would be {format_amount(self.uncapped_charge)}.")
         if self.spending.budget.accountant == "zcdp":
             remarks.append(
                 "Under zCDP a run's charge grows with the square of its epsilon, so this is not "
@@ -123,69 +94,21 @@ def build_preview(
     spending: Spending, requests: Sequence[UnusedRuns], others: Sequence[UnusedRuns]
 ) -> ApprovalPreview:
     """Return the preview of approving requests, beside others that are approved already."""
-    budget = spending.budget
-    library_requests = [runs for runs in requests if runs.is_library]
-    library_price = sum((_compute_price(budget, runs) for runs in library_requests), Decimal(0))
-    total_library_charge = _compute_spendable_charge(spending, library_requests)
-    largest_cap = max(
-        [_subtract_spending(budget.researcher_cap, None), *budget.named_caps.values()]
-    )
-    paced_run_charges = [
-        _compute_price(budget, runs._replace(run_count=1))
-        for runs in requests
-        if _get_budget_part(budget, runs) == "paced"
-    ]
-    prices = [_compute_price(budget, runs) for runs in requests if not runs.is_library]
-    parts = {_get_budget_part(budget, runs) for runs in requests}
     return ApprovalPreview(
         spending=spending,
-        charge=_compute_spendable_charge(spending, requests),
-        spendable=compute_spendable(budget, requests),
-        uncapped_charge=sum(prices, Decimal(0)),
-        library_count=len(library_requests),
-        library_charge=min(library_price, budget.library_cap, largest_cap, total_library_charge),
-        total_library_charge=total_library_charge,
-        paced_run_charge=max(paced_run_charges, default=Decimal(0)),
+        charge=compute_max_charge(spending, requests),
+        uncapped_charge=sum((_compute_uncapped_charge(spending, r) for r in requests), Decimal(0)),
         other_approval_count=len(others),
-        other_charge=_compute_spendable_charge(spending, others),
-        budget_part=parts.pop() if len(parts) == 1 else "",
+        other_charge=compute_max_charge(spending, others),
     )
 
 
-def _get_budget_part(budget: Budget, runs: UnusedRuns) -> str:
-    """Return "paced" or "unpaced", or "" if runs may spend all that remains."""
-    if not (budget.paced_share and runs.document):
-        return ""
-    return "paced" if runs.document.draft.paced else "unpaced"
-
-
-def compute_spendable(budget: Budget, requests: Iterable[UnusedRuns]) -> Decimal:
-    """Return the part of the remaining budget that requests can spend together."""
-    parts = {_get_budget_part(budget, runs) for runs in requests}
-    is_whole = len(parts) != 1 or "" in parts
-    return budget.remaining if is_whole else budget.get_spendable("paced" in parts)
-
-
-def _compute_spendable_charge(spending: Spending, requests: Sequence[UnusedRuns]) -> Decimal:
-    """Return compute_max_charge, with each request also limited by its part of the budget."""
-    budget = spending.budget
-    requests_by_part = collections.defaultdict(list)
-    for runs in requests:
-        requests_by_part[_get_budget_part(budget, runs)].append(runs)
-    charges = (
-        min(compute_max_charge(spending, items), compute_spendable(budget, items[:1]))
-        for items in requests_by_part.values()
-    )
-    total = min(sum(charges, Decimal(0)), budget.remaining)
-    # One researcher's cap covers both parts.
-    return (
-        min(total, compute_max_charge(spending, requests)) if len(requests_by_part) > 1 else total
-    )
-
-
-def _compute_price(budget: Budget, runs: UnusedRuns) -> Decimal:
+def _compute_uncapped_charge(spending: Spending, runs: UnusedRuns) -> Decimal:
+    """Return what runs cost if no cap or budget stops them."""
+    if runs.is_library:
+        return spending.budget.remaining
     release = runs.document.release if runs.document else None
-    return budget.compute_charge(runs.epsilon, runs.run_count, release)
+    return spending.budget.compute_charge(runs.epsilon, runs.run_count, release)
 
 
 def compute_max_charge(spending: Spending, requests: Iterable[UnusedRuns]) -> Decimal:
@@ -195,36 +118,20 @@ def compute_max_charge(spending: Spending, requests: Iterable[UnusedRuns]) -> De
     # A year has 100,000 approvals without their document, but far fewer different charges.
     compute_charge = functools.cache(budget.compute_charge)
     for runs in requests:
-        if runs.is_library:
-            charge = compute_spendable(budget, [runs])
-        elif runs.document:
-            charge = _compute_price(budget, runs)
+        if runs.document or runs.is_library:
+            charge = _compute_uncapped_charge(spending, runs)
         else:
             charge = compute_charge(runs.epsilon, runs.run_count)
         document = None if runs.is_library else runs.document
         researchers = (document.author, *document.draft.collaborators) if document else ()
         limit = _subtract_spending(budget.request_cap, spending.by_request.get(runs.request_id))
         charges[frozenset(researchers)] += min(charge, limit)
-    return charges.pop(frozenset(), Decimal(0)) + _apply_researcher_caps(spending, charges)
-
-
-def _apply_researcher_caps(spending: Spending, charges: dict[frozenset[str], Decimal]) -> Decimal:
-    """Return an upper bound on the sum of charges, each keyed by the researchers who may pay it."""
-    budget = spending.budget
-    limits = {
-        name: _subtract_spending(
-            budget.named_caps.get(name, budget.researcher_cap), spending.by_researcher.get(name)
-        )
-        for name in frozenset().union(*charges)
-    }
     total = Decimal(0)
-    by_researcher = dict.fromkeys(limits, Decimal(0))
     for names, charge in charges.items():
-        total += min(charge, sum(limits[name] for name in names))
-        for name in names:
-            by_researcher[name] = min(by_researcher[name] + charge, limits[name])
-    # total counts a researcher's cap once for each key that has her.
-    return min(total, sum(by_researcher.values(), Decimal(0)))
+        caps = {name: budget.named_caps.get(name, budget.researcher_cap) for name in names}
+        limits = [_subtract_spending(caps[n], spending.by_researcher.get(n)) for n in names]
+        total += min(charge, sum(limits, Decimal(0))) if names else charge
+    return total
 
 
 def _subtract_spending(cap: Decimal | None, spent: Decimal | None) -> Decimal:
@@ -260,7 +167,7 @@ def _describe_exhaustion(budget: Budget, subject: str, rate: Decimal, today: dat
     if not budget.unpaced_remaining:
         return "Nothing is left for other requests."
     if not rate:
-        return f"Nothing of the {subject} was spent in the last {RATE_DAY_COUNT} days."
+        return f"Nothing of this {subject} was spent in the last {RATE_DAY_COUNT} days."
     prefix = f"At the present rate of {format_amount(rate)} a day, the {subject}"
     day_count = int(budget.unpaced_remaining / rate)
     if day_count > count_days_left(today):

@@ -4,7 +4,6 @@ import bisect
 import importlib.resources
 from collections.abc import Sequence
 from decimal import Decimal
-from typing import cast
 
 from riverbend.client import models
 from riverbend.client.researcher import ResearcherClient
@@ -29,23 +28,16 @@ def build_library(schema: str, datasets: Sequence[models.Dataset]) -> list[dict[
     sources = []
     for file in sorted(directory.iterdir(), key=lambda file: file.name):
         sources.append({**parse_request_text(file.read_text("utf-8")), **fields})
-        if "catalog" in (source := sources[-1]):
-            run_count = cast(int, source["max_runs"])
-            source["epsilon"] = min(_choose_catalog_epsilon(d.budget, run_count) for d in datasets)
+        if "catalog" in sources[-1]:
+            sources[-1]["epsilon"] = min(_choose_catalog_epsilon(item.budget) for item in datasets)
     return sorted(sources, key=lambda source: "catalog" not in source)
 
 
-def _choose_catalog_epsilon(budget: models.Budget, run_count: int) -> Decimal:
-    """The catalog is unpaced. Its runs fit in the caps, and leave others as much as one takes."""
-    caps = [cap for cap in (budget.request_cap, budget.researcher_cap) if cap]
-    max_charge = min(
-        budget.limit * _CATALOG_BUDGET_SHARE,
-        budget.limit * (1 - budget.paced_share) / (run_count + 1),
-        *(cap / run_count for cap in caps),
-    )
+def _choose_catalog_epsilon(budget: models.Budget) -> Decimal:
+    max_charge = budget.limit * _CATALOG_BUDGET_SHARE
     if count := bisect.bisect_right(_EPSILONS, max_charge, key=budget.compute_charge):
         return _EPSILONS[count - 1]
-    raise InvalidRequestError(f"{budget.dataset} has no unpaced budget; name the other datasets")
+    raise InvalidRequestError(f"{budget.dataset} has no budget; name the other datasets")
 
 
 class LibraryClient(ResearcherClient):
@@ -56,7 +48,7 @@ class LibraryClient(ResearcherClient):
     ) -> list[models.Request]:
         """Submit the starter library for datasets, by default all that have schema.
 
-        The first request is the catalog, a run of which takes up to a tenth of the least budget.
+        The first request is the catalog, one run of which takes a tenth of the least budget.
         """
         if schema not in LIBRARY_SCHEMAS:
             raise InvalidRequestError(

@@ -6,7 +6,6 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from riverbend.aggregator.description import ErrorEstimate, estimate_errors
-from riverbend.client.synthetic_execution import PlanExecutor
 from riverbend.model.design import (
     FIT_ID,
     FIT_ROUND,
@@ -26,6 +25,7 @@ if TYPE_CHECKING:
     import numpy
     from numpy.typing import NDArray
 
+    from riverbend.engine.executor import PreparedStatistic
     from riverbend.inference.estimates import Estimates
 
 _FAMILY_DESCRIPTIONS = {
@@ -99,12 +99,9 @@ def estimate_needed_size(draft: RequestDraft, release: ReleaseSpec) -> CohortSiz
 
 
 def dry_run_model(
-    draft: RequestDraft,
-    release: ReleaseSpec,
-    execute_plan: PlanExecutor,
-    parameters: Mapping[str, object],
+    draft: RequestDraft, prepared: "PreparedStatistic", parameters: Mapping[str, object]
 ) -> "Estimates":
-    """Return the coefficients of a fit in which every dataset has the rows behind execute_plan."""
+    """Return the coefficients of a fit in which every dataset has the rows of prepared."""
     from riverbend.inference.coefficients import tabulate_coefficients
     from riverbend.inference.simulation import simulate_fit
 
@@ -113,7 +110,7 @@ def dry_run_model(
     def compute_totals(values: dict[str, str]) -> "NDArray[numpy.int64]":
         domains = statistic.parameters
         encoded = encode_parameters(domains, {**parameters, **values, FIT_ID: "0", FIT_ROUND: 1})
-        return execute_plan(decode_parameters(domains, encoded)) * count
+        return prepared.execute(decode_parameters(domains, encoded)) * count
 
-    estimate = simulate_fit(statistic, release, compute_totals, draft.epsilon, count)
+    estimate = simulate_fit(statistic, prepared.plan.release, compute_totals, draft.epsilon, count)
     return tabulate_coefficients(build_design(statistic).model, estimate, [])

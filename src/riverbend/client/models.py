@@ -25,7 +25,7 @@ from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
 from riverbend.protocol.envelope import check_commitment, read_draws
 from riverbend.protocol.values import merge_draws
 from riverbend.views.blocks import Code, Fields, Section
-from riverbend.views.formatting import Table, format_amount
+from riverbend.views.formatting import Table
 from riverbend.views.lists import tabulate_records
 from riverbend.views.markup import render_notebook
 from riverbend.views.requests import list_declarations
@@ -48,11 +48,6 @@ def convert_time(unix_milliseconds: int) -> datetime.datetime:
     return _EPOCH + datetime.timedelta(milliseconds=unix_milliseconds)
 
 
-def has_expired(expires_on: datetime.date | None) -> bool:
-    """Return whether the UTC day expires_on has ended."""
-    return expires_on is not None and expires_on < datetime.datetime.now(datetime.UTC).date()
-
-
 class Request(msgspec.Struct, frozen=True, kw_only=True):
     """A request as the hub's log had it when it was read. decisions is keyed by dataset."""
 
@@ -70,8 +65,6 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     decisions: dict[str, hub_calls.Decision]
     # Everything that the id covers.
     document: RequestDocument
-    # False if run_count is a lower bound, because one of the hub's run groups has not answered.
-    is_run_count_exact: bool = True
 
     def count_approvals(self) -> int:
         """Return the number of approved datasets."""
@@ -81,11 +74,6 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     def is_library(self) -> bool:
         """Whether every researcher may run it. A researcher's run_count is then her own."""
         return bool(self.document.draft.all_researchers)
-
-    @property
-    def is_expired(self) -> bool:
-        """Whether the last day of its approvals has passed, by this machine's clock."""
-        return has_expired(self.document.draft.expires_on or None)
 
     @property
     def unknown_decision_count(self) -> int:
@@ -128,7 +116,6 @@ def build_request(
         epsilon=to_decimal(draft.epsilon),
         max_runs=draft.max_runs,
         run_count=status.run_count,
-        is_run_count_exact=status.is_run_count_exact,
         submitted_at=convert_time(status.submitted_at),
         decisions=status.decisions,
         document=document,
@@ -153,28 +140,14 @@ class RequestSummary(msgspec.Struct, frozen=True, kw_only=True):
     unknown_decision_count: int
     study: str = ""
     ethics_reference: str = ""
-    expires_on: datetime.date | None = None
     is_library: bool = False
     is_catalog: bool = False
-    # As in Request.
-    is_run_count_exact: bool = True
-
-    @property
-    def is_expired(self) -> bool:
-        """Whether the last day of its approvals has passed, by this machine's clock."""
-        return has_expired(self.expires_on)
-
-
-def format_run_count(request: Request | RequestSummary) -> str:
-    """Return a text such as "3" or "at least 3"."""
-    return f"{'' if request.is_run_count_exact else 'at least '}{request.run_count}"
 
 
 def build_request_summary(row: hub_calls.RequestRow) -> RequestSummary:
     """Convert a row's units."""
     fields = msgspec.structs.asdict(row)
     fields.update(epsilon=to_decimal(row.epsilon), submitted_at=convert_time(row.submitted_at))
-    fields["expires_on"] = datetime.date.fromisoformat(row.expires_on) if row.expires_on else None
     return RequestSummary(**fields)
 
 
@@ -193,15 +166,6 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     title: str = ""
     # By owner: "pending", "delivered", or the reason for its exclusion. list_runs leaves it empty.
     owners: dict[str, str] = {}
-    # The hospitals that were asked for more than epsilon.
-    owner_epsilons: dict[str, Decimal] = {}
-
-    def format_epsilon(self) -> str:
-        """Return the epsilon that the hospitals were asked for, such as "0.1" or "0.1 to 1"."""
-        epsilons = [
-            self.owner_epsilons.get(get_owner(name), self.epsilon) for name in self.datasets
-        ]
-        return " to ".join(map(format_amount, sorted({min(epsilons), max(epsilons)})))
 
     def get_exclusions(self) -> dict[str, str]:
         """Return the reason for each excluded owner."""
@@ -238,9 +202,6 @@ def build_run(
         submitted_at=convert_time(status.admitted_at),
         title=title,
         owners=owners,
-        owner_epsilons={
-            owner: to_decimal(epsilon) for owner, epsilon in (document.owner_epsilons or {}).items()
-        },
     )
 
 
@@ -297,19 +258,6 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
         """The part of remaining that requests without paced = true can spend."""
         return max(self.remaining - self.paced_remaining, Decimal(0))
 
-    def get_spendable(self, is_paced: bool) -> Decimal:
-        """Return the part of remaining that a request with or without paced = true can spend."""
-        return self.paced_remaining if is_paced and self.paced_share else self.unpaced_remaining
-
-    def list_pace_notices(self, charge: Decimal) -> list[str]:
-        """Return a notice if a paced run with that charge would be declined today."""
-        if not self.paced_share or charge <= self.paced_run_limit:
-            return []
-        return [
-            f"{self.dataset} allows a paced run a charge of {format_amount(self.paced_run_limit)} "
-            f"today, and a run at the full epsilon costs {format_amount(charge)}."
-        ]
-
     def compute_charge(
         self, epsilon: Decimal, run_count: int = 1, release: ReleaseSpec | None = None
     ) -> Decimal:
@@ -328,11 +276,8 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
         epsilon: Decimal,
         release: ReleaseSpec | None = None,
         accountant: Accountant | None = None,
-        *,
-        is_paced: bool = False,
-        cap: Decimal = Decimal("Infinity"),
     ) -> int:
-        """Return how many runs at epsilon fit in get_spendable and cap, under accountant."""
+        """Return how many runs at epsilon fit in remaining, if accountant were chosen now."""
         policy = self._build_policy()
         remaining = parse_epsilon(self.remaining, allow_zero=True)
         if accountant and accountant != self.accountant:
@@ -340,8 +285,7 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
             remaining = compute_cap(policy)
         elif self.remaining_rho is not None and remaining:
             remaining = int(self.remaining_rho * _UNITS_PER_RHO)
-        share = Fraction(min(self.get_spendable(is_paced), cap)) / Fraction(self.remaining or 1)
-        return int(remaining * share) // self._compute_cost(policy, epsilon, release)
+        return remaining // self._compute_cost(policy, epsilon, release)
 
     @staticmethod
     def _compute_cost(policy: Policy, epsilon: Decimal, release: ReleaseSpec | None) -> int:
@@ -365,48 +309,14 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
         )
 
     def get_displayed_fields(self) -> dict[str, object]:
-        """Return the fields of the JSON and CSV output."""
+        """Return the fields that commands and notebooks show."""
         fields = msgspec.structs.asdict(self)
         del fields["policy_version"], fields["has_default_allowance"]
         del fields["has_default_library_cap"]
-        return fields | {"unpaced_remaining": self.unpaced_remaining}
-
-    def summarize_fields(self) -> dict[str, object]:
-        """Return the rounded amounts that a person needs, without those that do not apply."""
-        amounts = {
-            "limit": self.limit,
-            "spent": self.spent,
-            "reserved": self.reserved or None,
-            "remaining": self.remaining,
-        }
-        if self.paced_share:
-            amounts |= {
-                "  for_unpaced_requests": self.unpaced_remaining,
-                "  for_paced_requests": self.paced_remaining,
-                "paced_share": self.paced_share,
-                "paced_balance_today": self.paced_balance,
-                "most_charge_per_paced_run": self.paced_run_limit,
-            }
-        amounts |= {
-            "request_cap": self.request_cap,
-            "researcher_cap": self.researcher_cap,
-            "library_cap": self.library_cap,
-            "escrow_allowance": None if self.has_default_allowance else self.escrow_allowance,
-        }
-        fields = {"dataset": self.dataset, "year": self.year, "accountant": self.accountant}
-        fields |= {key: format_amount(value) for key, value in amounts.items() if value is not None}
-        if self.named_caps:
-            fields["named_caps"] = self.named_caps
-        if self.needs_confirmation:
-            fields["warning"] = (
-                "Runs are declined until a data owner uses `dataset confirm-budget`."
-            )
-        elif not self.is_confirmed:
-            fields["warning"] = "The hub lacks the latest records, so a restore could undo them."
         return fields
 
     def _repr_html_(self) -> str:
-        return render_notebook("", [Fields(self.summarize_fields())])
+        return render_notebook("", [Fields(self.get_displayed_fields())])
 
 
 def _sum_shares(release: ReleaseSpec | None) -> Fraction | int:
@@ -518,7 +428,7 @@ def build_debit(row: owner_calls.DebitRow) -> Debit:
         state=row.state,
         is_confirmed=row.is_confirmed,
         recorded_at=convert_time(row.recorded_at),
-        partial=list(draw.values) if draw else None,
+        partial=draw.values if draw else None,
         noised_omitted_count=draw.omitted_count if draw else None,
         charge=to_decimal(hold.charge),
         reused_run_ids=hold.options.reused_run_ids,
@@ -546,7 +456,7 @@ class Spending(msgspec.Struct, frozen=True, kw_only=True):
             Table([{scope: key, "spent": total} for key, total in totals.items()], [scope, "spent"])
             for scope, totals in (("day", self.by_day), ("researcher", self.by_researcher))
         ]
-        return render_notebook("", [Fields(self.budget.summarize_fields()), *tables])
+        return render_notebook("", [Fields(self.budget.get_displayed_fields()), *tables])
 
 
 def build_spending(rows: owner_calls.SpendingRows) -> Spending:

@@ -4,24 +4,28 @@ import asyncio
 import contextlib
 import itertools
 import os
-import time
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 from cryptography.hazmat.primitives.serialization import Encoding
 
+from riverbend.client.base import BaseClient
 from riverbend.client.changes import CONCURRENT_CHANGES_MESSAGE, MAX_ATTEMPT_COUNT, make_change
 from riverbend.client.membership import change_membership
-from riverbend.client.run_groups import RunGroupClient
+from riverbend.client.researcher import Epsilon
+from riverbend.client.row_loss import check_row_loss
+from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import check_dataset_name, parse_dataset_names
 from riverbend.protocol import calls, hub_calls, owner_calls
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.snapshot_calls import (
     GetPublication,
+    GetRowCounts,
     ListSnapshots,
     SnapshotCopy,
 )
+from riverbend.storage.format import MANIFEST_NAME
 from riverbend.system.configuration import HUB_GROUP, Member
 from riverbend.system.errors import (
     ConflictError,
@@ -30,24 +34,21 @@ from riverbend.system.errors import (
     UnavailableError,
 )
 from riverbend.system.files import read_file
+from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.identity import load_certificate
 
+_INSTALL_TIMEOUT_SECONDS = 1800.0
+_INSTALL_POLL_SECONDS = 5.0
 _CHECK_TIMEOUT_SECONDS = 5.0
-_START_TIMEOUT_SECONDS, _POLL_SECONDS = 20.0, 0.2
 
 
 def _get_known_index(statuses: list[calls.NodeStatus]) -> int:
     if not statuses:
         raise UnavailableError("no replica of the group answers; see `riverbend group status`")
-    if len(run_groups := {status.run_group for status in statuses}) > 1:
-        raise InvalidRequestError(
-            f"the profile's hub_addresses are those of {' and '.join(sorted(run_groups))}; a "
-            "change of replicas needs a profile with the addresses of one group"
-        )
     return max(status.replica.commit_index for status in statuses)
 
 
-class OperatorClient(RunGroupClient):
+class OperatorClient(BaseClient):
     """Group calls go to the profile's hospital, or to the hub for its operators and the admin."""
 
     def _get_operated_group(self) -> str:
@@ -87,17 +88,6 @@ class OperatorClient(RunGroupClient):
         await asyncio.gather(*(query_node(endpoint.address) for endpoint in endpoints))
         return dict(sorted(statuses.items()))
 
-    async def wait_for_replicas(
-        self, timeout_seconds: float = _START_TIMEOUT_SECONDS
-    ) -> dict[str, calls.NodeStatus | None]:
-        """Return get_group_status() once every member answers, or after timeout_seconds."""
-        deadline = time.monotonic() + timeout_seconds
-        while True:
-            statuses = await self.get_group_status()
-            if all(statuses.values()) or time.monotonic() >= deadline:
-                return statuses
-            await asyncio.sleep(_POLL_SECONDS)
-
     async def add_member(self, member: Member) -> None:
         """Add a running replica that was configured with joining = true."""
         statuses = list(filter(None, (await self.get_group_status()).values()))
@@ -113,20 +103,13 @@ class OperatorClient(RunGroupClient):
             )
         await self._call_group(calls.RemoveMember(name, _get_known_index(statuses)))
 
-    async def vouch(
-        self, address: str, start_timeout_seconds: float = _START_TIMEOUT_SECONDS
-    ) -> None:
-        """Declare that the disk of the replica at address has lost nothing.
-
-        A replica that is still starting may have the newest data, so each member has
-        start_timeout_seconds to answer.
-        """
-        statuses = await self.wait_for_replicas(start_timeout_seconds)
+    async def vouch(self, address: str) -> None:
+        """Declare that the disk of the replica at address has lost nothing."""
         group = self._get_operated_group()
         name = (await self.get_node_status(address, group, self._timeout_seconds)).replica.name
         running_names = {
             status.replica.name
-            for status in filter(None, statuses.values())
+            for status in filter(None, (await self.get_group_status()).values())
             # Only such a replica requests the vote of name.
             if {name, status.replica.name}
             <= {member.name for member in status.replica.members if not member.is_learner}
@@ -152,6 +135,98 @@ class OperatorClient(RunGroupClient):
         """Remove a data owner. Her earlier decisions stand."""
         await make_change(
             self.call_hospital, lambda nonce: owner_calls.RemoveDataOwner(nonce, name)
+        )
+
+    async def upload_snapshot(
+        self,
+        snapshot_directory: str | os.PathLike[str],
+        on_progress: Callable[[int, int], None] | None = None,
+    ) -> str:
+        """Copy a snapshot to every reachable replica that lacks it, and return its id.
+
+        on_progress receives the bytes sent so far and in all.
+        """
+        self._require_role("upload snapshots", "operator")
+        directory = Path(snapshot_directory).resolve()
+        paths = sorted(directory.iterdir(), key=lambda path: path.name == MANIFEST_NAME)
+        endpoints = self._get_hospital().endpoints
+        total_bytes = sum(path.stat().st_size for path in paths) * len(endpoints)
+        sent_bytes = 0
+
+        async def upload(endpoint: Endpoint) -> bool:
+            nonlocal sent_bytes
+            if await self._install_snapshot(endpoint, directory.name):
+                return True
+            for path in paths:
+                with path.open("rb") as file:
+                    while chunk := file.read(owner_calls.SNAPSHOT_CHUNK_BYTES):
+                        offset = file.tell() - len(chunk)
+                        call = owner_calls.WriteSnapshotChunk(
+                            directory.name, path.name, offset, chunk
+                        )
+                        await endpoint.call(call, self._timeout_seconds)
+                        sent_bytes += len(chunk)
+                        if on_progress:
+                            on_progress(sent_bytes, total_bytes)
+            return await self._install_snapshot(endpoint, directory.name)
+
+        outcomes = await asyncio.gather(*map(upload, endpoints), return_exceptions=True)
+        errors = [outcome for outcome in outcomes if isinstance(outcome, BaseException)]
+        if outcomes.count(True) <= len(endpoints) // 2:
+            raise errors[0] if errors else InvalidRequestError(f"snapshot {directory} is damaged")
+        return directory.name
+
+    async def _install_snapshot(self, endpoint: Endpoint, snapshot_id: str) -> bool:
+        """Verification may take minutes, so status calls tell a busy replica from a paused one."""
+        call = owner_calls.InstallSnapshot(snapshot_id)
+        installation = asyncio.ensure_future(endpoint.call(call, _INSTALL_TIMEOUT_SECONDS))
+        try:
+            while not (await asyncio.wait([installation], timeout=_INSTALL_POLL_SECONDS))[0]:
+                await endpoint.call(calls.GetNodeStatus(), _INSTALL_POLL_SECONDS)
+            return installation.result()
+        finally:
+            installation.cancel()
+
+    async def get_threshold_secret(self, dataset: str) -> bytes:
+        """Return the threshold_secret for import_files. Never show it to a researcher."""
+        return await self.call_hospital(owner_calls.GetThresholdSecret(dataset))
+
+    async def check_row_counts(
+        self, dataset: str, table_row_counts: Mapping[str, int], snapshot_id: str | None = None
+    ) -> None:
+        """Raise InvalidRequestError if a snapshot with table_row_counts would need allow_shrink."""
+        publication = await self.call_hospital(GetPublication(dataset))
+        if publication and publication.snapshot_id != snapshot_id:
+            current_counts = await self.call_hospital(GetRowCounts(publication.snapshot_id))
+            if current_counts is None:
+                raise InvalidRequestError(
+                    f"no reachable replica has the current rows of {dataset}, so this import may "
+                    "shrink it; start a replica that has them, or check the export's row count and "
+                    "pass --allow-shrink (in Python, allow_shrink=True)"
+                )
+            check_row_loss(dataset, current_counts, table_row_counts)
+
+    async def publish_dataset(
+        self, dataset: str, snapshot_id: str, budget: Epsilon = 10, *, allow_shrink: bool = False
+    ) -> None:
+        """Switch a dataset to an uploaded snapshot. budget applies only if the dataset is new.
+
+        Without allow_shrink, no table may lose more than 20% of its rows.
+        """
+        check_dataset_name(dataset)
+        units = parse_epsilon(budget, "budget", allow_zero=True)
+        self._require_role("publish datasets", "operator")
+
+        async def check_shrinkage() -> None:
+            row_counts = await self.call_hospital(GetRowCounts(snapshot_id))
+            if row_counts is None:
+                raise UnavailableError(f"no reachable replica has snapshot {snapshot_id}")
+            await self.check_row_counts(dataset, row_counts, snapshot_id)
+
+        await make_change(
+            self.call_hospital,
+            lambda nonce: owner_calls.PublishDataset(nonce, dataset, snapshot_id, units),
+            None if allow_shrink else check_shrinkage,
         )
 
     async def confirm_dataset(self, dataset: str) -> bool:

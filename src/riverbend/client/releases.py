@@ -6,8 +6,9 @@ from collections.abc import Iterator
 from decimal import Decimal
 from typing import Any
 
+import msgspec
+
 from riverbend.aggregator.combine import CombinedTable, combine_partials
-from riverbend.aggregator.cutoffs import list_omission_notices
 from riverbend.client.models import Debit
 from riverbend.client.reviews import label_tables
 from riverbend.model.epsilon import parse_epsilon
@@ -16,15 +17,10 @@ from riverbend.model.release import CellTable, Component
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import decode_parameters
 from riverbend.protocol.documents import RequestDocument
-from riverbend.views.blocks import Block, Fields
-from riverbend.views.formatting import Table, format_value, make_unique_header
+from riverbend.views.blocks import Fields
+from riverbend.views.formatting import Table, make_unique_header
 from riverbend.views.markup import render_notebook
 
-_SHOWN_FIELDS = (
-    *("position", "recorded_at", "state", "researcher", "request_id", "run_id", "parameters"),
-    *("year", "epsilon", "charge", "reused_run_ids", "reserved_run_id"),
-)
-_MAX_SINGLE_ROW_COLUMNS = 3
 _COMPONENT_NOUNS = {
     "count": "count",
     "patient_count": "patients",
@@ -68,49 +64,14 @@ class Release:
         epsilon = parse_epsilon(self.debit.partial_epsilon or self.debit.epsilon)
         return combine_partials(self.request.release, [self.debit.partial], epsilon, parameters)
 
-    def list_notes(self) -> list[str]:
-        """Return what a data owner must know to read the values."""
-        notes, release = [], self.request.release
-        if self.debit.partial is None:
-            return []
-        if any("centered" in header for rows in self.tables for header in rows[0]):
-            notes.append(
-                "A centered total adds up each value's distance from the middle of its bounds, so "
-                "it can be negative."
-            )
-        if (count := self.debit.noised_omitted_count) is not None:
-            epsilon = parse_epsilon(self.debit.partial_epsilon or self.debit.epsilon)
-            is_detected = list_omission_notices(release, {"": count}, epsilon)
-            notes.append(
-                "One more number left, the noised count of the patients whom an error in Riverbend "
-                f"left out: {count:,}. "
-                + (
-                    "Noise cannot explain that, so ask your operator to read the logs."
-                    if is_detected
-                    else "That is within its noise, so no such patient was detected."
-                )
-            )
-        return notes
-
-    def list_blocks(self) -> list[Block]:
-        """Return the debit and each value, without the fields that only a program needs."""
-        fields = {name: getattr(self.debit, name) for name in _SHOWN_FIELDS}
-        fields = {name: value for name, value in fields.items() if format_value(value)}
-        return [Fields(fields), *map(_tabulate_values, self.tables), *self.list_notes()]
-
     def _repr_html_(self) -> str:
-        return render_notebook(self.request.draft.title, self.list_blocks())
+        fields = msgspec.structs.asdict(self.debit)
+        del fields["partial"]
+        tables = [Table(rows, list(rows[0])) for rows in self.tables]
+        return render_notebook(self.request.draft.title, [Fields(fields), *tables])
 
     def __repr__(self) -> str:
         return f"Release(position={self.debit.position}, tables={self.tables!r})"
-
-
-def _tabulate_values(rows: list[dict[str, Any]]) -> Table:
-    """A single row with many columns, as of a fit, gets a line for each."""
-    if len(rows) > 1 or len(rows[0]) <= _MAX_SINGLE_ROW_COLUMNS:
-        return Table(rows, list(rows[0]))
-    lines = [{"value": value, "meaning": header} for header, value in rows[0].items()]
-    return Table(lines, ["value", "meaning"])
 
 
 def _label_values(table: CellTable, values: Iterator[int]) -> list[list[dict[str, Any]]]:

@@ -52,8 +52,6 @@ class Report:
                     "publication": version.publication_id if version else None,
                 }
             )
-        # Why the last HTML that was rendered has no chart, or "" if it has one.
-        self.chart_error = ""
         self.methods = ""
         if epsilons:
             sentences = [*self._describe_data(), *self._describe_analysis(max(epsilons.values()))]
@@ -66,10 +64,6 @@ class Report:
             f"{format_count(len(answer.contributors), 'hospital')} with Riverbend "
             f"{SOFTWARE_VERSION}, and no record left its hospital."
         ]
-        reference = f", ethics reference {draft.ethics_reference}" if draft.ethics_reference else ""
-        sentences.append(
-            f"A data owner of each approved the exact code (request {run.request_id}{reference})."
-        )
         if answer.excluded:
             sentences.append(
                 f"Of {len(self.hospitals)} hospitals asked, these did not contribute: "
@@ -82,7 +76,11 @@ class Report:
             sentences.append(
                 f"The data of {hospitals} were stated to be complete through {period}."
             )
-        return sentences
+        reference = f", ethics reference {draft.ethics_reference}" if draft.ethics_reference else ""
+        return [
+            *sentences,
+            f"A data owner of each approved the exact code (request {run.request_id}{reference}).",
+        ]
 
     def _describe_analysis(self, epsilon: Decimal) -> list[str]:
         noise = f"Laplace noise for differential privacy with epsilon {epsilon:f}"
@@ -130,8 +128,7 @@ class Report:
             source = f"data:image/png;base64,{base64.b64encode(buffer.getvalue()).decode()}"
             parts.insert(1, Markup('<img src="{}" alt="A chart of the table">').format(source))
         except (ImportError, InvalidRequestError) as error:
-            self.chart_error = f"There is no chart: {error}."
-            parts.insert(1, render_element("p", self.chart_error))
+            parts.insert(1, render_element("p", f"There is no chart: {error}."))
         return str(Markup().join(parts))
 
     def to_dict(self) -> dict[str, object]:

@@ -19,10 +19,11 @@ from riverbend.client.model_checks import complete_draft
 from riverbend.client.revoked_signers import compute_revocation_digest
 from riverbend.client.run_reader import RunReader
 from riverbend.client.source_lines import locate_sql_errors
-from riverbend.model.epsilon import parse_epsilon, to_decimal
+from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import (
     RequestDraft,
     RequestSource,
+    load_request_draft,
     parse_dataset_names,
 )
 from riverbend.model.schema import Schema
@@ -40,13 +41,11 @@ from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument, RunDocument
 from riverbend.protocol.encoding import decode, encode
 from riverbend.system.errors import (
-    ConflictError,
     InvalidRequestError,
     NotFoundError,
     UnavailableError,
 )
 from riverbend.system.text import check_prose, quote_value
-from riverbend.views.requests import describe_unknown_datasets
 
 if TYPE_CHECKING:
     from riverbend.client.accuracy_plans import EpsilonLimit, Margin, MarginQuote
@@ -66,23 +65,20 @@ class ResearcherClient(RunReader):
     _has_submitted_run = False
 
     async def _load_draft(self, source: RequestSource) -> tuple[RequestDraft, dict[str, Schema]]:
-        from riverbend.cohorts.expansion import RequestLoader
-
-        loader = RequestLoader()
-        draft = await asyncio.to_thread(loader.load_draft, source)
+        draft = load_request_draft(source)
         schemas = await self._load_schemas(draft)
-        draft = await asyncio.to_thread(loader.embed_vocabulary, draft, schemas[draft.datasets[0]])
         return complete_draft(draft, schemas[draft.datasets[0]]), schemas
 
     async def _load_schemas(self, draft: RequestDraft) -> dict[str, Schema]:
         """Return the distinct schemas of draft, each under the first dataset that has it."""
         statuses = await self.call_hub(hub_calls.ListDatasets(list(draft.datasets)))
         schemas = {status.budget.dataset: status.schema for status in statuses}
-        if unknown_names := [name for name in draft.datasets if name not in schemas]:
-            known_names = [item.name for item in await self.list_datasets()]
-            raise InvalidRequestError(describe_unknown_datasets(unknown_names, known_names))
         distinct_schemas: dict[str, Schema] = {}
         for dataset in draft.datasets:
+            if dataset not in schemas:
+                raise InvalidRequestError(
+                    f"unknown dataset {dataset!r}; see `riverbend dataset list`"
+                )
             if schemas[dataset] not in distinct_schemas.values():
                 distinct_schemas[dataset] = schemas[dataset]
         return distinct_schemas
@@ -95,7 +91,6 @@ class ResearcherClient(RunReader):
         )
         from riverbend.query.compiler import compile_statistic
         from riverbend.query.release_equality import has_same_release
-        from riverbend.query.unmatched_keys import refuse_unmatched_keys
 
         plans = {}
         for name, schema in schemas.items():
@@ -114,7 +109,6 @@ class ResearcherClient(RunReader):
                 raise InvalidRequestError(f"the schemas of {draft.datasets[0]} and {name} {advice}")
         texts = collect_listed_texts(draft.statistic.parameters)
         refuse_unmatched_conditions(plans, schemas, texts)
-        refuse_unmatched_keys(draft.statistic, schemas)
         warnings = (list_unmatched_parameters(plans[name], schemas[name], texts) for name in plans)
         return RequestDocument(
             author=self.name,
@@ -126,17 +120,12 @@ class ResearcherClient(RunReader):
 
     async def check_request(self, source: RequestSource) -> "RequestCheck":
         """Return the cost and expected error of a request file or dict. It spends nothing."""
-        from riverbend.client.estimates import CapBalance, check_draft
+        from riverbend.client.estimates import check_draft
 
         with locate_sql_errors(source):
             draft, schemas = await self._load_draft(source)
-            request = await asyncio.to_thread(self._build_request, draft, schemas)
-            check = await asyncio.to_thread(check_draft, draft, schemas[draft.datasets[0]], schemas)
-        pricing, caps = RunPricing("", request, self.name), {}
-        for budget in await self._list_budgets(draft.datasets):
-            if limit := min(pricing.list_cap_limits(budget), default=None):
-                caps[budget.dataset] = CapBalance(limit.reason, to_decimal(limit.charge))
-        return replace(check, caps=caps)
+            await asyncio.to_thread(self._build_request, draft, schemas)
+            return await asyncio.to_thread(check_draft, draft, schemas[draft.datasets[0]], schemas)
 
     async def dry_run(
         self,
@@ -177,7 +166,7 @@ class ResearcherClient(RunReader):
             if statistic.is_before_version_3 or is_unapprovable:
                 continue
             with contextlib.suppress(InvalidRequestError):
-                plans = (compile_statistic(draft.statistic, item) for item in schemas.values())
+                plans = (compile_statistic(statistic, schema) for schema in schemas.values())
                 if all(has_same_release(p, document.release, document.columns_read) for p in plans):
                     return summary.id
         return None
@@ -273,12 +262,10 @@ class ResearcherClient(RunReader):
         encoded = encode_parameters(limits.request.draft.statistic.parameters, parameters)
         run = limits.fill_defaults(msgspec.structs.replace(run, parameters=encoded))
         if limits.request.draft.catalog:
-            run = self._update_partial_key(replace(run, has_own_key=True))
+            run = replace(run, has_own_key=True)
+            run = replace(run, partial_key=self._get_run_key(run).public_key().public_bytes_raw())
         limits.check_run(run)
         return run
-
-    def _update_partial_key(self, run: RunDocument) -> RunDocument:
-        return replace(run, partial_key=self._get_run_key(run).public_key().public_bytes_raw())
 
     async def check_run(
         self, request_id: str, parameters: Mapping[str, object] | None = None
@@ -320,13 +307,7 @@ class ResearcherClient(RunReader):
             omits_partials=True,
             is_unchecked=is_unchecked,
         )
-        try:
-            status = await self.call_hub(call)
-        except ConflictError as error:
-            if str(error) != hub_calls.STALE_ATTEMPT_MESSAGE:
-                raise
-            # The hub gives this refusal only for an integrated request.
-            status = await self.call_hub(replace(call, attempt_id=b""))
+        status = await self.call_hub(call)
         self._integrated_request_ids.add(run.request_id)
         if len(self._own_runs) >= _MAX_OWN_RUN_COUNT:
             self._own_runs.clear()
@@ -357,8 +338,7 @@ class ResearcherClient(RunReader):
         try:
             if request.needs_run_check:
                 await self._check_texts(request.draft.statistic, run.datasets, run.parameters)
-            # A catalog's run would replace the published cells of a hospital that declines it.
-            if (request.draft.paced or request.draft.catalog) and not is_affordable:
+            if request.draft.paced and not is_affordable:
                 await self._check_balances(run, is_key_new)
         except InvalidRequestError:
             # A used idempotency key still returns its run.
@@ -369,7 +349,7 @@ class ResearcherClient(RunReader):
     async def _check_balances(self, run: RunDocument, is_key_new: bool) -> None:
         """Raise ConflictError if a hospital would decline a run that the others would pay for."""
         if declines := await self._list_declines(run, is_key_new):
-            raise (await self._load_pricing(run.request_id)).build_refusal(declines, run)
+            raise (await self._load_pricing(run.request_id)).build_refusal(declines, run.epsilon)
 
     async def _load_pricing(self, request_id: str) -> RunPricing:
         return RunPricing(request_id, await self.get_request_document(request_id), self.name)
@@ -385,11 +365,10 @@ class ResearcherClient(RunReader):
     ) -> list[tuple[BudgetStatus, str]]:
         """Return the budget and the reason of each hospital that cannot pay for run."""
         pricing = await self._load_pricing(run.request_id)
-        epsilons = {name: run.get_epsilon(documents.get_owner(name)) for name in run.datasets}
         budgets = [
             budget
             for budget in await self._list_budgets(run.datasets)
-            if not pricing.is_affordable(budget, epsilons[budget.dataset], is_worst_case=True)
+            if not pricing.is_affordable(budget, run.epsilon, is_worst_case=True)
         ]
         # A used idempotency key still returns its run.
         if not budgets or (
@@ -399,7 +378,7 @@ class ResearcherClient(RunReader):
         reasons = {
             documents.get_owner(budget.dataset): pricing.find_limit(budget).reason
             for budget in budgets
-            if not pricing.is_affordable(budget, epsilons[budget.dataset], is_worst_case=False)
+            if not pricing.is_affordable(budget, run.epsilon, is_worst_case=False)
         }
         # Only a hospital knows what it can reuse, and the use of a cap that its report omits.
         draft = pricing.request.draft
@@ -422,10 +401,7 @@ class ResearcherClient(RunReader):
             defaults=(),
             is_check=True,
         )
-        if run.owner_epsilons:
-            owners = map(documents.get_owner, datasets)
-            check = replace(check, owner_epsilons={name: run.get_epsilon(name) for name in owners})
-        await self._send_run(self._update_partial_key(check), time.monotonic(), is_key_new=True)
+        await self._send_run(check, time.monotonic(), is_key_new=True)
         excluded = (await self.wait_for_result(check.compute_id())).excluded
         known_reasons = (documents.AFFORDABLE, *_LIMIT_REASONS)
         return {owner: reason for owner, reason in excluded.items() if reason in known_reasons}
@@ -441,19 +417,16 @@ class ResearcherClient(RunReader):
         *,
         reuse: bool | None = None,
         margin: "Margin | None" = None,
-        owner_epsilons: Mapping[str, Epsilon] | None = None,
         _is_key_new: bool = False,
     ) -> models.Run:
         """Start a run. Repeating a call with the same idempotency_key costs nothing.
 
         With reuse, each hospital answers from the values that it has released for an equal run,
         and is charged only for what they lack. It is the default for a shared request.
-        A run of a paced request or a catalog raises ConflictError if a hospital cannot pay for it.
+        A run of a paced request raises ConflictError if a hospital's balance cannot pay for it.
 
         margin, in place of epsilon, pays the least for that 95% noise margin (see quote_margin). If
         that is more than a run may spend now, UnaffordableMarginError states the best margin.
-
-        owner_epsilons asks the hospitals that it names for a higher epsilon than the run's.
 
         _is_key_new is for a command that has just generated the key, in order to print it.
         """
@@ -473,11 +446,6 @@ class ResearcherClient(RunReader):
             if not isinstance(reuse, bool):
                 raise InvalidRequestError(f"reuse must be True or False, got {quote_value(reuse)}")
             document = replace(document, reuse="allowed" if reuse else "never")
-        if owner_epsilons:
-            if not isinstance(owner_epsilons, Mapping):
-                raise InvalidRequestError("owner_epsilons must be a dict of epsilons by hospital")
-            epsilons = {owner: parse_epsilon(item) for owner, item in owner_epsilons.items()}
-            document = replace(document, owner_epsilons=epsilons)
         run_id, is_key_new = document.compute_id(), _is_key_new or idempotency_key is None
         if quote:
             await self._check_quote(quote, document, parameters or {}, is_key_new)
@@ -529,7 +497,9 @@ class ResearcherClient(RunReader):
             await self._complete_run(run, parameters), is_key_new
         ):
             raise (
-                pricing.build_refusal(declines, run) if quote.is_affordable else quote.build_error()
+                pricing.build_refusal(declines, run.epsilon)
+                if quote.is_affordable
+                else quote.build_error()
             )
 
     async def find_epsilon_limit(
@@ -611,22 +581,11 @@ class ResearcherClient(RunReader):
     async def _scan_similar_runs(
         self, question: RunDocument
     ) -> AsyncIterator[tuple[hub_calls.RunRow, RunDocument]]:
-        """Yield one's runs that differ from question in their datasets at most, newest first.
-
-        A run may also have asked some hospitals for more than question.epsilon.
-        """
+        """Yield one's runs that differ from question in their datasets at most, newest first."""
         fingerprint = question.compute_fingerprint()
         async for row in self._iterate_runs(question.request_id, None, sys.maxsize, True):
             earlier = decode(row.run, RunDocument)
-            least_epsilon = min(
-                earlier.get_epsilon(documents.get_owner(name)) for name in question.datasets
-            )
-            comparable = msgspec.structs.replace(
-                earlier,
-                datasets=question.datasets,
-                epsilon=least_epsilon if least_epsilon == question.epsilon else earlier.epsilon,
-                owner_epsilons=msgspec.UNSET,
-            )
+            comparable = msgspec.structs.replace(earlier, datasets=question.datasets)
             if comparable.compute_fingerprint() == fingerprint:
                 yield row, earlier
 

@@ -1,9 +1,10 @@
 """A run's result: its verified partials, and their combination."""
 
+import datetime
 import functools
 from collections.abc import Sequence
 from decimal import Decimal
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -14,16 +15,13 @@ from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
 from riverbend.aggregator.cutoffs import (
     combine_cutoff_counts,
     list_cutoff_notices,
-    list_extreme_notices,
     list_omission_notices,
     list_text_notices,
 )
 from riverbend.aggregator.verification import verify_draws, verify_partial
-from riverbend.client.data_versions import build_data_versions
 from riverbend.client.models import Run
 from riverbend.client.result_table import ResultTable
 from riverbend.model.epsilon import to_decimal
-from riverbend.model.release import ReleaseSpec
 from riverbend.privacy.accountant import sum_squared_shares
 from riverbend.protocol.closures import decode_closure
 from riverbend.protocol.documents import RequestDocument, RunDocument
@@ -33,7 +31,6 @@ from riverbend.protocol.hub_calls import FINAL_RUN_STATES, RunStatus
 from riverbend.protocol.values import Draw, merge_draws
 from riverbend.transport.identity import Verifier
 from riverbend.views.blocks import Block, Fields
-from riverbend.views.formatting import format_amount_range
 from riverbend.views.markup import render_notebook
 
 if TYPE_CHECKING:
@@ -50,6 +47,14 @@ class DrawCost(msgspec.Struct, frozen=True):
     epsilon: Decimal
     rho: float
     is_reused: bool
+
+
+class DataVersion(NamedTuple):
+    """The import that a hospital answered from, and the day through which it is complete."""
+
+    publication_id: str
+    # None unless its operator has stated one.
+    data_date: datetime.date | None = None
 
 
 class Result(ResultTable):
@@ -112,15 +117,17 @@ class Result(ResultTable):
             plaintext = open_envelope(partial, partial_key)
             draws[owner] = merge_draws(verify_draws(plaintext, partial, request.release, document))
             self.openings[owner] = (signed, plaintext)
-        self.contributors, self._run_document = list(draws), document
+        self.contributors, self._run_epsilon = list(draws), document.epsilon
         self.charges = {
             owner: to_decimal(charge)
             for owner, charge in zip(run.owners, status.charges, strict=False)
             if charge is not None and owner in draws
         }
         closure = status.closure and decode_closure(status.closure, status.run)
-        versions = build_data_versions(run.owners, (closure or status).publication_ids)
-        self.data_versions = {owner: item for owner, item in versions.items() if owner in draws}
+        publication_ids = zip(run.owners, (closure or status).publication_ids, strict=False)
+        self.data_versions = {
+            owner: DataVersion(text) for owner, text in publication_ids if owner in draws
+        }
         self.is_resumed = bool(closure and closure.is_resumed)
         self.columns = [column.name for column in request.release.columns]
         self._table = CombinedTable(self.columns)
@@ -133,7 +140,6 @@ class Result(ResultTable):
         self._omission_notices = list_omission_notices(request.release, counts, epsilons)
         notices = self._omission_notices + self._version_notices
         self.cutoff_notices = notices + list_cutoff_notices(self.cutoff_counts)
-        self.cutoff_notices += list_extreme_notices(request.release) if partials else []
         pairs = zip(request.release.columns, self._table.decoded_columns, strict=False)
         if any(column.source.type.kind == "text" and decoded.lows for column, decoded in pairs):
             self.cutoff_notices += list_text_notices(self.rows, self.intervals)
@@ -156,12 +162,12 @@ class Result(ResultTable):
     @functools.cached_property
     def partials(self) -> dict[str, list[int]]:
         """The noised values of each contributor."""
-        return {owner: list(draw.values) for owner, draw in self._merged.items()}
+        return {owner: draw.values for owner, draw in self._merged.items()}
 
     @functools.cached_property
     def _draws(self) -> dict[str, list[Draw]]:
         return {
-            owner: read_draws(plaintext, self.run.id, self._run_document.get_epsilon(owner))
+            owner: read_draws(plaintext, self.run.id, self._run_epsilon)
             for owner, (_, plaintext) in self.openings.items()
         }
 
@@ -207,27 +213,17 @@ class Result(ResultTable):
         """The 95% noise intervals of rows_by_owner."""
         return {name: table.intervals for name, table in self._tables_by_owner.items()}
 
-    def compute_rows(self, release: ReleaseSpec, owner: str | None = None) -> list[dict[str, Any]]:
-        """Return rows, or rows_by_owner[owner], for another output plan of the same components."""
-        draws = [self._merged[owner]] if owner else self._merged.values()
-        combination = msgspec.structs.replace(self._build_combination(*draws), release=release)
-        return Combiner().combine_partials(combination).rows
-
     def list_remarks(self) -> list[Block]:
         """Return what was cut off, who contributed and who did not."""
         run = self.run
         epsilons = sorted(set(self.epsilons.values())) or [run.epsilon]
         epsilon = f"{epsilons[0]:f}" + (f" to {epsilons[-1]:f}" if epsilons[1:] else "")
         state = "running, and this result is provisional" if self.is_provisional else self.state
-        cost = f", each at epsilon {epsilon}" if self.contributors else ""
-        if self.charges and self.charges != self.epsilons:
-            cost += f" and for a charge of {format_amount_range(self.charges.values())}"
         return [
             self.caveats.get_cutoff_section(),
             f"Run {run.id} is {state}: {len(self.contributors)} of "
-            f"{len(run.datasets)} hospitals contributed{cost}.",
+            f"{len(run.datasets)} hospitals contributed, each at epsilon {epsilon}.",
             f"Contributors: {', '.join(self.contributors) or 'none'}",
-            *self.list_data_dates(),
             *self.caveats.list_exclusions(),
             *self.list_reuse_notices(),
             *self.list_resumption_notices(),
@@ -240,10 +236,7 @@ class Result(ResultTable):
         if not (self.request.draft.catalog and self.contributors):
             return []
         if self.is_published:
-            return [
-                "The catalog is published: every researcher can query its latest result, other "
-                "than the cells of a hospital that has revoked it."
-            ]
+            return ["The catalog is published: every researcher can query its latest result."]
         return ["The hub did not confirm the catalog's publication. Read this result again."]
 
     def list_reuse_notices(self) -> list[str]:

@@ -4,18 +4,17 @@ import abc
 from typing import TYPE_CHECKING, Any
 
 from riverbend.aggregator.cutoffs import CutoffCount
-from riverbend.client.data_versions import DataVersion, describe_data_dates
 from riverbend.client.models import Run
 from riverbend.model.release import ReleaseSpec
 from riverbend.protocol.documents import RequestDocument
 from riverbend.views.blocks import Block
-from riverbend.views.formatting import Table, format_csv
+from riverbend.views.formatting import Table
 from riverbend.views.results import (
     INTERVAL_NOTE,
     Caveats,
     append_constant_columns,
+    format_result_csv,
     tabulate_estimates,
-    tabulate_result,
 )
 from riverbend.views.survival import list_survival_columns
 
@@ -33,7 +32,6 @@ class ResultTable(abc.ABC):
     is_provisional = False
     contributors: list[str]
     excluded: dict[str, str]
-    data_versions: dict[str, DataVersion]
     columns: list[str]
     rows: list[dict[str, Any]]
     intervals: list[dict[str, Any]]
@@ -48,10 +46,6 @@ class ResultTable(abc.ABC):
     @abc.abstractmethod
     def list_remarks(self) -> list[Block]:
         """Return what was cut off, who contributed and who did not."""
-
-    @abc.abstractmethod
-    def compute_rows(self, release: ReleaseSpec, owner: str | None = None) -> list[dict[str, Any]]:
-        """Return rows, or rows_by_owner[owner], for another output plan of the same components."""
 
     @property
     def release(self) -> ReleaseSpec:
@@ -79,7 +73,8 @@ class ResultTable(abc.ABC):
         try:
             import pandas
         except ImportError as error:
-            raise ImportError("to_pandas() needs pandas: pip install pandas") from error
+            message = "to_pandas() needs pandas: pip install 'riverbend[notebook]'"
+            raise ImportError(message) from error
         may_be_biased = bool(self._version_notices or self._omission_notices) or any(
             count.low > 0 for count in self.cutoff_counts
         )
@@ -94,13 +89,9 @@ class ResultTable(abc.ABC):
         frame.attrs.update(self.caveats.get_cells())
         return frame
 
-    def to_table(self) -> Table:
-        """Return the rows and caveats, with each noise interval as NAME_low and NAME_high."""
-        return tabulate_result(self.columns, self.rows, self.intervals, self.caveats)
-
     def to_csv(self) -> str:
-        """Return the table of to_table as CSV."""
-        return format_csv(*self.to_table())
+        """Return the rows as CSV, with each noise interval as NAME_low and NAME_high."""
+        return format_result_csv(self.columns, self.rows, self.intervals, self.caveats)
 
     def plot(self, *columns: str) -> "Figure":
         """Draw the given noised columns, or all, with intervals. This needs the notebook extra."""
@@ -108,10 +99,6 @@ class ResultTable(abc.ABC):
 
         title, curve_names = self.request.draft.title, list_survival_columns(self._release)
         return plot_result(title, self.rows, self.intervals, self.caveats, columns, curve_names)
-
-    def list_data_dates(self) -> list[str]:
-        """Return a sentence with each contributor's data date, if any has stated one."""
-        return describe_data_dates(self.data_versions)
 
     def list_blocks(self) -> list[Block]:
         """Return the report that a terminal or a notebook shows."""

@@ -21,7 +21,6 @@ def check_row_loss(
         if current_count - new_count > max_lost_count:
             raise InvalidRequestError(
                 f"table {table} of {dataset} would shrink from {current_count:,} to {new_count:,} "
-                "rows. An import replaces all rows and never appends; import the whole export, "
-                "pass --upsert for an increment, or pass --allow-shrink (in Python, "
-                "allow_shrink=True)"
+                "rows. An import replaces all rows and never appends; import the whole export, or "
+                "pass --allow-shrink (in Python, allow_shrink=True)"
             )

@@ -1,4 +1,4 @@
-"""The Raft core: terms, elections and the recovery rule.
+"""The Raft core: terms, elections, the follower's side of replication, and the recovery rule.
 
 The core performs no I/O. Its driver feeds it events and carries out its effects:
 
@@ -15,18 +15,18 @@ from functools import partial
 from riverbend.consensus import messages, timing
 from riverbend.consensus.election import Election
 from riverbend.consensus.epochs import EpochCause, compute_first_term, get_epoch, is_vouched
-from riverbend.consensus.follower import FollowerState
 from riverbend.consensus.leader_probe import LeaderProbe
 from riverbend.consensus.leadership import Leadership
-from riverbend.consensus.raft_state import DivergedError, StoredState
-from riverbend.consensus.records import DiskStatus, Position, SnapshotInfo
+from riverbend.consensus.log import is_in_other_history
+from riverbend.consensus.raft_state import DivergedError, RaftState, StoredState
+from riverbend.consensus.records import DiskStatus, EpochStart, Position, SnapshotInfo
 from riverbend.system.configuration import Member
 
 # A running voter counts as having the most complete log until it requests a vote.
 _UNKNOWN_CANDIDACY = (Position(term=2**63), -math.inf)
 
 
-class RaftCore(FollowerState):
+class RaftCore(RaftState):
     """Moves one replica between the roles of follower, candidate and leader."""
 
     def __init__(
@@ -62,9 +62,13 @@ class RaftCore(FollowerState):
         self._abandoned_names: set[str] = set()
         # The voters whose last granted vote named a committed entry that this log lacks.
         self.diverged_names: set[str] = set()
+        # The peer from which the driver should fetch a snapshot. The driver clears it.
+        self.snapshot_source: str | None = None
         # The leader that the driver should probe. The driver clears it.
         self.probe_target: str | None = None
         self._probe = LeaderProbe(clock)
+        # The log equals the current leader's through this index.
+        self._verified_index = 0
         # The commit index in the last heartbeat, which the log may not have reached.
         self.leader_commit_index = 0
         self.leader_contact_time = 0.0
@@ -502,3 +506,37 @@ class RaftCore(FollowerState):
         self.leader_contact_time = self.clock.now
         self._campaign_retry_seconds = timing.CAMPAIGN_RETRY_SECONDS
         self._restart_election_timer()
+
+    def _advance_commit(self, verified_index: int, leader_commit_index: int) -> None:
+        self._verified_index = max(self._verified_index, verified_index)
+        self.commit_index = max(self.commit_index, min(leader_commit_index, self._verified_index))
+
+    def _check_history(self, epoch_starts: tuple[EpochStart, ...]) -> None:
+        """Raise DivergedError if following a leader with epoch_starts could erase a commit."""
+        if is_in_other_history(self.get_commit_position(), epoch_starts):
+            raise DivergedError
+        position = self.log.get_last_position()
+        for start in epoch_starts:
+            # This replica may have acknowledged such an entry without learning of its commit.
+            has_lost_entry = position.term < start.term and position.compare_to(start.previous) > 0
+            if has_lost_entry and is_vouched(start.term):
+                raise DivergedError
+
+    def _handle_append(self, leader: str, message: messages.Append) -> None:
+        log = self.log
+        if message.epoch_starts:
+            self._check_history(message.epoch_starts)
+        if not log.has_position(message.previous):
+            if message.offers_snapshot and message.previous.index > self.commit_index:
+                self.snapshot_source = leader
+            elif log.base.index <= message.previous.index <= self.commit_index:
+                raise DivergedError
+            positions = log.get_last_position(), log.get_position(self.commit_index)
+            self.send(leader, messages.AppendRejected(message.epoch, *positions))
+            return
+        for entry in message.entries:
+            if entry.index > log.last_index or log.get_position(entry.index).term != entry.term:
+                self.append_entry(entry)
+        self._advance_commit(message.previous.index + len(message.entries), message.commit_index)
+        if message.expects_response:
+            self._send_after_sync(leader, messages.AppendAccepted(self._verified_index))

@@ -88,7 +88,7 @@ class _VerifiedFile(apsw.VFSFile):
 
     def xWrite(self, data: Any, offset: int) -> None:  # noqa: N802
         try:
-            apsw.VFSFile.xWrite(self, data, offset)
+            super().xWrite(data, offset)
             self._record_write(data, offset)
         except Exception as error:
             self._vfs.on_failure(error)

@@ -2,11 +2,10 @@
 
 import math
 from collections import deque
+from dataclasses import dataclass, field
 
 from riverbend.consensus import messages
 from riverbend.consensus.election import get_majority
-from riverbend.consensus.membership_changes import MembershipChanges
-from riverbend.consensus.progress import Progress
 from riverbend.consensus.raft_state import RaftState
 from riverbend.consensus.records import DiskStatus, Entry
 from riverbend.consensus.timing import (
@@ -17,9 +16,47 @@ from riverbend.consensus.timing import (
     RESPONSE_INTERVAL_SECONDS,
     SUBSCRIPTION_SECONDS,
 )
+from riverbend.system.configuration import Member
 
 MAX_APPEND_BYTES = 2**20
 MAX_IN_FLIGHT_BYTES = 32 * 2**20
+MIN_VOTER_COUNT, MAX_VOTER_COUNT, MAX_MEMBER_COUNT = 3, 7, 32
+# A membership request is dropped if its sender has not repeated it for this long.
+_MEMBERSHIP_EXPIRY_SECONDS = 3.0
+
+
+@dataclass(slots=True)
+class Progress:
+    """The leader's knowledge of one follower."""
+
+    next_index: int
+    contact_time: float
+    # Distinguishes the rejections of appends that were sent before next_index last moved back.
+    epoch: int = 0
+    # The last index and the size of each unacknowledged append.
+    in_flight: deque[tuple[int, int]] = field(default_factory=deque)
+    in_flight_byte_count: int = 0
+    sent_commit_index: int = 0
+    # When the last append, heartbeat or keepalive was sent.
+    sent_time: float = 0.0
+    # The last index whose commit one of the follower's own requests waits for.
+    awaited_index: int = 0
+    # Until this time the follower waits for the commit of every entry.
+    subscription_deadline: float = 0.0
+    # Whether the follower is active and no majority needs it, so that appends to it can wait.
+    is_spare: bool = False
+    # Whether the last append was cut short by MAX_APPEND_BYTES.
+    has_backlog: bool = False
+    # rejoin_index by nonce, so that an earlier incarnation's delayed messages add no entries.
+    rejoin_indexes: dict[int, int] = field(default_factory=dict)
+    # The remaining fields describe the incarnation with this nonce.
+    nonce: int = 0
+    is_active: bool = False
+    match_index: int = 0
+    read_round: int = 0
+    recorded_index: int = 0
+    # An entry that was appended after the leader had learned the nonce, or 0.
+    rejoin_index: int = 0
 
 
 class Leadership:
@@ -30,12 +67,14 @@ class Leadership:
 
     def __init__(self, core: RaftState, unanimous_nonces: dict[str, int]) -> None:
         self.followers: dict[str, Progress] = {}
-        self.membership = MembershipChanges(core, self)
+        # The replicas that are catching up before they are added. They count toward nothing.
+        self.joiners: tuple[Member, ...] = ()
         self.first_index = core.log.last_index + 1
         self.heartbeat_time = core.clock.now
         self.keepalive_time = core.clock.now
         self._core = core
         self._unanimous_nonces = unanimous_nonces
+        self._start_time = self._membership_time = core.clock.now
         # Followers learn of commits through this index, and of any that their requests wait for.
         self._announced_index = 0
         # When spare followers get the uncommitted entries too. None if there are none.
@@ -45,6 +84,8 @@ class Leadership:
         self._has_new_reads = False
         # The round, requester and request id of each unconfirmed read.
         self._reads: deque[tuple[int, str, int]] = deque()
+        self._membership_requests: dict[tuple[str, int], tuple[messages.MembershipRequest, float]]
+        self._membership_requests = {}
         self._transfer_deadline: float | None = None
         self._transfer_name: str | None = None
         self._has_sent_timeout_now = False
@@ -58,10 +99,19 @@ class Leadership:
         core.append_entry(Entry(index, core.term, command, proposal_id))
         return index
 
+    def _append_membership(
+        self, members: tuple[Member, ...], is_provisional: bool, leaving_name: str
+    ) -> None:
+        core = self._core
+        index = core.log.last_index + 1
+        core.append_entry(Entry(index, core.term, None, 0, members, is_provisional, leaving_name))
+        self._membership_time = core.clock.now
+        for name in core.voter_names:
+            self._announce_commit(name, index)
+
     def _update_followers(self) -> None:
         core = self._core
-        members = (*core.members, *self.membership.joiners)
-        names = [item.name for item in members if item.name != core.name]
+        names = [item.name for item in (*core.members, *self.joiners) if item.name != core.name]
         self.followers = {
             name: self.followers.get(name)
             or Progress(core.log.last_index + 1, core.clock.now, awaited_index=self.first_index)
@@ -111,7 +161,7 @@ class Leadership:
             self._has_new_reads = True
             self._reads.append((self._read_round + 1, sender, message.request_id))
         elif isinstance(message, messages.MembershipRequest):
-            self.membership.add_request(sender, message)
+            self._membership_requests[sender, message.request_id] = (message, self._core.clock.now)
         elif progress := self.followers.get(sender):
             self._observe_follower(sender, progress, message)
             if isinstance(message, messages.AppendAccepted):
@@ -129,7 +179,7 @@ class Leadership:
             return
         for proposal_id, command in message.proposals:
             self._append_entry(command, proposal_id)
-        self.announce_commit(sender, self._core.log.last_index)
+        self._announce_commit(sender, self._core.log.last_index)
         self._core.send(sender, messages.ProposeResponse([item[0] for item in message.proposals]))
 
     def _observe_follower(self, name: str, progress: Progress, message: messages.Message) -> None:
@@ -193,8 +243,10 @@ class Leadership:
             core.activate()
         if core.commit_index < core.log.last_index:
             self._advance_commit_index()
-        if self.membership.advance_changes():
-            self._update_followers()
+        if core.log.memberships[-1].is_provisional:
+            self._complete_growth()
+        if self._membership_requests:
+            self._advance_membership()
         is_heartbeat_due = core.clock.now >= self.heartbeat_time
         if is_heartbeat_due or self._has_new_reads:
             self._send_heartbeats(includes_learners=is_heartbeat_due)
@@ -213,7 +265,7 @@ class Leadership:
         core = self._core
         match_indexes = [progress.match_index for progress in self._get_active_voters().values()]
         index = self._find_majority_value(core.synced_index, match_indexes)
-        if not self.membership.is_addition_stored():
+        if not self._is_addition_stored():
             index = min(index, core.log.memberships[-1].index - 1)
         # Counting replicas commits only an entry of the current term (Raft, figure 8).
         if index > core.commit_index and index >= self.first_index:
@@ -221,6 +273,29 @@ class Leadership:
             self._stall_deadline = None
             for name, progress in self.followers.items():
                 self._send_activation(name, progress)
+
+    def _is_addition_stored(self) -> bool:
+        """Return False while no majority of the previous voters has stored a voter's addition.
+
+        Otherwise those that lack it could later elect a leader with the votes of emptied disks.
+        """
+        core = self._core
+        membership = core.log.memberships[-1]
+        if membership.index <= core.get_commit_position().index:
+            return True
+        previous_members = core.log.memberships[-2].members or core.founding_members
+        if len(previous_members) > len(core.members) or core.members[-1].is_learner:
+            return True
+        previous_count = len(core.voter_names) - 1
+        return previous_count - len(self.list_uninformed_voters()) >= get_majority(previous_count)
+
+    def list_uninformed_voters(self) -> list[str]:
+        """Return the voters, except the last added, that may not have stored the membership."""
+        core = self._core
+        indexes = {name: progress.match_index for name, progress in self.followers.items()}
+        indexes[core.name] = core.synced_index
+        membership_index = core.log.memberships[-1].index
+        return [name for name in core.voter_names[:-1] if indexes[name] < membership_index]
 
     def _send_heartbeats(self, includes_learners: bool) -> None:
         core = self._core
@@ -331,7 +406,7 @@ class Leadership:
         index = min(self._core.commit_index, progress.next_index - 1, progress.awaited_index)
         return progress.sent_commit_index < index
 
-    def announce_commit(self, name: str, index: int) -> None:
+    def _announce_commit(self, name: str, index: int) -> None:
         """Tell a follower at once when index is committed, because a request there waits for it."""
         if progress := self.followers.get(name):
             progress.awaited_index = max(progress.awaited_index, index)
@@ -382,7 +457,7 @@ class Leadership:
         confirmed_round = self._find_confirmed_round()
         while self._reads and self._reads[0][0] <= confirmed_round:
             _, name, request_id = self._reads.popleft()
-            self.announce_commit(name, core.commit_index)
+            self._announce_commit(name, core.commit_index)
             core.send(name, messages.ReadResponse(request_id, core.commit_index))
 
     def start_transfer(self, name: str | None = None) -> None:
@@ -410,3 +485,158 @@ class Leadership:
             ):
                 self._has_sent_timeout_now = True
                 core.send(name, messages.TimeoutNow())
+
+    def _can_change_membership(self) -> bool:
+        """Return whether the previous change, by any leader, is settled."""
+        core = self._core
+        return self.has_committed() and core.log.memberships[-1].index <= core.commit_index
+
+    def _complete_growth(self) -> None:
+        """Record that all three earlier voters have stored the addition of a fourth.
+
+        Four voters may lose two disks. Until one more disk has the addition, those two and the
+        third voter could elect a leader as the earlier group.
+        """
+        if self._can_change_membership() and not self.list_uninformed_voters():
+            leaving_name = self._core.log.memberships[-1].leaving_name
+            self._append_membership(self._core.members, False, leaving_name)
+
+    def _is_awaiting_growth(self) -> bool:
+        """Return whether a running voter may be about to complete a provisional membership."""
+        core = self._core
+        is_recent = core.clock.is_recent(self._membership_time, CONTACT_TIMEOUT_SECONDS)
+        return is_recent and core.log.memberships[-1].is_provisional
+
+    def _advance_membership(self) -> None:
+        core = self._core
+        joiners: dict[str, Member] = {}
+        for key, (request, receipt_time) in list(self._membership_requests.items()):
+            membership_index = core.log.memberships[-1].index
+            if not core.clock.is_recent(receipt_time, _MEMBERSHIP_EXPIRY_SECONDS):
+                del self._membership_requests[key]
+            elif not self._can_change_membership() or self._is_awaiting_growth():
+                continue
+            elif (error := self._get_membership_outcome(request)) is not None:
+                del self._membership_requests[key]
+                core.send(key[0], messages.MembershipResponse(key[1], membership_index, error))
+            elif request.membership_index != membership_index:
+                del self._membership_requests[key]
+            elif request.is_announcement:
+                if self._keeps_majority_without(request.name):
+                    self._change_members(core.members, leaving_name=request.name)
+            elif request.new_member is None:
+                self._remove_member(request.name)
+            elif request.new_member in core.members:
+                self._change_members(core.members)
+            elif self._has_joined(request.new_member) and self._prepare_growth(request.new_member):
+                self._change_members((*core.members, request.new_member))
+            else:
+                joiners[request.name] = request.new_member
+        self.joiners = tuple(joiners.values())
+        if not joiners:
+            core.required_record_index = 0
+        self._update_followers()
+
+    def _get_membership_outcome(self, request: messages.MembershipRequest) -> str | None:
+        """Return "" if the request is satisfied, the reason if it is refused, and else None."""
+        core = self._core
+        existing = next((item for item in core.members if item.name == request.name), None)
+        is_leaving = core.log.memberships[-1].leaving_name == request.name
+        if request.is_announcement if is_leaving else existing == request.new_member:
+            return ""
+        if request.known_index is not None and request.known_index < core.log.memberships[-1].index:
+            return "the members have changed since this call started; see `riverbend group status`"
+        if request.new_member is None:
+            if request.name in core.voter_names and len(core.voter_names) <= MIN_VOTER_COUNT:
+                return (
+                    f"a group needs {MIN_VOTER_COUNT} voting members to survive the loss of one; "
+                    f"add the replacement of {request.name} first"
+                )
+            # The earlier group could re-form from the uninformed voter and the removed one.
+            informed_names = set(core.voter_names[:-1]).difference(self.list_uninformed_voters())
+            if request.name in informed_names and (reason := self.describe_incomplete_growth()):
+                return reason
+            is_known = not core.clock.is_recent(self._start_time, CONTACT_TIMEOUT_SECONDS)
+            if is_known and not self._keeps_majority_without(request.name):
+                return f"without {request.name}, no majority of the members would be active"
+        elif existing == request.new_member:
+            return None
+        elif existing:
+            return f"{request.name} is already a member, with other addresses or another role"
+        elif len(core.members) >= MAX_MEMBER_COUNT:
+            return f"a group has at most {MAX_MEMBER_COUNT} members"
+        elif len(core.voter_names) >= MAX_VOTER_COUNT and not request.new_member.is_learner:
+            return f"a group has at most {MAX_VOTER_COUNT} voting members"
+        elif not request.new_member.is_learner:
+            return self.describe_incomplete_growth() or self._describe_failed_records()
+        return None
+
+    def _list_recorded_indexes(self) -> dict[str, int]:
+        """Return recorded_index by running voter, if the group has three voters."""
+        core = self._core
+        if core.recorded_index is None or len(core.voter_names) != MIN_VOTER_COUNT:
+            return {}
+        indexes = {name: self.followers[name].recorded_index for name in self.get_successors()}
+        return indexes | {core.name: core.recorded_index}
+
+    def _describe_failed_records(self) -> str | None:
+        names = ", ".join(key for key, index in self._list_recorded_indexes().items() if index < 0)
+        reason = f"{names} cannot store NAME.membership; repair its directory, or stop it"
+        return reason if names else None
+
+    def describe_incomplete_growth(self) -> str:
+        """Return why the membership is provisional and what an operator can do, or else ""."""
+        core = self._core
+        names = ", ".join(self.list_uninformed_voters())
+        if not names or not core.log.memberships[-1].is_provisional:
+            return ""
+        return (
+            f"the addition of {core.voter_names[-1]} is incomplete, since {names} has not stored "
+            f"it; start or remove {names}. Until then the group survives the loss of only one "
+            "disk, and accepts no further voter"
+        )
+
+    def _keeps_majority_without(self, name: str) -> bool:
+        core = self._core
+        remaining_names = {core.name, *self.get_successors()} - {name}
+        return len(remaining_names) >= get_majority(len(set(core.voter_names) - {name}))
+
+    def _remove_member(self, name: str) -> None:
+        core = self._core
+        if not self._keeps_majority_without(name):
+            return
+        if name == core.name:
+            # The next leader makes the change, so a leader is always a member.
+            self.start_transfer()
+        else:
+            self._change_members(tuple(item for item in core.members if item.name != name))
+
+    def _change_members(self, members: tuple[Member, ...], leaving_name: str = "") -> None:
+        core = self._core
+        previous_count = len(core.voter_names)
+        voter_count = sum(not item.is_learner for item in members)
+        is_provisional = core.log.memberships[-1].is_provisional
+        if voter_count != previous_count:
+            is_provisional = previous_count == MIN_VOTER_COUNT < voter_count
+        self._append_membership(members, is_provisional, leaving_name)
+
+    def _prepare_growth(self, member: Member) -> bool:
+        """Return whether member can be added. For a fourth voter, request NAME.membership first.
+
+        If one of three misses the addition, only that file shows that the others' backups are old.
+        """
+        core = self._core
+        if member.is_learner or not (indexes := self._list_recorded_indexes()):
+            return True
+        core.required_record_index = core.required_record_index or core.commit_index
+        return min(indexes.values()) >= core.required_record_index
+
+    def _has_joined(self, member: Member) -> bool:
+        """Return whether a joiner has become active, and so can be added.
+
+        Adding it earlier would enlarge the majority that has to commit its rejoin entry.
+        """
+        progress = self.followers.get(member.name)
+        if member not in self.joiners or not progress:
+            return False
+        return progress.is_active and progress.match_index > 0 and self.is_reachable(progress)

@@ -7,16 +7,15 @@ nothing, like a page beyond the end of the file.
 import itertools
 import os
 import struct
+import zlib
 from array import array
 from dataclasses import dataclass
-
-from zlib_ng.zlib_ng import crc32
 
 from riverbend.consensus.files import DamagedStorageError
 
 PAGE_BYTES = 4096
 CHECKSUM_MODULUS = 2**64
-_ZERO_PAGE_CRC = crc32(bytes(PAGE_BYTES))
+_ZERO_PAGE_CRC = zlib.crc32(bytes(PAGE_BYTES))
 _BLOCK_PAGE_COUNT = 256
 # See "WAL File Format" and "WAL-Index Format" in https://www.sqlite.org/fileformat2.html.
 _WAL_HEADER_BYTES = 32
@@ -51,7 +50,7 @@ def read_page_numbers(wal_descriptor: int) -> set[int]:
 
 def compute_page_checksum(page: bytes | memoryview) -> int:
     """Return the 32-bit checksum of one page, which is 0 for a page of zeros."""
-    return crc32(page) ^ _ZERO_PAGE_CRC
+    return zlib.crc32(page) ^ _ZERO_PAGE_CRC
 
 
 def _weigh_page(page_number: int, page_checksum: int) -> int:
@@ -76,9 +75,7 @@ def compute_checksum(page_checksums: "array[int]") -> int:
 
 
 def _set_element(values: "array[int]", index: int, value: int) -> None:
-    if index >= len(values):
-        # A page of zeros counts like one beyond the end, so the array may grow ahead of the file.
-        values.frombytes(bytes(values.itemsize * (index + _BLOCK_PAGE_COUNT - len(values))))
+    values.extend([0] * (index + 1 - len(values)))
     values[index] = value
 
 
@@ -98,7 +95,7 @@ class PageVerifier:
     def record_wal_write(self, data: bytes, offset: int) -> None:
         """Record the write of the WAL's header, of a frame's header or of a frame's page."""
         index, start = divmod(offset - _WAL_HEADER_BYTES, _FRAME_BYTES)
-        if self._pending_index not in (None, index):
+        if index != self._pending_index:
             self._finish_frame()
         if index < 0:
             return
@@ -107,7 +104,7 @@ class PageVerifier:
             _set_element(self._frame_checksums, index, compute_page_checksum(data))
             self._pending_index = index
         else:
-            _set_element(self._frame_page_numbers, index, _FRAME_HEADER.unpack(data)[0])
+            _set_element(self._frame_page_numbers, index, *_FRAME_HEADER.unpack(data))
 
     def _finish_frame(self) -> None:
         if (index := self._pending_index) is not None:

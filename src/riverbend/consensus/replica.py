@@ -217,7 +217,7 @@ class Replica:
     def get_warnings(self) -> list[str]:
         """Return what needs an operator, although the group makes progress."""
         leadership = self._node.core.leadership
-        warning = leadership.membership.describe_incomplete_growth() if leadership else ""
+        warning = leadership.describe_incomplete_growth() if leadership else ""
         warnings = [warning] if warning else []
         if leadership and (name := self._node.core.log.memberships[-1].leaving_name):
             warnings.append(
@@ -452,7 +452,7 @@ class Replica:
         self._advance_clock()
         effects = node.flush()
         core = node.core
-        joiners = core.leadership.membership.joiners if core.leadership else ()
+        joiners = core.leadership.joiners if core.leadership else ()
         self._network.set_members(core.members, joiners, bool(core.leadership))
         if effects.outgoing:
             self._network.send_messages(effects.outgoing)

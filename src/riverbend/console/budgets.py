@@ -74,10 +74,8 @@ async def _compare_accountants(page: Page, spending: Spending) -> Comparison | N
         return None
     request_id, epsilon = find_usual_run(debits)
     document = await page.client.find_debited_request(request_id)
-    release, is_paced = (
-        (document.release, bool(document.draft.paced)) if document else (None, False)
-    )
-    return compare_accountants(spending, epsilon, release, forecasts.get_utc_date(), is_paced)
+    release = document.release if document else None
+    return compare_accountants(spending, epsilon, release, forecasts.get_utc_date())
 
 
 @routes.post("/policy")

@@ -1,4 +1,4 @@
-"""A data owner's inbox, the review of a study or of several requests, and decisions."""
+"""A data owner's inbox, the review of several requests, and decisions."""
 
 import asyncio
 from collections.abc import Sequence
@@ -7,10 +7,10 @@ from urllib.parse import urlencode
 
 from aiohttp import web
 
+from riverbend.client import bulk_decisions
 from riverbend.client.decisions import STATES_BY_KIND
-from riverbend.client.forecasts import compute_max_charge, compute_spendable
-from riverbend.client.models import Request, RequestSummary
-from riverbend.client.review_notes import load_review_notes
+from riverbend.client.forecasts import compute_max_charge
+from riverbend.client.models import Request
 from riverbend.console.pages import PAGE_SIZE, Notice, Page
 from riverbend.console.requests import load_reviews
 from riverbend.protocol.documents import DecisionKind
@@ -44,47 +44,16 @@ async def show_inbox(request: web.Request) -> web.Response:
     )
     spendings = {item.dataset: await client.get_spending(item.dataset) for item in budgets}
     rows = page.slice_rows(summaries)[0]
-    charges, spendables = {}, {}
-    for item, runs in zip(rows, await client.list_unused_runs(rows), strict=True):
-        spending = spendings[str(item.dataset)]
-        charges[item.id] = compute_max_charge(spending, [runs])
-        spendables[item.id] = compute_spendable(spending.budget, [runs])
-    studies: dict[str, list[RequestSummary]] = {}
-    for item in reversed(summaries):
-        if item.study:
-            studies.setdefault(item.study, []).append(item)
+    charges = {
+        item.id: compute_max_charge(spendings[str(item.dataset)], [runs])
+        for item, runs in zip(rows, await client.list_unused_runs(rows), strict=True)
+    }
     return page.render_template(
         "inbox",
-        studies=list(studies.items())[:PAGE_SIZE],
         summaries=summaries,
         charges=charges,
-        spendables=spendables,
         budgets={item.dataset: item for item in budgets},
         is_full=len(summaries) == MAX_PAGE_SIZE,
-    )
-
-
-@routes.get("/study")
-async def review_study(request: web.Request) -> web.Response:
-    """Show the code of a study's waiting requests, and the approvals that can be revoked."""
-    page = Page(request)
-    client = page.client
-    study = await client.get_study(request.query.get("name", ""))
-    waiting_ids = [item.id for item in study.waiting[:PAGE_SIZE]]
-    requests = await asyncio.gather(*map(client.get_request, waiting_ids))
-    reviews, notes, previews = await asyncio.gather(
-        load_reviews(page, requests),
-        load_review_notes(client, requests),
-        client.preview_approval(requests),
-    )
-    return page.render_template(
-        "study",
-        study=study,
-        requests=requests,
-        reviews=reviews,
-        notes=notes,
-        previews=previews,
-        page_size=PAGE_SIZE,
     )
 
 
@@ -111,7 +80,6 @@ async def review_selection(request: web.Request) -> web.Response:
         skipped=[(item, obstacles[item.id]) for item in requests if obstacles[item.id]],
         datasets=datasets,
         reviews=await load_reviews(page, approvable),
-        notes=await load_review_notes(page.client, approvable),
         previews=await page.client.preview_approval(approvable),
     )
 
@@ -125,8 +93,6 @@ def _find_obstacle(request: Request, action: DecisionKind, datasets: Sequence[st
         return "You are not a data owner of a dataset that it reads."
     if decision.state in ("rejected", "revoked", STATES_BY_KIND[action]):
         return f"{decision.data_owner} has already {decision.state} it."
-    if action == "approve" and request.is_expired:
-        return f"It expired on {request.document.draft.expires_on}."
     return "" if request.state in ("pending", "integrated") else f"It is already {request.state}."
 
 
@@ -136,15 +102,13 @@ async def decide_requests(request: web.Request) -> web.Response:
     page, form = Page(request), await request.post()
     action, request_ids = _read_selection(form)
     reason = str(form.get("reason", "")).replace("\r\n", "\n").strip()
-    # A study's form has one reason field, which is for a rejection.
-    reason = "" if action == "approve" else reason
     if action == "reject" and not reason:
         raise InvalidRequestError("A rejection needs a reason, which its author will see.")
     if action == "approve" and "confirmed" not in form and await _is_costly(page, request_ids):
         text = "Nothing was approved: this could take over a tenth of the budget that is left."
         query = urlencode({"action": action, "id": request_ids}, doseq=True)
         return page.build_redirect(f"review?{query}", Notice("warning", text))
-    outcomes = await page.client.decide_requests(request_ids, action, reason)
+    outcomes = await bulk_decisions.decide_requests(page.client, request_ids, action, reason)
     titles = {
         key: outcome.request.title if outcome.request else str(form.get(f"title:{key}", key))
         for key, outcome in outcomes.items()
@@ -159,9 +123,8 @@ async def decide_requests(request: web.Request) -> web.Response:
         values["is_confirmed"] = "confirmed" in form
         return page.redirect_to_outcome("outcome", action=action, reason=reason, **values)
     subject = f"“{titles[request_ids[0]]}”" if len(titles) == 1 else f"{len(titles)} requests"
-    default_path = "requests" if action == "revoke" else "inbox"
     notice = Notice("success", f"You {STATES_BY_KIND[action]} {subject}.")
-    return page.build_redirect(page.get_return_path(form) or default_path, notice)
+    return page.build_redirect("requests" if action == "revoke" else "inbox", notice)
 
 
 async def _is_costly(page: Page, request_ids: Sequence[str]) -> bool:

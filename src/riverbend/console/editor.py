@@ -1,15 +1,14 @@
 """A researcher's editor of a request file, with its check and dry run."""
 
-import re
 from typing import Any
 
 from aiohttp import web
 
-from riverbend.client.models import Dataset, Request
+from riverbend.client.models import Dataset
 from riverbend.client.request_text import format_revised_request
 from riverbend.client.source_lines import convert_sql_line
 from riverbend.console.pages import Notice, Page
-from riverbend.model.request_file import load_request_draft, parse_request_text
+from riverbend.model.request_file import parse_request_text
 from riverbend.model.schema import Column, Schema
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.system.text import parse_assignments
@@ -71,16 +70,12 @@ async def process_draft(request: web.Request) -> web.Response:
     }
     try:
         fields = parse_request_text(draft["source"])
-        # This refuses paths, so that a browser cannot make the console read its machine's files.
-        load_request_draft(fields)
         if form.get("action") == "submit":
             submitted = await page.client.submit_request(fields)
-            return page.build_redirect(f"requests/{submitted.id}", _build_notice(submitted))
+            return page.build_redirect(f"requests/{submitted.id}", _build_notice(submitted.state))
         if form.get("action") == "dry-run":
             lines = [line.strip() for line in draft["assignments"].split("\n") if line.strip()]
-            parameters = parse_assignments(
-                [re.sub(r"\s*=\s*", "=", line, count=1) for line in lines], "parameter"
-            )
+            parameters = parse_assignments(lines, "parameter")
             draft["dry_run"] = await page.client.dry_run(fields, parameters)
         draft["check"] = await page.client.check_request(fields)
         draft["datasets"] = await page.client.list_datasets(draft["check"].datasets)
@@ -92,10 +87,9 @@ async def process_draft(request: web.Request) -> web.Response:
     return page.build_redirect(f"new?draft={page.console.drafts.add_value(draft)}")
 
 
-def _build_notice(request: Request) -> Notice:
-    if request.state == "pending":
+def _build_notice(request_state: str) -> Notice:
+    if request_state == "pending":
         return Notice("success", "The request is with the data owners.")
-    state = "approved by all" if request.state == "integrated" else request.state
-    text = f"You have submitted this exact request before, and it is {state}."
-    remedy = f"To make it new, set revision = {request.document.draft.revision + 1} or higher"
+    text = f"You have submitted this exact request before, and it is {request_state}."
+    remedy = "To make it new, give it a higher revision, such as revision = 1"
     return Notice("warning", text, [remedy])

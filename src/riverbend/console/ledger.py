@@ -30,16 +30,13 @@ async def show_ledger(request: web.Request) -> web.Response:
     names = names if researcher else []
     # Resolving a prefix here needs no hub.
     ids = {key for item in spendings for key in item.by_request if key.startswith(prefix)}
-    debits = []
-    # An unknown request id is a filter without a match.
-    with contextlib.suppress(NotFoundError):
-        debits = await page.client.list_debits(
-            dataset,
-            researcher=names[0] if len(names) == 1 else researcher or None,
-            request_id=ids.pop() if prefix and len(ids) == 1 else prefix or None,
-            before_position=page.get_number("before"),
-            limit=_LEDGER_PAGE_SIZE + 1,
-        )
+    debits = await page.client.list_debits(
+        dataset,
+        researcher=names[0] if len(names) == 1 else researcher or None,
+        request_id=ids.pop() if prefix and len(ids) == 1 else prefix or None,
+        before_position=page.get_number("before"),
+        limit=_LEDGER_PAGE_SIZE + 1,
+    )
     request_ids = list({debit.request_id for debit in debits})
     documents = await asyncio.gather(*map(page.client.find_debited_request, request_ids))
     return page.render_template(
@@ -88,7 +85,6 @@ async def show_release(request: web.Request) -> web.Response:
         debit=debit,
         document=document,
         tables=tables,
-        notes=release.list_notes() if release else [],
         estimates=table and tabulate_estimates(table.columns, table.rows, table.intervals),
     )
 

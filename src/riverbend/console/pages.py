@@ -4,7 +4,7 @@ import datetime
 import math
 import re
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import Any, Literal, NamedTuple, TypeVar
 from urllib.parse import urlencode
 
@@ -36,14 +36,12 @@ _NAVIGATION = {
         ("budget", "Budget"),
         ("ledger", "Ledger"),
         ("datasets", "Datasets"),
-        ("notifications", "Notifications"),
     ],
     "researcher": [
         *_COMMON_LINKS,
         ("library", "Library"),
         ("new", "New request"),
         ("runs", "Runs"),
-        ("notifications", "Notifications"),
     ],
 }
 _ERROR_STATUSES = {
@@ -103,7 +101,6 @@ class Console:
             declarations=list_declarations,
             table=lambda rows, columns: render_table(Table(rows, columns)),
             code=_mark_non_ascii,
-            commands=_mark_commands,
             count=format_count,
             exclusion=describe_exclusion,
             sentence=_format_sentence,
@@ -153,15 +150,6 @@ class Page:
         arguments = {**self.request.query, "notice": None, **changes}
         query = urlencode({name: value for name, value in arguments.items() if value})
         return f"{self.request.path}?{query}"
-
-    def build_return_path(self) -> str:
-        """Return the "return" field with which a form leads back to this page."""
-        return self.build_link().removeprefix(f"{self.console.root}/")
-
-    def get_return_path(self, fields: Mapping[str, object]) -> str | None:
-        """Return the "return" field of a form or query, if it is the path of a list."""
-        path = str(fields.get("return", ""))
-        return path if re.fullmatch(r"(inbox|requests|study)\?[!-~]*", path) else None
 
     def slice_rows(self, rows: Sequence[T]) -> tuple[Sequence[T], int, int]:
         """Return the rows that the "page" argument selects, its number, and the page count."""
@@ -223,14 +211,6 @@ def _mark_non_ascii(code: str) -> Markup:
     return Markup().join(
         mark.format(ord(part), part) if index % 2 else escape(part)
         for index, part in enumerate(parts)
-    )
-
-
-def _mark_commands(message: str) -> Markup:
-    """Show the parts of message that are between backticks as code."""
-    parts, code = escape_for_terminal(message).split("`"), Markup("<code>{}</code>")
-    return Markup().join(
-        code.format(part) if index % 2 else part for index, part in enumerate(parts)
     )
 
 

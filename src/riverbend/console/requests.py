@@ -10,16 +10,14 @@ from aiohttp import web
 
 from riverbend.aggregator.accuracy import PublicMargins
 from riverbend.client.accuracy_plans import describe_margins
-from riverbend.client.affordability import RunPricing
 from riverbend.client.model_checks import estimate_needed_size, estimate_run_errors
 from riverbend.client.models import Request
 from riverbend.client.request_text import diff_requests, find_earlier_request
-from riverbend.client.review_notes import load_review_notes
 from riverbend.client.reviews import Review, review_request
 from riverbend.console.pages import PAGE_SIZE, Page
 from riverbend.model.statistic import describe_domain
 from riverbend.protocol.documents import get_owner
-from riverbend.protocol.hub_calls import ListDatasets, RequestState
+from riverbend.protocol.hub_calls import RequestState
 from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
 from riverbend.system.text import quote_value
 from riverbend.views.schemas import tabulate_columns
@@ -58,11 +56,10 @@ async def show_request(http_request: web.Request) -> web.Response:
     page = Page(http_request)
     client = page.client
     request = await client.get_request(http_request.match_info["id"])
-    datasets, earlier, reviews, notes = await asyncio.gather(
+    datasets, earlier, reviews = await asyncio.gather(
         client.list_datasets(request.datasets),
         find_earlier_request(client, request),
         load_reviews(page, [request]),
-        load_review_notes(client, [request]),
     )
     draft, release = request.document.draft, request.document.release
     own_dataset = next((name for name in request.datasets if get_owner(name) == client.group), None)
@@ -79,7 +76,6 @@ async def show_request(http_request: web.Request) -> web.Response:
         request=request,
         draft=draft,
         review=reviews[request.id],
-        notes=notes[request.id],
         previews=previews,
         errors=estimate_run_errors(draft, release),
         cohort_size=estimate_needed_size(draft, release),
@@ -90,7 +86,6 @@ async def show_request(http_request: web.Request) -> web.Response:
         difference=diff_requests(earlier, request)[2:] if earlier else [],
         runs=runs,
         best_margins=await _describe_best_margins(page, request),
-        expected_declines=await _list_expected_declines(page, request),
         describe_domain=describe_domain,
         nonce=secrets.token_hex(16),
         form=form,
@@ -106,20 +101,6 @@ async def _describe_best_margins(page: Page, request: Request) -> str:
     epsilon = (await page.client.find_epsilon_limit(request.id)).epsilon
     margins = PublicMargins(request.document.release, len(request.datasets))
     return describe_margins(margins.compute_margins(epsilon)) if epsilon else ""
-
-
-async def _list_expected_declines(page: Page, request: Request) -> dict[str, list[str]]:
-    """Return, by exclusion reason, the hospitals that cannot pay for the user's next full run."""
-    if page.client.role != "researcher" or request.state != "integrated":
-        return {}
-    pricing = RunPricing(request.id, request.document, page.client.name)
-    declines: dict[str, list[str]] = {}
-    for status in await page.client.call_hub(ListDatasets(request.datasets, allows_omissions=True)):
-        budget = status.budget
-        if not pricing.is_affordable(budget, request.document.draft.epsilon, is_worst_case=False):
-            reason = pricing.find_limit(budget).reason
-            declines.setdefault(reason, []).append(get_owner(budget.dataset))
-    return declines
 
 
 async def load_reviews(page: Page, requests: Sequence[Request]) -> dict[str, Review]:

@@ -28,7 +28,7 @@ from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError
 from riverbend.views.charts import build_chart, list_chart_columns
-from riverbend.views.formatting import SHORT_ID_LENGTH, format_value, is_number
+from riverbend.views.formatting import SHORT_ID_LENGTH, format_value
 from riverbend.views.results import tabulate_estimates
 from riverbend.views.survival import list_survival_columns
 from riverbend.views.svg import render_chart
@@ -39,23 +39,11 @@ _PARAMETER_PREFIX = "parameter:"
 _SEARCH_PAGE_SIZE = 1000
 
 
-def _is_mostly_noise(result: Result, column: str) -> bool:
-    """Return whether most values of column are smaller than half of their noise interval."""
-    cells = [
-        (row[column], *intervals[column])
-        for row, intervals in zip(result.rows, result.noise_intervals, strict=True)
-        if intervals.get(column)
-    ]
-    numbers: list[Any] = [cell for cell in cells if all(map(is_number, cell))]
-    return 2 * sum(2 * abs(value) < high - low for value, low, high in numbers) > len(numbers)
-
-
 def _build_result_view(page: Page, result: Result) -> object:
     """Return the table and the chart of the column that the "chart" argument selects."""
     rows, intervals = result.rows, result.intervals
     view: dict[str, Any] = {"result": result, "chart": None}
     view["table"] = tabulate_estimates(result.columns, rows, intervals)
-    view["noisy_columns"] = [name for name in result.columns if _is_mostly_noise(result, name)]
     curve_names = list_survival_columns(result.request.release)
     if chart_columns := list_chart_columns(rows, intervals, curve_names):
         column = page.request.query.get("chart", "")

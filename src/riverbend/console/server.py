@@ -21,7 +21,6 @@ from riverbend.console import (
     decisions,
     editor,
     ledger,
-    notifications,
     operators,
     requests,
     runs,
@@ -78,8 +77,8 @@ def _create_app(console: Console) -> web.Application:
     app[CONSOLE] = console
     app.on_response_prepare.append(_add_security_headers)
     role_routes = {
-        "data_owner": [*decisions.routes, *budgets.routes, *ledger.routes, *notifications.routes],
-        "researcher": [*catalogs.routes, *editor.routes, *runs.routes, *notifications.routes],
+        "data_owner": [*decisions.routes, *budgets.routes, *ledger.routes],
+        "researcher": [*catalogs.routes, *editor.routes, *runs.routes],
     }
     routes = [
         *role_routes.get(console.client.role, ()),

@@ -280,18 +280,15 @@ def _verify_copy(
         stored.log.adopt_snapshot(stored.snapshot)
         members = stored.log.memberships[-1].members
         is_learner = any(member.name == config.name and member.is_learner for member in members)
-        is_hub = config.group == HUB_GROUP
-        blobs = _list_referenced_blobs(storage, stored, config.run_group) if is_hub else []
+        blobs = _list_referenced_blobs(storage, stored) if config.group == HUB_GROUP else []
         return stored.log.last_index, blobs, is_learner
 
 
-def _list_referenced_blobs(
-    storage: Storage, stored: StoredState, run_group: str
-) -> list[_ReferencedBlob]:
+def _list_referenced_blobs(storage: Storage, stored: StoredState) -> list[_ReferencedBlob]:
     """Apply the hub's whole log, in a transaction that closing storage discards."""
     storage.state.open_database()
     storage.state.begin_transaction()
-    state = HubState(run_group)
+    state = HubState()
     machine = MigratingState(state, HUB_MIGRATION)
     machine.open(storage.state.database)
     blobs: dict[int, _ReferencedBlob] = {}

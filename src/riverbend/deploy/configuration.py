@@ -17,13 +17,11 @@ from riverbend.deploy.authority import (
 from riverbend.deploy.files import write_config
 from riverbend.model.statistic import check_distinct
 from riverbend.system.configuration import (
-    GOVERNANCE_GROUP,
     HUB_GROUP,
     IdentityFiles,
     Member,
     NodeConfig,
     Profile,
-    check_run_group_name,
     split_address,
 )
 from riverbend.system.errors import InvalidRequestError
@@ -127,14 +125,6 @@ def validate_node_config(config: NodeConfig) -> None:
     ]
     check_distinct((member.name for member in config.members), "members")
     check_distinct(addresses, "members")
-    if config.run_group != GOVERNANCE_GROUP:
-        check_run_group_name(config.run_group)
-        if config.group != HUB_GROUP:
-            raise InvalidRequestError(f"only the hub has run groups, not {config.group}")
-        if not config.hub_addresses:
-            raise InvalidRequestError(
-                "a run group's node requires the governance group's addresses (--hub)"
-            )
     if config.group != HUB_GROUP and not config.hub_addresses:
         raise InvalidRequestError("a hospital's node requires the hub's addresses (--hub)")
     _validate_addresses(

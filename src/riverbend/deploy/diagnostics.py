@@ -183,10 +183,7 @@ async def _check_own_node(
                 bind_socket(address, config.listen_host).close()
         except RiverbendError as error:
             return Finding("node", "failed", str(error)), config.members
-        if config.consensus_directory.exists():
-            detail = "not running, although it has a log; its ports are free, so start it"
-            return Finding("node", "warning", detail), config.members
-        return Finding("node", "ok", "not started yet; its ports are free"), config.members
+        return Finding("node", "ok", "not running; its ports are free"), config.members
     reply = await probe_node(member.address, config.group, credentials)
     if not isinstance(reply, NodeStatus):
         return Finding("node", "failed", f"running, but {reply}"), config.members

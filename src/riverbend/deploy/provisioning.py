@@ -3,11 +3,11 @@
 import math
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any, Literal
+from typing import Literal
 
 import msgspec
 
-from riverbend.consensus.membership_changes import MAX_MEMBER_COUNT
+from riverbend.consensus.leadership import MAX_MEMBER_COUNT
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.deploy.configuration import (
@@ -22,7 +22,6 @@ from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import check_count
 from riverbend.protocol.budgets import get_preset
-from riverbend.protocol.routing import MAX_RUN_GROUP_COUNT
 from riverbend.protocol.schema import load_default_schema
 from riverbend.storage.array_groups import (
     count_nominal_bytes,
@@ -30,13 +29,7 @@ from riverbend.storage.array_groups import (
     list_part_segments,
 )
 from riverbend.storage.format import SEGMENT_ROW_COUNT
-from riverbend.system.configuration import (
-    GOVERNANCE_GROUP,
-    HUB_GROUP,
-    Member,
-    NodeConfig,
-    get_node_role,
-)
+from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig, get_node_role
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.memory_limits import read_memory_bytes
@@ -93,8 +86,6 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     hub_learner_count: int = 0
     # The preset of set_policy that every dataset starts with, if any.
     policy_preset: str = ""
-    # The hub's groups besides the governance group. Each has hub_replica_count machines.
-    run_group_count: int = 0
 
     def get_hospital_names(self) -> list[str]:
         """Return hospital-01, hospital-02 and so on."""
@@ -105,30 +96,21 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
         numbers = range(1, self.researcher_count + 1)
         return ["rika", *(f"researcher-{number:04}" for number in numbers)]
 
-    def get_run_groups(self) -> dict[str, str]:
-        """Return the consensus group of every hub node, by node name."""
-        names = _list_node_names(HUB_GROUP, self.hub_replica_count + self.hub_learner_count)
-        run_groups = dict.fromkeys(names, GOVERNANCE_GROUP)
-        for group in (f"runs-{number + 1}" for number in range(self.run_group_count)):
-            run_groups |= dict.fromkeys(_list_node_names(group, self.hub_replica_count), group)
-        return run_groups
-
     def get_node_groups(self) -> dict[str, str]:
         """Return the group of every node, by node name, the hub first."""
-        groups = dict.fromkeys(self.get_run_groups(), HUB_GROUP)
-        for hospital in self.get_hospital_names():
-            groups |= dict.fromkeys(_list_node_names(hospital, self.replica_count), hospital)
-        return groups
-
-
-def _list_node_names(prefix: str, count: int) -> list[str]:
-    return [f"{prefix}-{number}" for number in range(1, count + 1)]
+        counts = {HUB_GROUP: self.hub_replica_count + self.hub_learner_count}
+        counts |= dict.fromkeys(self.get_hospital_names(), self.replica_count)
+        return {
+            f"{group}-{number}": group
+            for group, count in counts.items()
+            for number in range(1, count + 1)
+        }
 
 
 class ClusterManifest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """The content of cluster.json."""
 
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1] = 1
     settings: ClusterSettings
     # By hospital, once its snapshot is in the data directories.
     snapshot_ids: dict[str, str] = {}
@@ -157,7 +139,6 @@ def validate_settings(settings: ClusterSettings) -> None:
         check_count(getattr(settings, name), name, MAX_REPLICA_COUNT, MIN_REPLICA_COUNT)
     max_learner_count = MAX_MEMBER_COUNT - settings.hub_replica_count
     check_count(settings.hub_learner_count, "hub_learner_count", max_learner_count, 0)
-    check_count(settings.run_group_count, "run_group_count", MAX_RUN_GROUP_COUNT, 0)
     parse_epsilon(settings.budget, "budget")
     sources = [
         name for name in ("row_counts", "snapshot_paths", "data_files") if getattr(settings, name)
@@ -189,89 +170,43 @@ def provision_network(
     if members is None:
         data_bytes = plan_data_memory(settings, row_counts, read_memory_bytes())
         worker_counts = plan_worker_counts(settings, row_counts, count_cores(), data_bytes)
-        members = _choose_members(list(node_groups))
-    # By hospital, or by the name of a group of the hub.
+        addresses = iter(choose_addresses(2 * len(node_groups)))
+        members = {name: Member(name, next(addresses), next(addresses)) for name in node_groups}
     groups: dict[str, list[Member]] = {}
-    run_groups = settings.get_run_groups()
     for name, group in node_groups.items():
-        replicas = groups.setdefault(run_groups.get(name, group), [])
+        replicas = groups.setdefault(group, [])
         is_learner = group == HUB_GROUP and len(replicas) >= settings.hub_replica_count
         replicas.append(msgspec.structs.replace(members[name], is_learner=is_learner))
 
     # The directory holds private keys and patient rows, and is often created inside a work tree.
     (directory / ".gitignore").write_text("*\n")
     authority = CertificateAuthority.create(directory / "authority")
-    (directory / "profiles").mkdir()
-    hub_addresses = [members[name].address for name in run_groups]
-    governance_addresses = [member.address for member in groups[GOVERNANCE_GROUP]]
-    for name, replicas in groups.items():
-        group = node_groups[replicas[0].name]
-        fields: dict[str, Any] = {
-            "worker_count": worker_counts.get(group, 0),
-            "data_memory_bytes": data_bytes.get(group, 0),
-            # It gives up the bound on answer times under load, and data_files may be real.
-            "shares_cores": group in worker_counts and not settings.data_files,
-        }
-        if group != HUB_GROUP:
-            fields["hub_addresses"] = hub_addresses
-        elif name != GOVERNANCE_GROUP:
-            fields |= {"run_group": name, "hub_addresses": governance_addresses}
-        _write_group(directory, authority, group, replicas, fields, edit_config)
-
-    for name, role, group in _list_users(settings):
-        files = authority.issue_identity(name, role, group, directory / "keys")
-        owner_addresses = [member.address for member in groups.get(group, [])]
-        # `riverbend group` acts on the group of a profile's addresses.
-        addresses = governance_addresses if role == "admin" or group == HUB_GROUP else hub_addresses
-        write_profile(get_profile_path(directory, name), files, role, addresses, owner_addresses)
-
-
-def _choose_members(names: list[str]) -> dict[str, Member]:
-    addresses = iter(choose_addresses(2 * len(names)))
-    return {name: Member(name, next(addresses), next(addresses)) for name in names}
-
-
-def _write_group(
-    directory: Path,
-    authority: CertificateAuthority,
-    group: str,
-    members: list[Member],
-    fields: Mapping[str, Any],
-    edit_config: ConfigEditor | None = None,
-) -> None:
-    """Write the nodes of one consensus group with fields, and the operator of a run group."""
-    for name in (member.name for member in members):
+    hub_addresses = [member.address for member in groups[HUB_GROUP]]
+    for name, group in node_groups.items():
         node_directory = directory / "nodes" / name
         files = authority.issue_identity(name, get_node_role(group), group, node_directory)
         config = NodeConfig(
             name=name,
             group=group,
-            members=members,
+            members=groups[group],
             data_directory=f"../../data/{name}",
             witness_directory=choose_witness_directory(name),
-            **fields,
+            hub_addresses=[] if group == HUB_GROUP else hub_addresses,
+            worker_count=worker_counts.get(group, 0),
+            data_memory_bytes=data_bytes.get(group, 0),
+            # It gives up the bound on answer times under load, and data_files may be real.
+            shares_cores=group in worker_counts and not settings.data_files,
             **get_relative_paths(files, node_directory),
         )
         write_config(node_directory / "node.toml", edit_config(config) if edit_config else config)
-    if run_group := fields.get("run_group"):
-        name, addresses = f"{run_group}-operator", [member.address for member in members]
-        files = authority.issue_identity(name, "operator", HUB_GROUP, directory / "keys")
-        write_profile(get_profile_path(directory, name), files, "operator", addresses, [])
 
-
-def provision_last_run_group(
-    directory: Path, settings: ClusterSettings, governance_config: NodeConfig
-) -> None:
-    """Add the last run group of settings to the network in directory, on loopback addresses."""
-    run_groups = settings.get_run_groups()
-    names = list(run_groups)[-settings.hub_replica_count :]
-    fields = {
-        "run_group": run_groups[names[0]],
-        "hub_addresses": [member.address for member in governance_config.members],
-        "worker_count": governance_config.worker_count,
-    }
-    authority = CertificateAuthority(directory / "authority")
-    _write_group(directory, authority, HUB_GROUP, list(_choose_members(names).values()), fields)
+    (directory / "profiles").mkdir()
+    for name, role, group in _list_users(settings):
+        files = authority.issue_identity(name, role, group, directory / "keys")
+        replicas = [] if group == HUB_GROUP else groups.get(group, [])
+        owner_addresses = [member.address for member in replicas]
+        profile_path = get_profile_path(directory, name)
+        write_profile(profile_path, files, role, hub_addresses, owner_addresses)
 
 
 def plan_worker_counts(

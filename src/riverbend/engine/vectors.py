@@ -162,15 +162,6 @@ def find_bits(bits: Vector) -> Vector:
     return kernels.slice_vector(boundaries, 0, boundaries.length - 1, 0)
 
 
-def count_earlier_bits(bits: Vector, index_vectors: Iterable[Vector]) -> list[Vector]:
-    """Return how many set bits precede each index, which is at most the length of bits."""
-    shifted = kernels.slice_vector(bits, -1, (bits.length // 64 + 1) * 64, 0)
-    counts = np.bitwise_count(np.frombuffer(memoryview(shifted), np.uint64))
-    # rank_bits subtracts 1 from its count.
-    ranks = from_numpy(counts.cumsum(dtype=np.uint32) - counts + np.uint32(1))
-    return [kernels.rank_bits(shifted, ranks, indexes) for indexes in index_vectors]
-
-
 def compute_offsets(lengths: Vector) -> Vector:
     """Return the sum of all earlier elements for each element, and then the total."""
     shifted = kernels.slice_vector(lengths, -1, lengths.length + 1, 0)

@@ -9,7 +9,7 @@ of a burst, so a few runs may wait. After them, every refusal is immediate.
 import collections
 import math
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 from riverbend.hub.state.commands import Admission
 from riverbend.hub.state.machine import HubState
@@ -179,16 +179,15 @@ class AdmissionControl:
             cause = f"{owner} has {limit} open runs, the limit"
             rate = measurement.answers_per_second if measurement else 0.0
             return Overload(cause, measurement, open_count + 1 - limit, rate)
-        if open_count < UNTIMED_RUN_COUNT:
-            return None
         if measurement is None:
-            return Undecided()
+            return Undecided() if open_count >= UNTIMED_RUN_COUNT else None
         if self._get_time() - measurement.last_answer[0] >= _SILENCE_SECONDS and self._is_silent(
             owner
         ):
             return None
         obstacle = self._assess_load(owner, rank, run, measurement)
-        obstacle = obstacle or self._assess_speed(owner, open_count, run, measurement)
+        if obstacle is None and open_count >= UNTIMED_RUN_COUNT:
+            obstacle = self._assess_speed(owner, open_count, run, measurement)
         if not isinstance(obstacle, Overload):
             return obstacle
         now, delayed_ids = self._get_time(), measurement.delayed_run_ids
@@ -196,10 +195,7 @@ class AdmissionControl:
         if may_wait := len(delayed_ids) < MAX_DELAYED_RUN_COUNT:
             delayed_ids.add(run.run_id)
         may_wait &= now - measurement.first_delay_time < _MAX_DELAY_SECONDS
-        if may_wait or not obstacle.is_certain:
-            return Undecided()
-        excess_count = min(obstacle.excess_count, open_count + 1 - UNTIMED_RUN_COUNT)
-        return replace(obstacle, excess_count=excess_count)
+        return Undecided() if may_wait or not obstacle.is_certain else obstacle
 
     def _assess_load(
         self, owner: str, rank: int, run: Admission, measurement: _Measurement
@@ -239,6 +235,7 @@ class AdmissionControl:
             f"{owner} needs about {open_count / rate:.0f} s for its {open_count} open runs, more "
             "than half of the deadline"
         )
+        excess_count = min(excess_count, open_count + 1 - UNTIMED_RUN_COUNT)
         is_certain = measurement.duration_seconds >= min_seconds
         return Overload(cause, measurement, excess_count, rate, is_certain)
 

@@ -2,8 +2,6 @@
 
 import asyncio
 import bisect
-import collections
-import functools
 import itertools
 import math
 from collections.abc import Callable, Coroutine, Sequence
@@ -15,10 +13,6 @@ from riverbend.system.timers import Timer
 
 # An urgent input shortens the period to this share.
 _URGENT_PERIOD_SHARE = 0.2
-# After an idle time, a batch that syncs a disk waits this share of the recent batches' duration for
-# further inputs, which would otherwise wait for a whole sync. A wait outside the limits is skipped
-# or shortened. See journal/hub-batching.md.
-_COMMIT_DELAY_SHARE, _MIN_COMMIT_DELAY_SECONDS, _MAX_COMMIT_DELAY_SECONDS = 0.1, 0.01, 0.05
 # Far below the limit on a log command, and so on the messages that carry a batch to the replica.
 MAX_BATCH_BYTES = 4 * 2**20
 Input = TypeVar("Input")
@@ -40,14 +34,10 @@ class Batcher(Generic[Input, Output]):
         ],
         period_seconds: float,
         max_concurrent_count: float = math.inf,
-        has_commit_delay: bool = False,
     ) -> None:
         self._process_batch = process_batch
         self.period_seconds = period_seconds
         self._max_concurrent_count = max_concurrent_count
-        self._has_commit_delay = has_commit_delay
-        # Of the last two batches, since one without a sync may follow one with it.
-        self._durations = collections.deque([0.0], maxlen=2)
         self._loop = asyncio.get_running_loop()
         self._inputs: list[Input] = []
         self._futures: list[asyncio.Future[Output]] = []
@@ -72,22 +62,15 @@ class Batcher(Generic[Input, Output]):
         self._byte_counts.append(byte_count)
         self._is_urgent |= is_urgent
         if is_urgent or len(self._inputs) == 1:
-            self._schedule_batch(self._compute_commit_delay())
+            self._schedule_batch()
         return future
 
-    def _compute_commit_delay(self) -> float:
-        seconds = min(_COMMIT_DELAY_SHARE * max(self._durations), _MAX_COMMIT_DELAY_SECONDS)
-        is_due = self._has_commit_delay and not self._batches
-        return seconds if is_due and seconds >= _MIN_COMMIT_DELAY_SECONDS else 0.0
-
-    def _schedule_batch(self, delay_seconds: float = 0.0) -> None:
+    def _schedule_batch(self) -> None:
         if len(self._batches) >= self._max_concurrent_count:
             return
         period_share = _URGENT_PERIOD_SHARE if self._is_urgent else 1
         due_time = self._start_time + self.period_seconds * period_share
-        now = self._loop.time()
-        due_time = max(due_time, now + delay_seconds)
-        if due_time > now and not self._is_split:
+        if due_time > self._loop.time() and not self._is_split:
             self._timer.schedule_at(due_time)
         else:
             self._timer.schedule_soon()
@@ -106,15 +89,14 @@ class Batcher(Generic[Input, Output]):
         totals = list(itertools.accumulate(self._byte_counts))
         count = max(bisect.bisect(totals, MAX_BATCH_BYTES), 1)
         task = self._loop.create_task(self._process_batch(self._inputs[:count]))
-        task.add_done_callback(functools.partial(self._finish_batch, self._start_time))
+        task.add_done_callback(self._finish_batch)
         self._batches[task] = self._futures[:count]
         del self._inputs[:count], self._futures[:count], self._byte_counts[:count]
         self._is_split = bool(self._inputs)
         if self._is_split:
             self._schedule_batch()
 
-    def _finish_batch(self, start_time: float, task: "asyncio.Task[Any]") -> None:
-        self._durations.append(self._loop.time() - start_time)
+    def _finish_batch(self, task: "asyncio.Task[Any]") -> None:
         futures = self._batches.pop(task)
         if self._inputs:
             self._schedule_batch()

@@ -34,7 +34,6 @@ class HubChild:
         node: Connection,
         listeners: list[socket.socket],
     ) -> None:
-        self._config = config
         self._credentials = credentials
         self._link = link = ReplicaLink(node, credentials)
         files = BlobFiles(config.blob_directory)
@@ -56,7 +55,7 @@ class HubChild:
     async def _serve(self, store: BlobStore, listeners: list[socket.socket]) -> None:
         await self._has_settings.wait()
         if listeners:
-            gateway = Gateway(self._config, self._credentials, self._link, store)
+            gateway = Gateway(self._credentials, self._link, store)
             self._server = await listen(listeners[0], self._credentials, gateway.accept_connection)
         else:
             passes = StoreMaintenance(self._link, store).run_passes()

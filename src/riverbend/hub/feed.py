@@ -164,9 +164,7 @@ class FeedPublisher:
         """Send a Feed to each gateway that has changes."""
         now, period_seconds = self._loop.time(), self._compute_period()
         is_small_network = len(self._state.owners.records) <= _MAX_OWNERS_AT_LEADER
-        # With several groups, a researcher's next run is probably in another one.
-        is_only_group = not self._state.groups.slots.routing.addresses
-        is_quiet = is_only_group and len(self._state.runs.running) <= _MAX_RUNS_AT_LEADER
+        is_quiet = len(self._state.runs.running) <= _MAX_RUNS_AT_LEADER
         opened_runs = [
             (self.describe_run(run), _list_pending_owners(run))
             for run in self._take_opened_runs(period_seconds)

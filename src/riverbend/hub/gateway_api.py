@@ -12,33 +12,32 @@ from riverbend.hub.admission import AdmissionControl, Undecided
 from riverbend.hub.deadline_exchange import DeadlineExchange
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.feed import FeedPublisher, Subscription
-from riverbend.hub.groups.governance import GovernanceRole
-from riverbend.hub.groups.run_group import RunGroupRole
 from riverbend.hub.listings import Listings
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.silence import SilenceMonitor
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.recovery.generations import GOVERNANCE_AWAITED_MESSAGE
 from riverbend.hub.state.run import Phase
 from riverbend.hub.state.runs import RunEntry
 from riverbend.hub.sync_window import wait_for_access
 from riverbend.node.service import Service
 from riverbend.node.store import Command
-from riverbend.protocol.encoding import encode
-from riverbend.protocol.hub_calls import NEEDS_ZCDP_MESSAGE
-from riverbend.system.errors import (
-    InvalidRequestError,
-    NotFoundError,
-    RiverbendError,
-    UnavailableError,
-)
+from riverbend.protocol.budgets import BudgetStatus
+from riverbend.protocol.encoding import decode, encode
+from riverbend.system.errors import InvalidRequestError, NotFoundError, RiverbendError
 from riverbend.system.text import quote_value
 from riverbend.transport.identity import Identity
 from riverbend.transport.rpc import encode_error
 
 # The limit on each list of an inbox other than its runs.
 _MAX_INBOX_ITEM_COUNT = 256
+
+
+class _ReportedBudget(msgspec.Struct, array_like=True):
+    """The first fields of a DatasetStatus, with the schema left encoded."""
+
+    schema: msgspec.Raw
+    budget: BudgetStatus
 
 
 class GatewayApi:
@@ -56,9 +55,7 @@ class GatewayApi:
         exchange: DeadlineExchange,
         silence: SilenceMonitor,
         commit_command: Callable[[Command], Awaitable[Any]],
-        role: GovernanceRole | RunGroupRole,
     ) -> None:
-        self._role = role
         self._subscription = subscription
         self._replica = replica
         self._state = state
@@ -75,10 +72,6 @@ class GatewayApi:
         service.register(messages.PassBarrier, ["hub"], lambda _, call: self._pass_barrier())
         service.register(messages.CheckFeed, ["hub"], self._check_feed)
         service.register(messages.FindOwnRuns, ["hub"], self._find_own_runs)
-        service.register(messages.FindRunKeys, ["hub"], self._find_run_keys)
-        service.register(
-            messages.RenewLease, ["hub"], lambda _, call: self._role.renew_lease(call.key)
-        )
         service.register(messages.RequireZcdp, ["hub"], self._require_zcdp)
         service.register(messages.AdmitRuns, ["hub"], self._admit_runs)
         service.register(messages.FindRuns, ["hub"], self._find_runs)
@@ -120,21 +113,23 @@ class GatewayApi:
 
     async def _require_zcdp(self, _caller: Identity, call: messages.RequireZcdp) -> None:
         """Each hospital checks its own accountant. This keeps the others from paying in vain."""
-        if not (names := await self._role.list_basic_datasets(call.datasets)):
+
+        def list_basic_datasets() -> list[str]:
+            statuses = Listings(self._state).list_datasets(list(call.datasets), True)
+            budgets = (decode(bytes(item), _ReportedBudget).budget for item in statuses)
+            return [budget.dataset for budget in budgets if budget.policy.accountant != "zcdp"]
+
+        if not list_basic_datasets():
             return
-        # A refusal takes a linearizable read: this replica may lack the run.
+        # A refusal takes a linearizable read: this replica may lack the run, or a new policy.
         await self._pass_barrier()
-        if self._is_new_run(call.run_id):
+        if (names := list_basic_datasets()) and not self._state.runs.find_entry(call.run_id):
             others = f" and {len(names) - 5} more" if names[5:] else ""
             raise InvalidRequestError(
-                f"{NEEDS_ZCDP_MESSAGE}, but it is basic at "
+                'noise = "gaussian" needs the zcdp accountant at every dataset, but it is basic at '
                 f"{', '.join(names[:5])}{others}. Nothing was charged. Run on the other datasets, "
                 "or ask the data owners for `riverbend dataset policy --accountant zcdp`"
             )
-
-    def _is_new_run(self, run_id: str) -> bool:
-        state = self._state
-        return not (state.runs.find_entry(run_id) or state.groups.find_route_error(run_id))
 
     async def _admit_runs(self, _caller: Identity, call: messages.AdmitRuns) -> list[object]:
         if self._state.generations.find_access_error():
@@ -152,7 +147,7 @@ class GatewayApi:
                 for index, admission in enumerate(call.admissions):
                     if index in proposed:
                         continue
-                    is_repeated = not self._is_new_run(admission.run_id)
+                    is_repeated = self._state.runs.find_entry(admission.run_id) is not None
                     obstacle = self._admission.reserve_capacity(admission, is_forced=is_repeated)
                     if obstacle is None:
                         proposed[index] = admission
@@ -174,7 +169,6 @@ class GatewayApi:
     def _find_entry(self, run_id: str) -> RunEntry | RiverbendError:
         return (
             self._state.runs.find_entry(run_id)
-            or self._state.groups.find_route_error(run_id)
             or self._state.generations.find_omission_error()
             or NotFoundError(f"no run has the id {quote_value(run_id)}")
         )
@@ -204,12 +198,7 @@ class GatewayApi:
     async def _find_own_runs(self, _caller: Identity, call: messages.FindOwnRuns) -> object:
         await self._pass_barrier()
         await wait_for_access(self._state)
-        return Listings(self._state).list_runs(call.researcher, call.listing, call.before_key)
-
-    async def _find_run_keys(self, _caller: Identity, call: messages.FindRunKeys) -> object:
-        await self._pass_barrier()
-        await wait_for_access(self._state)
-        return Listings(self._state).find_run_keys(call)
+        return Listings(self._state).list_runs(call.researcher, call.listing)
 
     async def _commit_reports(self, _caller: Identity, call: messages.CommitReports) -> object:
         results = await self._proposer.commit_reports(call.group, call.is_urgent)
@@ -220,8 +209,6 @@ class GatewayApi:
     async def _commit_session(self, _caller: Identity, call: messages.CommitSession) -> object:
         # The first store that opens after an epoch starts the session's generation.
         await self._proposer.open_store()
-        if self._state.generations.awaits_governance:
-            raise UnavailableError(GOVERNANCE_AWAITED_MESSAGE)
         # Otherwise a claim could overtake the expiry of a run from before this process started.
         await self._exchange.wait_until_timed()
         return await self._commit_command(call.command)
@@ -258,5 +245,4 @@ class GatewayApi:
             state.votes.list_cancellations(owner, limit),
             state.votes.list_integrations(owner, call.integration_sequence, limit),
             state.results.list_missing_run_ids(owner, limit),
-            0 if owner in state.owners.removed_names else state.member_records.get_head().sequence,
         )

@@ -19,8 +19,6 @@ from riverbend.transport.rpc import Connection, decode_error
 MAX_FEED_AGE_SECONDS = 0.2
 _BARRIER_PERIOD_SECONDS = 0.005
 Value = TypeVar("Value")
-# Queues a call for a caller, as ReplicaLink.send_call does.
-CallSender = Callable[[Call[Any], Identity], "asyncio.Future[bytes]"]
 
 
 def decode_errors(results: Iterable[Value | bytes]) -> list[Value | RiverbendError]:
@@ -70,11 +68,7 @@ class ReplicaLink:
 
     def send_call(self, call: Call[Any], caller: Identity | None = None) -> "asyncio.Future[bytes]":
         """Queue a call at once, for caller if one is given. Return the encoded reply's future."""
-        return self.send_encoded_call(encode(call), caller)
-
-    def send_encoded_call(self, body: bytes, caller: Identity | None) -> "asyncio.Future[bytes]":
-        """Like send_call."""
-        return self._connection.call(encode(messages.ForwardedCall(caller, body)))
+        return self._connection.call(encode(messages.ForwardedCall(caller, encode(call))))
 
     async def call(self, call: Call[Reply], caller: Identity | None = None) -> Reply:
         """Make a call, for caller if one is given."""

@@ -1,7 +1,6 @@
 """Reads of the hub's requests, runs, catalogs and datasets, as far as the caller may see them."""
 
 import contextlib
-import datetime
 import functools
 from collections.abc import Iterable
 from typing import Any
@@ -9,7 +8,7 @@ from typing import Any
 import msgspec
 
 from riverbend.hub.blobs.format import Extent, Item
-from riverbend.hub.messages import RUN_PAGE_BYTES, FindRunKeys, RunKey, count_row_bytes
+from riverbend.hub.messages import RUN_PAGE_BYTES, count_row_bytes
 from riverbend.hub.state.machine import HubState
 from riverbend.protocol import hub_calls
 from riverbend.protocol.budgets import UNLISTED_KEY, BudgetStatus
@@ -61,16 +60,6 @@ def _build_visibility_filter(caller: Identity, is_list: bool = False) -> str:
             " OR EXISTS (SELECT 1 FROM runners WHERE name = :name AND request = sequence))"
         )
     return "EXISTS (SELECT 1 FROM decisions WHERE owner = :group AND request = sequence)"
-
-
-def select_unique_id(ids: list[str], caller: Identity, call: hub_calls.ResolveId) -> str:
-    """Return the only one of the ids that match call, or raise."""
-    prefix = quote_value(call.prefix)
-    if not ids:
-        raise NotFoundError(f"{caller.name} may see no {call.kind} whose id starts {prefix}")
-    if len(ids) > 1:
-        raise InvalidRequestError(f"several {call.kind} ids start {prefix}; give more digits")
-    return ids[0]
 
 
 class Listings:
@@ -158,15 +147,13 @@ class Listings:
         before = self.find_request(caller, call.before) if call.before else 2**62
         # This repeats the condition on own.state in a form that has an index.
         indexed_filter = _UNAPPROVED if call.decision in ("pending", "rejected", "revoked") else "1"
-        for column in ("study", "code_digest"):
-            indexed_filter += f" AND {column} = :{column}" if getattr(call, column) else ""
         rows = self._query_known_decisions(
             "SELECT id, title, author, requests.state, epsilon, max_runs, run_count, dataset_count,"
             " (SELECT count(*) FROM decisions WHERE request = sequence AND state = 'approved'),"
             " submitted_at, own.dataset, own.state,"
             " iif(:uncertain_owners = '[]' AND :loss_positions = '{}', 0,"
             " (SELECT count(*) FROM decisions WHERE request = sequence AND state = 'unknown')),"
-            " study, ethics_reference, expires_on, is_library, is_catalog FROM requests"
+            " study, ethics_reference, is_library, is_catalog FROM requests"
             " LEFT JOIN decisions AS own ON own.request = sequence AND own.owner = :group"
             f" WHERE sequence < :last AND {_build_visibility_filter(caller, is_list=True)}"
             " AND (:state IS NULL OR requests.state = :state)"
@@ -194,14 +181,12 @@ class Listings:
         """Answer ListApprovals."""
         self._check_list([caller.group])
         last = self.find_request(caller, before) if before else 2**62
-        today = datetime.datetime.now(datetime.UTC).date().isoformat()
         rows = self._query_known_decisions(
             "SELECT id, dataset, epsilon, max_runs - run_count, is_library FROM decisions"
             " CROSS JOIN requests ON request = sequence WHERE owner = :group AND request < :last"
             " AND decisions.state = 'approved' AND requests.state IN ('pending', 'integrated')"
-            " AND (expires_on = '' OR expires_on >= :today)"
             " AND (is_library OR run_count < max_runs) ORDER BY request DESC LIMIT :limit",
-            {"group": caller.group, "last": last, "limit": hub_calls.MAX_PAGE_SIZE, "today": today},
+            {"group": caller.group, "last": last, "limit": hub_calls.MAX_PAGE_SIZE},
         )
         return [
             hub_calls.ApprovalRow(request_id, dataset, epsilon, run_count, bool(is_library))
@@ -231,30 +216,22 @@ class Listings:
             for dataset, decision in self.get_request_status(sequence).decisions.items()
         }
 
-    def list_runs(
-        self, researcher: str, call: hub_calls.ListRuns, before_key: RunKey | None = None
-    ) -> list[tuple[str, Item]]:
+    def list_runs(self, researcher: str, call: hub_calls.ListRuns) -> list[tuple[str, Item]]:
         """Answer FindOwnRuns."""
         holders = self._state.votes.get_votes(call.request_id or "") or None
         self._check_list([] if call.allows_omissions else holders)
-        before_id = None if before_key else call.before
-        before = self._find_own_run(researcher, before_id) if before_id else 2**62
+        before = self._find_own_run(researcher, call.before) if call.before else 2**62
         request_filter = "request = (SELECT sequence FROM requests WHERE id = :request_id)"
-        key_filter, order = "runs.sequence < :last", "runs.sequence DESC"
-        if before_key:
-            key_filter = "(admitted_at, runs.sequence, runs.id) < (:admitted_at, :last, :id)"
-            order = "admitted_at DESC, runs.sequence DESC, runs.id DESC"
-        key = dict(zip(("admitted_at", "last", "id"), before_key or (0, before, ""), strict=True))
         rows = self._state.store.execute(
             "SELECT title, record, blob_id, offset, length FROM runs"
             " LEFT JOIN run_records ON run_records.attempt = shown_attempt"
             " LEFT JOIN closures ON closures.attempt = shown_attempt"
             " JOIN requests ON requests.sequence = request WHERE researcher = :name"
-            f" AND {key_filter} AND (record NOT NULL OR blob_id NOT NULL)"
+            " AND runs.sequence < :last AND (record NOT NULL OR blob_id NOT NULL)"
             f" AND {request_filter if call.request_id else 1}"
             " AND (:fingerprint IS NULL OR fingerprint = :fingerprint)"
-            f" ORDER BY {order} LIMIT :limit",
-            msgspec.structs.asdict(call) | key | {"name": researcher},
+            " ORDER BY runs.sequence DESC LIMIT :limit",
+            msgspec.structs.asdict(call) | {"last": before, "name": researcher},
         )
         page: list[tuple[str, Item]] = []
         byte_count = 0
@@ -264,18 +241,6 @@ class Listings:
                 if (byte_count := byte_count + count_row_bytes(page[-1])) >= RUN_PAGE_BYTES:
                     break
         return page
-
-    def find_run_keys(self, call: FindRunKeys) -> list[RunKey]:
-        """Answer FindRunKeys."""
-        self._check_list([] if call.allows_omissions else None)
-        query = (
-            "SELECT admitted_at, sequence, id FROM runs"
-            " WHERE id >= ?1 AND id < ?1 || 'g' AND +researcher = ?2 LIMIT 2"
-        )
-        execute = self._state.store.execute
-        return [
-            key for prefix in call.prefixes for key in execute(query, (prefix, call.researcher))
-        ]
 
     def _find_own_run(self, researcher: str, run_id: str) -> int:
         query = "SELECT sequence FROM runs WHERE id = ? AND researcher = ?"
@@ -292,9 +257,14 @@ class Listings:
             f" AND {condition} LIMIT 2",
             {"prefix": call.prefix, "name": caller.name, "group": caller.group},
         ).fetchall()
-        if not rows and (error := self._state.generations.find_omission_error()):
-            raise error
-        return select_unique_id([row[0] for row in rows], caller, call)
+        prefix = quote_value(call.prefix)
+        if not rows:
+            raise self._state.generations.find_omission_error() or NotFoundError(
+                f"{caller.name} may see no {call.kind} whose id starts {prefix}"
+            )
+        if len(rows) > 1:
+            raise InvalidRequestError(f"several {call.kind} ids start {prefix}; give more digits")
+        return str(rows[0][0])
 
     def list_datasets(
         self, names: list[str] | None, allows_omissions: bool = False, user: Identity | None = None

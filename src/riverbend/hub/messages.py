@@ -17,7 +17,6 @@ from riverbend.hub.state.commands import (
     StartSession,
     StoreSession,
 )
-from riverbend.hub.state.groups.records import LeaseKey
 from riverbend.hub.state.run import Run
 from riverbend.hub.state.runs import RunEntry
 from riverbend.protocol.calls import Call
@@ -33,8 +32,6 @@ MAX_MESSAGE_BYTES = 2**32 - 1
 RUN_PAGE_BYTES = 2**20
 # This also bounds what a hedged pull costs the next machine.
 MAX_PULL_BYTES = 2**18
-# Orders the runs of several groups: (time of admission, sequence, id).
-RunKey = tuple[int, int, str]
 
 
 class ForwardedCall(msgspec.Struct, array_like=True):
@@ -192,28 +189,6 @@ class FindOwnRuns(Call[list[tuple[str, Item]]], frozen=True):
 
     researcher: str
     listing: ListRuns
-    # If set, it replaces listing.before, and the rows are in the order of their keys.
-    before_key: RunKey | None = None
-
-
-class FindRunKeys(Call[list[RunKey]], frozen=True):
-    """Return the keys of up to two of the researcher's runs for each of prefixes, in order."""
-
-    researcher: str
-    prefixes: list[str]
-    allows_omissions: bool
-
-
-class ListAssignedGroups(Call[list[str]], frozen=True):
-    """Read linearizably which groups may have runs, or runs of one request."""
-
-    request_id: str | None = None
-
-
-class RenewLease(Call[None], frozen=True):
-    """Do what a LeaseNeededError asks for."""
-
-    key: LeaseKey
 
 
 class RequireZcdp(Call[None], frozen=True):
@@ -271,7 +246,6 @@ class Inbox(msgspec.Struct, array_like=True):
     cancellations: list[Cancellation] = []
     integrations: list[tuple[int, str]] = []
     missing_run_ids: list[str] = []
-    member_record_sequence: int = 0
 
 
 class ReadInbox(Call[Inbox], frozen=True):

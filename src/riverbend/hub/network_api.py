@@ -9,7 +9,6 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from riverbend.consensus.replica import Replica
-from riverbend.hub.groups.governance import GovernanceRole
 from riverbend.hub.link import MAX_FEED_AGE_SECONDS
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
@@ -59,9 +58,7 @@ class NetworkApi:
         state: HubState,
         commit_command: Callable[[Command], Awaitable[Any]],
         commit_revocations: Callable[[bytes], Awaitable[None]],
-        governance: GovernanceRole,
     ) -> None:
-        self._governance = governance
         self._read_barrier = replica.read_barrier
         self._state = state
         self._commit_command = commit_command
@@ -84,24 +81,14 @@ class NetworkApi:
             await self._read_barrier()
         return is_durable(version) and self._state.generations.current == generation
 
-    async def wait_until_most_stored(self) -> bool:
-        """Return whether more than half of the members stored the records before the timeout."""
-        return await self._wait_until_stored(
-            lambda version: is_revocation_durable(self._state, version)
-        )
-
-    async def _enforce_in_run_groups(self, subject: str) -> None:
-        if groups := await self._governance.distribute_records():
-            raise UnavailableError(
-                f"{subject} is in force, but run group {groups[0]} has not confirmed it yet"
-            )
-
     async def _publish_revocations(
         self, _caller: Identity, call: hub_calls.PublishRevocations
     ) -> None:
         await self._commit_revocations(call.revocation_list)
-        await self._enforce_in_run_groups("the revocation list")
-        is_durable = await self.wait_until_most_stored()
+        state = self._state
+        is_durable = await self._wait_until_stored(
+            lambda version: is_revocation_durable(state, version)
+        )
         # By then every gateway of a connected replica has the list, or checks its feed first.
         await asyncio.sleep(2.5 * MAX_FEED_AGE_SECONDS)
         if not is_durable:
@@ -138,7 +125,6 @@ class NetworkApi:
         owner = membership.owner
         await self._check_change(caller, owner)
         await self._commit_command(commands.StoreMembership(call.membership, caller))
-        await self._enforce_in_run_groups(f"the membership of {owner}")
         is_durable = await self._wait_until_stored(
             lambda version: is_membership_durable(state, version, owner)
         )

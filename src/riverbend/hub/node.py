@@ -15,24 +15,15 @@ from riverbend.hub.deadline_exchange import DeadlineExchange
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.feed import FeedPublisher, Subscription
 from riverbend.hub.gateway_api import GatewayApi
-from riverbend.hub.groups.clients import GroupClients
-from riverbend.hub.groups.context import GroupContext
-from riverbend.hub.groups.governance import GovernanceRole
-from riverbend.hub.groups.routing_api import RoutingApi
-from riverbend.hub.groups.run_group import RunGroupRole
-from riverbend.hub.groups.slot_moves import SlotMover
 from riverbend.hub.maintenance_api import MaintenanceApi
-from riverbend.hub.member_api import MemberApi
 from riverbend.hub.network_api import NetworkApi
-from riverbend.hub.notifications.dispatcher import NotificationDispatcher
 from riverbend.hub.pacing import BatchPacer
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.request_api import RequestApi
 from riverbend.hub.silence import SilenceMonitor
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.recovery.generations import GOVERNANCE_AWAITED_MESSAGE
 from riverbend.hub.state.run import Phase, Run
-from riverbend.hub.sync_window import should_time_sync_window, time_sync_window
+from riverbend.hub.sync_window import time_sync_window
 from riverbend.migrations.hub_conversion import HUB_MIGRATION
 from riverbend.migrations.machine import MigratingState
 from riverbend.node.base import Node, get_unix_milliseconds
@@ -41,7 +32,7 @@ from riverbend.node.service import Service
 from riverbend.node.store import Command
 from riverbend.protocol import calls
 from riverbend.protocol.encoding import decode, encode
-from riverbend.system.configuration import GOVERNANCE_GROUP, NodeConfig, NotificationConfig
+from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import UnavailableError
 from riverbend.system.files import read_boot_id
@@ -65,7 +56,7 @@ class HubNode(Node):
     """Every machine serves every call, so the leader's own work is ordering the log."""
 
     def __init__(self, fork_server: ForkServer, config: NodeConfig) -> None:
-        self.state = state = HubState(config.run_group)
+        self.state = state = HubState()
         super().__init__(config, MigratingState(state, HUB_MIGRATION), ChildTemplate(fork_server))
         replica, commit = self.replica, self.commit_command
         self._loop = asyncio.get_running_loop()
@@ -78,7 +69,7 @@ class HubNode(Node):
         self._pacer = pacer
         self._feed = FeedPublisher(state, self._deadlines, pacer.compute_period)
         self._silence = SilenceMonitor(state, self._feed.record_stall)
-        state.on_report = self._handle_report
+        state.on_report = self._silence.record_report
         self._proposer = BatchProposer(
             config.name, state, self._deadlines, commit, pacer.compute_period
         )
@@ -100,32 +91,9 @@ class HubNode(Node):
         self._maintenance_api = MaintenanceApi(
             replica, state, self._proposer, commit, config.archive_run_count
         )
-        clients = GroupClients(config, self.credentials, lambda: state.groups.slots.routing)
-        context = GroupContext(replica, state, self._proposer, commit, clients)
-        self._governance = governance = GovernanceRole(context)
-        self._usage_window: asyncio.Task[None] | None = None
-        is_governance = config.run_group == GOVERNANCE_GROUP
-        self._role = governance if is_governance else RunGroupRole(context)
-        self._role.register_calls(self.service)
-        self._slot_mover = SlotMover(context)
-        self._slot_mover.register_calls(self.service)
-        self._slot_move: asyncio.Task[None] | None = None
-        request_api = RequestApi(replica, state, commit, governance)
+        request_api = RequestApi(replica, state, commit)
         request_api.register_calls(self.service)
-        network_api = NetworkApi(replica, state, commit, self.commit_revocations, governance)
-        network_api.register_calls(self.service)
-        callbacks = (self._check_operator, network_api.wait_until_most_stored)
-        routing_api = RoutingApi(
-            context, governance, self._slot_mover, self.credentials, *callbacks
-        )
-        routing_api.register_calls(self.service)
-        notification_config = config.notifications or NotificationConfig()
-        MemberApi(
-            state, self.credentials, notification_config, request_api.prepare_read, commit
-        ).register_calls(self.service)
-        self._dispatcher = NotificationDispatcher(
-            replica, config.name, state, notification_config, commit
-        )
+        NetworkApi(replica, state, commit, self.commit_revocations).register_calls(self.service)
         self._maintenance_child: Connection | None = None
         self._opening: asyncio.Task[None] | None = None
         self._sync_window: asyncio.Task[None] | None = None
@@ -150,9 +118,6 @@ class HubNode(Node):
             self.start_task(self._supervise_child(child_listeners))
         self.start_task(self._follow_commits())
         self.start_task(self._exchange.exchange_times())
-        if isinstance(self._role, RunGroupRole):
-            self.start_task(self._role.sync_periodically())
-        self.start_task(self._dispatcher.deliver_notifications())
 
     def handle_applied(self) -> None:
         """Feed the children, once for all the commands that were applied together."""
@@ -161,20 +126,11 @@ class HubNode(Node):
         self._silence.schedule_check()
         self._confirmer.propose_confirmations()
         is_timed = self._sync_window and not self._sync_window.done()
-        if should_time_sync_window(self.state) and not is_timed:
+        if self.state.generations.is_sync_window_open and not is_timed:
             timer = time_sync_window(self.state, self._proposer, self.commit_command)
             self._sync_window = self.start_task(timer)
-        is_timed = self._usage_window and not self._usage_window.done()
-        if not is_timed and self.state.groups.list_awaited_groups():
-            self._usage_window = self.start_task(self._governance.time_usage_window())
-        self._start_slot_move()
         self._publish_settings()
         self._feed.publish_changes()
-
-    def _start_slot_move(self) -> None:
-        is_moving = self._slot_move and not self._slot_move.done()
-        if not is_moving and self._slot_mover.has_work():
-            self._slot_move = self.start_task(self._slot_mover.acquire_pending_slots())
 
     async def commit_command(self, command: Command) -> Any:
         """Commit a command. That also shows the gateways that this replica can serve."""
@@ -192,9 +148,6 @@ class HubNode(Node):
             return problems
         if self._maintenance_api.failed_probe_count >= _MAX_FAILED_PROBE_COUNT:
             return ["this machine cannot reach a majority of the hub's blob stores (first port)"]
-        # An incomplete copy only awaits hospitals, which is no problem of this machine.
-        if self.state.generations.awaits_governance and not self.state.groups.get_copy_number():
-            return [GOVERNANCE_AWAITED_MESSAGE]
         missing_count = self._maintenance_api.missing_count
         if missing_count is None:
             return ["the blob store has not been compared with the state yet"]
@@ -204,9 +157,7 @@ class HubNode(Node):
         """Name a hospital that has not synced since a known loss."""
         generations = self.state.generations
         error = generations.find_absence_error(generations.list_lost_members())
-        warnings = super().get_warnings() + self._dispatcher.list_warnings()
-        warnings += self._role.list_warnings() if isinstance(self._role, RunGroupRole) else []
-        return warnings + ([str(error)] if error else [])
+        return super().get_warnings() + ([str(error)] if error else [])
 
     def collect_metrics(self) -> list[Metric]:
         """Add the run queue and the waits."""
@@ -273,7 +224,6 @@ class HubNode(Node):
         if status.leader:
             self._exchange.request_times()
             self._confirmer.propose_confirmations()
-            self._start_slot_move()
             self._outage_timer.cancel()
             self._feed.publish_setting(messages.SetOutage(""))
         else:
@@ -294,11 +244,6 @@ class HubNode(Node):
     def _handle_epoch(self) -> None:
         self._proposer.end_session()
         self._feed.record_reset()
-
-    def _handle_report(self, owner: str) -> None:
-        self._silence.record_report(owner)
-        if self.state.groups.slots.routing.addresses:
-            self._pacer.record_report()
 
     def _handle_run_change(self, run: Run) -> None:
         if run.phase == Phase.RUNNING:
@@ -372,7 +317,6 @@ class HubNode(Node):
                 self._exchange,
                 self._silence,
                 self.commit_command,
-                self._role,
             )
             api.register_calls(service)
         else:
@@ -390,6 +334,5 @@ class HubNode(Node):
         forwarded = decode(body, messages.ForwardedCall)
         if forwarded.caller:
             self.service.dispatch(forwarded.caller, child, call_id, forwarded.body)
-            self._dispatcher.record_caller(forwarded.caller)
         else:
             service.dispatch(self.credentials.identity, child, call_id, forwarded.body)

@@ -4,7 +4,6 @@ A commit or a blob costs the hub several milliseconds of CPU time whatever its s
 period trades latency for CPU time. That pays only as far as CPU time is scarce.
 """
 
-import collections
 from collections.abc import Callable
 
 from riverbend.hub.deadlines import Deadlines
@@ -20,7 +19,6 @@ _MAX_AGE_SHARE = 0.1
 _MAX_PERIOD_SECONDS = 0.4
 # The kernel counts idle time in ticks of 10 ms.
 _SAMPLE_INTERVAL_SECONDS = 0.08
-_REPORT_WINDOW_SECONDS = 1.5
 
 
 class BatchPacer:
@@ -40,20 +38,6 @@ class BatchPacer:
         self._sample_time = get_time()
         self._utilization = 0.5
         self._commit_seconds = 0.0
-        self._report_times = collections.deque[float]()
-
-    def record_report(self) -> None:
-        """Count a report like an open run, for _REPORT_WINDOW_SECONDS.
-
-        One of several groups has few of the runs, or none, but still gets every hospital's reports.
-        """
-        self._expire_reports()
-        self._report_times.append(self._get_time())
-
-    def _expire_reports(self) -> None:
-        report_times, min_time = self._report_times, self._get_time() - _REPORT_WINDOW_SECONDS
-        while report_times and report_times[0] < min_time:
-            report_times.popleft()
 
     def record_commit(self, duration_seconds: float) -> None:
         """Note how long this replica has just waited for a proposal to apply."""
@@ -61,19 +45,14 @@ class BatchPacer:
 
     def compute_period(self) -> float:
         """Return the least number of seconds between the starts of two batches."""
-        self._expire_reports()
-        running, report_times = self._state.runs.running, self._report_times
-        run_count = max(len(running), len(report_times))
-        limit_seconds = min(run_count * _PERIOD_SECONDS_PER_RUN, _MAX_PERIOD_SECONDS)
+        running = self._state.runs.running
+        limit_seconds = min(len(running) * _PERIOD_SECONDS_PER_RUN, _MAX_PERIOD_SECONDS)
         if limit_seconds <= _BASE_PERIOD_SECONDS / 2:
             return limit_seconds
         if self._get_time() - self._sample_time >= _SAMPLE_INTERVAL_SECONDS:
             self._sample_time = self._get_time()
             self._utilization = self._measure_utilization()
-        age_seconds = max(
-            self._deadlines.get_age_seconds(next(iter(running.values()))) if running else 0,
-            self._get_time() - report_times[0] if report_times else 0,
-        )
+        age_seconds = self._deadlines.get_age_seconds(next(iter(running.values())))
         busy_ratio = self._utilization / max(1 - self._utilization, 0.01)
         period_seconds = max(
             min(_BASE_PERIOD_SECONDS * busy_ratio, _MAX_CPU_PERIOD_SECONDS),

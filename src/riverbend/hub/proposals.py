@@ -43,7 +43,7 @@ class BatchProposer:
         self._batch_number = 0
         self._opening_lock = asyncio.Lock()
         self._batches: Batcher[_BatchPart, Any] = Batcher(
-            self._commit_parts, 0, MAX_CONCURRENT_BATCH_COUNT, has_commit_delay=True
+            self._commit_parts, 0, MAX_CONCURRENT_BATCH_COUNT
         )
         deadlines.on_due = self._propose_expiries
 

@@ -7,7 +7,6 @@ from typing import Any
 import msgspec
 
 from riverbend.consensus.replica import Replica
-from riverbend.hub.groups.governance import GovernanceRole
 from riverbend.hub.listings import Listings
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
@@ -45,10 +44,7 @@ class RequestApi:
         replica: Replica,
         state: HubState,
         commit_command: Callable[[Command], Awaitable[Any]],
-        governance: GovernanceRole,
     ) -> None:
-        self._collect_run_counts = governance.collect_run_counts
-        self._build_count_check = governance.build_count_check
         self.waiters = Waiters()
         self._replica = replica
         self._state = state
@@ -73,7 +69,7 @@ class RequestApi:
         register(ListCatalogs, _USER_ROLES, self._list_catalogs)
         register(hub_calls.GetIntegration, ["owner"], self._get_integration)
 
-    async def prepare_read(self, caller: Identity) -> None:
+    async def _prepare_read(self, caller: Identity) -> None:
         """Pass a read barrier, and refuse a user whose revocation the hub may have lost."""
         await self._read_barrier()
         if caller.role != "owner" and self._state.generations.find_access_error():
@@ -83,7 +79,7 @@ class RequestApi:
     async def _find_request(self, caller: Identity, request_id: str) -> int:
         is_known = self._replica.is_active and self._state.requests.find_state(request_id)
         if not is_known or self._state.generations.find_access_error():
-            await self.prepare_read(caller)
+            await self._prepare_read(caller)
         return self._listings.find_request(caller, request_id)
 
     async def _wait_until_certain(self, request_id: str) -> None:
@@ -100,11 +96,11 @@ class RequestApi:
                 return
 
     async def _submit_request(self, caller: Identity, call: hub_calls.SubmitRequest) -> None:
-        await self.prepare_read(caller)
+        await self._prepare_read(caller)
         await self._commit_command(commands.AddRequest(call.request, get_unix_milliseconds()))
 
     async def _return_request(self, caller: Identity, call: hub_calls.ReturnRequest) -> None:
-        await self.prepare_read(caller)
+        await self._prepare_read(caller)
         if self._state.votes.has_record(compute_request_id(call.request.payload), caller.group):
             now = get_unix_milliseconds()
             await self._commit_command(commands.AddRequest(call.request, now, is_returned=True))
@@ -139,7 +135,7 @@ class RequestApi:
     async def _get_request_status(
         self, caller: Identity, call: hub_calls.GetRequestStatus
     ) -> hub_calls.RequestStatus:
-        await self.prepare_read(caller)
+        await self._prepare_read(caller)
         sequence = self._listings.find_request(caller, call.request_id)
         if call.wait and self._listings.get_request_status(sequence).state == "pending":
             await self.waiters.wait_for_key(call.request_id, hub_calls.MAX_WAIT_SECONDS)
@@ -150,39 +146,21 @@ class RequestApi:
             status = self._listings.get_request_status(sequence)
             is_absent = self._state.generations.find_absence_error(map(get_owner, status.decisions))
             if not is_absent or loop.time() >= expiry_time:
-                is_exact = await self._collect_run_counts(call.request_id)
-                if status.state == "integrated":
-                    is_exact &= self._build_count_check()(call.request_id)
                 run_count = self._listings.count_visible_runs(caller, call.request_id)
-                return msgspec.structs.replace(
-                    status, run_count=run_count, is_run_count_exact=is_exact
-                )
+                return msgspec.structs.replace(status, run_count=run_count)
             await self.waiters.wait_for_key(call.request_id, _OUTCOME_POLL_SECONDS)
 
     async def _get_request_state(self, caller: Identity, call: hub_calls.GetRequestState) -> object:
         await self._find_request(caller, call.request_id)
         if self._state.requests.find_state(call.request_id) == "pending":
-            await self.prepare_read(caller)
+            await self._prepare_read(caller)
             await self._wait_until_certain(call.request_id)
         return self._state.requests.find_state(call.request_id)
 
     async def _list_requests(
         self, caller: Identity, call: hub_calls.ListRequests
     ) -> list[hub_calls.RequestRow]:
-        has_all_replies = await self._collect_run_counts()
-        rows = await self._read_request_rows(caller, call)
-        is_count_complete = self._build_count_check()
-        return [
-            row
-            if row.state != "integrated" or (has_all_replies and is_count_complete(row.id))
-            else msgspec.structs.replace(row, is_run_count_exact=False)
-            for row in rows
-        ]
-
-    async def _read_request_rows(
-        self, caller: Identity, call: hub_calls.ListRequests
-    ) -> list[hub_calls.RequestRow]:
-        await self.prepare_read(caller)
+        await self._prepare_read(caller)
         rows = self._listings.list_requests(caller, call)
         if not self._state.votes.tentative_outcomes:
             return rows
@@ -194,28 +172,27 @@ class RequestApi:
     async def _list_approvals(
         self, caller: Identity, call: hub_calls.ListApprovals
     ) -> list[hub_calls.ApprovalRow]:
-        await self._collect_run_counts()
-        await self.prepare_read(caller)
+        await self._prepare_read(caller)
         return self._listings.list_approvals(caller, call.before)
 
     async def _list_absent_owners(
         self, caller: Identity, _call: hub_calls.ListAbsentOwners
     ) -> list[str]:
-        await self.prepare_read(caller)
+        await self._prepare_read(caller)
         return self._state.generations.list_lost_members()
 
     async def _resolve_id(self, caller: Identity, call: hub_calls.ResolveId) -> str:
-        await self.prepare_read(caller)
+        await self._prepare_read(caller)
         return self._listings.resolve_id(caller, call)
 
     async def _list_datasets(
         self, caller: Identity, call: hub_calls.ListDatasets
     ) -> list[msgspec.Raw]:
-        await self.prepare_read(caller)
+        await self._prepare_read(caller)
         return self._listings.list_datasets(call.datasets, call.allows_omissions, caller)
 
     async def _list_catalogs(self, caller: Identity, call: ListCatalogs) -> list[CatalogRow]:
-        await self.prepare_read(caller)
+        await self._prepare_read(caller)
         if call.request_id is None:
             return self._listings.list_catalogs(caller, None)
         self._listings.find_request(caller, call.request_id)
@@ -223,13 +200,14 @@ class RequestApi:
         if rows := self._listings.list_catalogs(caller, call.request_id):
             return rows
         raise self._state.generations.find_omission_error() or NotFoundError(
-            f"request {call.request_id[:12]} has no published cells"
+            f"request {call.request_id[:12]} has no published cells; it needs catalog = true, "
+            "and its author must run it and read the result"
         )
 
     async def _get_integration(
         self, caller: Identity, call: hub_calls.GetIntegration
     ) -> hub_calls.Integration:
-        await self.prepare_read(caller)
+        await self._prepare_read(caller)
         sequence = self._listings.find_request(caller, call.request_id)
         await self._wait_until_certain(call.request_id)
         status = self._listings.get_request_status(sequence)

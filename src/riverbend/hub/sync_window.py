@@ -35,16 +35,11 @@ async def wait_for_access(state: HubState) -> None:
         raise error
 
 
-def should_time_sync_window(state: HubState) -> bool:
-    """No hospital can sync with a run group before that has the governance group's records."""
-    return state.generations.is_sync_window_open and not state.generations.awaits_governance
-
-
 async def time_sync_window(
     state: HubState, proposer: BatchProposer, commit_command: Callable[[Command], Awaitable[Any]]
 ) -> None:
     """End the open window after SYNC_WINDOW_SECONDS, unless another replica does so first."""
-    while should_time_sync_window(state) and proposer.get_incarnation():
+    while state.generations.is_sync_window_open and proposer.get_incarnation():
         # A later epoch replaces the session, and so gets a whole window.
         command = EndSyncWindow(proposer.session)
         await asyncio.sleep(SYNC_WINDOW_SECONDS)

@@ -4,7 +4,6 @@ Plain values are cast. Otherwise, only a batch's distinct values are converted, 
 the work that every value needs, and Python parses the rest.
 """
 
-from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from decimal import Decimal
@@ -22,18 +21,14 @@ from riverbend.importing.numbers import NumberParser, parse_boolean, remove_trai
 from riverbend.importing.plain_values import convert_plain_values
 from riverbend.importing.replacements import Replacements
 from riverbend.importing.sources import MAX_PROBLEM_COUNT
-from riverbend.importing.texts import (
-    TextParser,
-    compose_texts,
-    fold_text,
-    normalize_texts,
-    parse_identifiers,
-)
+from riverbend.importing.texts import TextParser, fold_text, parse_identifiers
 from riverbend.model.codes import FLOAT_INTEGER_PATTERN, list_code_spellings
 from riverbend.model.schema import MAX_TEXT_BYTES, Column
 from riverbend.storage.arrow_columns import Array, get_text_buffers, view_stored_values
 from riverbend.system.text import quote_value
 
+# Spaces, and the invisible characters that copying leaves around a value.
+_PADDING = " \t\r\n\u00a0\u202f\u200b\u200e\u200f\ufeff"
 # A CSV reader keeps the quotes after a space, and those of Excel's ="007".
 _LITERAL_QUOTES_PATTERN = r'^( +|=)"([^"]*)" *$'
 # These are NULL in any case, also in open text.
@@ -59,8 +54,6 @@ class ConvertedColumn:
     ambiguous_row: int | None = None
     # By row, for ambiguous_row, the first MAX_PROBLEM_COUNT invalid rows and the last one.
     problems: dict[int, str] = field(default_factory=dict)
-    # The number of invalid rows by cause.
-    cause_counts: Counter[str] = field(default_factory=Counter)
 
 
 class ColumnConverter:
@@ -168,8 +161,6 @@ class ColumnConverter:
             ambiguous_rows = np.flatnonzero(np.isin(codes, problems.ambiguous_indexes))[:1].tolist()
             converted.ambiguous_row = min(ambiguous_rows, default=None)
             rows = converted.invalid_rows
-            for code, count in zip(*np.unique(codes[rows], return_counts=True), strict=True):
-                converted.cause_counts[problems.causes[code]] += int(count)
             for row in rows[:MAX_PROBLEM_COUNT].tolist() + rows[-1:].tolist() + ambiguous_rows:
                 text = source_texts[codes[row]].as_py()
                 subject = quote_value(text) if text else "the value"
@@ -192,7 +183,7 @@ class ColumnConverter:
         texts = chunk.texts
         if (get_text_buffers(texts)[1] == ord('"')).any():
             texts = pc.replace_substring_regex(texts, _LITERAL_QUOTES_PATTERN, r"\2")
-        texts = unreplaced_texts = normalize_texts(texts.fill_null(""))
+        texts = unreplaced_texts = pc.utf8_trim(texts.fill_null(""), _PADDING)
         numbers = None
         if self._null_markers.has_numbers or (
             self._replacements and self._replacements.has_numbers
@@ -204,7 +195,7 @@ class ColumnConverter:
         if self._replacements:
             replacements = self._replacements.find_replacements(texts, numbers, dates, problems)
             unreplaced_texts = pc.if_else(replacements.is_valid(), None, texts)
-            texts = pc.coalesce(compose_texts(replacements), texts)
+            texts = pc.coalesce(replacements, texts)
             if numbers is not None:
                 numbers = pc.if_else(replacements.is_valid(), None, numbers)
             if dates is not None:

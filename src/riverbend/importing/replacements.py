@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 
 from riverbend.importing.distinct_values import Problems
 from riverbend.importing.numbers import normalize_number
-from riverbend.importing.texts import compose_text, fold_text
+from riverbend.importing.texts import fold_text
 
 
 class Replacements:
@@ -19,7 +19,7 @@ class Replacements:
         self, replacements: dict[str, str], decimal_separator: str, date_keys: dict[str, str]
     ) -> None:
         """date_keys holds the normalized spelling of each key that may be a date."""
-        self._exact = _index_keys(replacements, lambda key: compose_text(key.strip()))
+        self._exact = _index_keys(replacements, str.strip)
         self._folded = _index_keys(replacements, lambda key: _fold_key(key.strip()))
         self._numeric = _index_keys(
             replacements, lambda key: _normalize_numeric_key(key.strip(), decimal_separator)

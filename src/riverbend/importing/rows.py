@@ -7,7 +7,6 @@ import lzma
 import zipfile
 import zlib
 import zoneinfo
-from collections import Counter
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -31,15 +30,10 @@ from riverbend.importing.sources import (
     list_unused_names,
     normalize_name,
 )
-from riverbend.importing.texts import (
-    group_spellings,
-    is_code,
-    list_restored_numbers,
-    list_unusual_codes,
-)
+from riverbend.importing.texts import group_spellings, is_code, list_restored_numbers
 from riverbend.model.schema import Schema
 from riverbend.system.errors import InvalidRequestError
-from riverbend.system.text import escape_for_terminal, format_count
+from riverbend.system.text import escape_for_terminal
 from riverbend.system.threads import ThreadPool
 
 _READ_ERRORS = (
@@ -71,8 +65,6 @@ class _ConvertedChunk:
     rows: pa.RecordBatch = None
     skipped_row_count: int = 0
     problems: list[_Problem] = field(default_factory=list)
-    # The number of invalid values by source column and cause.
-    cause_counts: Counter[tuple[str, str]] = field(default_factory=Counter)
     # These stop the import even if rows may be skipped.
     fatal_problems: list[_Problem] = field(default_factory=list)
     # The distinct values of each text column.
@@ -85,7 +77,6 @@ class TableReader:
     def __init__(
         self, files: list[DataFile], schema: Schema, mapping: Mapping, may_skip: bool
     ) -> None:
-        self._schema = schema
         self._may_skip = may_skip
         self._evidence = evidence = {
             column.name: TableEvidence(ColumnConverter(column, mapping).read_values)
@@ -103,7 +94,6 @@ class TableReader:
         self.row_count = 0
         self.skipped_row_count = 0
         self.problems: list[str] = []
-        self._cause_counts: Counter[tuple[str, str]] = Counter()
         paths_by_note = {note: f.source.path for f in reversed(self._files) for note in f.notes}
         self.notes = [f"{path}: {note}" for note, path in paths_by_note.items()]
         self.notes += [f"{f.source.path}: {note}" for f in self._files for note in f.source.notes]
@@ -133,12 +123,6 @@ class TableReader:
         # Parts without rows are often equal, and so can be two parts of one row.
         check_equal_files([file.data_file for file, count in row_counts.items() if count > 1])
         self._check_spellings()
-        self._note_unusual_codes()
-        if self.skipped_row_count > MAX_PROBLEM_COUNT:
-            self.notes += [
-                f"in {format_count(count, 'skipped row')}, column {name} {cause}"
-                for (name, cause), count in self._cause_counts.most_common(MAX_PROBLEM_COUNT)
-            ]
         converters = [item for file in self._files for item in file.converters.items()]
         if names := sorted({name for name, item in converters if item.has_unconverted_times}):
             self.notes.append(
@@ -159,19 +143,6 @@ class TableReader:
         self.problems += map(describe_problem, sorted(chunk.problems))
         del self.problems[MAX_PROBLEM_COUNT:]
         self.skipped_row_count += chunk.skipped_row_count
-        self._cause_counts += chunk.cause_counts
-
-    def _note_unusual_codes(self) -> None:
-        """Name the stored codes that a filter on the usual spelling would not find."""
-        for name, texts in self._texts.items():
-            column = self._schema.get_column(name)
-            if codes := list_unusual_codes(column, texts):
-                cause = "with a leading apostrophe or a thousands separator"
-                self.notes.append(
-                    f"column {name} has {format_count(len(codes), 'distinct value')} "
-                    f"{'outside its pattern' if column.pattern else cause}, such as "
-                    f"{format_names(codes[:3])}; filters match them only as written"
-                )
 
     def _check_spellings(self) -> None:
         """Refuse one code in several spellings. In other text, case can matter, as in mm and mM."""
@@ -313,9 +284,6 @@ class _FileReader:
         for name, column in columns.items():
             is_valid[column.invalid_rows] = False
             source_name = escape_for_terminal(source.header[source.column_indexes[name]].strip())
-            result.cause_counts.update(
-                {(source_name, k): n for k, n in column.cause_counts.items()}
-            )
             for row, cause in column.problems.items():
                 problem = int(batch.positions[row]), f", column {source_name}: {cause}"
                 problems.setdefault(*problem)

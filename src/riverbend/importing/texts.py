@@ -21,13 +21,9 @@ from riverbend.model.codes import FLOAT_INTEGER_PATTERN, LETTER_CODE_PATTERN, li
 from riverbend.model.schema import Column
 from riverbend.system.errors import InvalidRequestError
 
-# Spaces, and the invisible characters that copying leaves around a value.
-_PADDING = r"[\t\r\n\pZ\p{Cf}]+"
 # ICD-9 has codes such as 250.0, but none with more digits before the point.
 _LONG_FLOAT_INTEGER_PATTERN = r"(-?[1-9]\d{3,})[.,]0+"
 _THOUSANDS_PATTERN = r"-?[1-9]\d{0,2}([.,]\d{3})+"
-# A code with a spreadsheet's text prefix, as in '99213, or with a thousands separator.
-_FORMATTED_CODE_PATTERN = r"'[A-Za-z]?\d[0-9A-Za-z.]*|[1-9]\d{0,2}(,\d{3})+"
 _DOTTED_CODE = "dotted code"
 _NUMERIC_CODE_PATTERN = re.compile(r"[0-9]{3}\.[0-9]{1,2}")
 _UUID_PATTERN = r"(?i)\{?[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}\}?"
@@ -74,6 +70,11 @@ class TextParser:
                 "it as text, or list the column in verbatim_columns",
                 is_ambiguous=True,
             )
+        is_ascii = pc.string_is_ascii(texts)
+        composed = problems.parse_texts(
+            pc.if_else(is_ascii, None, texts), _compose_text, pa.string()
+        )
+        texts = pc.coalesce(composed, texts)
         is_open = not self._column.pattern or self._column.import_rules.allows_other_text
         if is_open and self._is_verbatim:
             return texts
@@ -184,13 +185,6 @@ def group_spellings(texts: Iterable[str]) -> list[list[str]]:
     return [group for group in groups.values() if len(group) > 1]
 
 
-def list_unusual_codes(column: Column, texts: Iterable[str]) -> list[str]:
-    """Return the sorted texts that lack column's pattern or, without one, look like formatting."""
-    values = pa.array(filter(None, texts), pa.string())
-    is_match = match_texts(values, column.pattern or _FORMATTED_CODE_PATTERN)
-    return sorted(values.filter(pc.invert(is_match) if column.pattern else is_match).to_pylist())
-
-
 def list_restored_numbers(table: TableEvidence) -> set[str]:
     """Return the texts such as 1000 that the files write only as 1000.0, beside ones like 2.5."""
     written, restored = set(), set()
@@ -223,27 +217,9 @@ def index_spellings(values: tuple[str, ...]) -> dict[str, str]:
     return unique | {value: value for value in values}
 
 
-def normalize_texts(texts: pa.Array) -> pa.Array:
-    """Return texts without padding, in Unicode's form NFC."""
-    if not pc.string_is_ascii(texts).false_count:
-        return pc.ascii_trim(texts, " \t\r\n")
-    return compose_texts(pc.replace_substring_regex(texts, f"^{_PADDING}|{_PADDING}$", ""))
-
-
-def compose_texts(texts: pa.Array) -> pa.Array:
-    """Return texts in Unicode's form NFC."""
-    others = pc.if_else(pc.string_is_ascii(texts), None, texts)
-    return pc.coalesce(Problems().parse_texts(others, compose_text, pa.string()), texts)
-
-
-def compose_text(text: str) -> str:
-    """Return text in Unicode's form NFC."""
-    return unicodedata.normalize("NFC", text)
-
-
 def fold_text(text: str) -> str:
     """Return text without differences of case and Unicode composition."""
-    return compose_text(text).casefold()
+    return _compose_text(text).casefold()
 
 
 def _reject_labels(texts: pa.Array, evidence: Evidence, problems: Problems) -> pa.Array:
@@ -288,6 +264,10 @@ def _reject_rounded_numbers(texts: pa.Array, evidence: Evidence, problems: Probl
         cause += ", which drops digits and merges values; export it as text"
         texts = problems.reject_texts(texts, match_texts(texts, pattern), cause, is_ambiguous=True)
     return texts
+
+
+def _compose_text(text: str) -> str:
+    return unicodedata.normalize("NFC", text)
 
 
 def _remove_fraction(texts: pa.Array, pattern: str) -> pa.Array:

@@ -261,11 +261,7 @@ def _center_kernel(kernel: Array, weights: Array) -> Array:
 def _estimate_curve(
     observed: Array, factors: Array, noise: Array, priors: list[Array]
 ) -> tuple[Array, Array]:
-    """Return an estimate of a curve and its posterior covariance, given factors * curve + noise.
-
-    A product of two posterior means is too near 0, which would bias the coefficients toward 0. So
-    the residuals of the posterior mean are smoothed again and added (Tukey's twicing).
-    """
+    """Return the posterior mean and covariance of a curve, given factors * curve + noise."""
 
     def compute_deviance(prior: Array) -> float:
         covariance = np.outer(factors, factors) * prior + noise
@@ -278,5 +274,4 @@ def _estimate_curve(
     prior = min(priors, key=compute_deviance)
     cross = prior * factors
     gain = np.linalg.solve(np.outer(factors, factors) * prior + noise, cross.T).T
-    mean = gain @ observed
-    return mean + gain @ (observed - factors * mean), prior - gain @ cross.T
+    return gain @ observed, prior - gain @ cross.T

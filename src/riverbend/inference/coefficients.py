@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import replace
 
-from riverbend.inference.estimates import INTERVAL_NOTE, Estimates, compute_p_value
+from riverbend.inference.estimates import INTERVAL_NOTE, Z_95, Estimates, compute_p_value
 from riverbend.inference.regression import ModelEstimate
 from riverbend.model.design import LAST_PERIOD
 from riverbend.model.formula import Model
@@ -28,24 +28,17 @@ def tabulate_coefficients(
     model: Model, estimate: ModelEstimate, notices: Sequence[str]
 ) -> Estimates:
     """Return a row for each term, or no rows if the fit has not converged."""
-    rows, (lows, highs) = [], estimate.compute_limits().tolist()
+    rows = []
     for index, term in enumerate(estimate.terms):
         value = float(estimate.coefficients[index])
         error = math.sqrt(estimate.covariance[index, index])
         rows.append(
-            {"term": term, "estimate": value, "low": lows[index]}
-            | {"high": highs[index], "p_value": compute_p_value(value / error)}
+            {"term": term, "estimate": value, "low": value - Z_95 * error}
+            | {"high": value + Z_95 * error, "p_value": compute_p_value(value / error)}
             | {"standard_error": error}
             | {"noise_share": float(estimate.noise_covariance[index, index]) / error**2}
         )
     failures = [f"There is no estimate, because {estimate.failure}."] if estimate.failure else []
-    if indexes := sorted({index for index, _ in estimate.unbounded_ends}):
-        terms = ", ".join(estimate.terms[index] for index in indexes)
-        failures.append(
-            f"Noise hides how few events a level has, so {terms} can "
-            "lie arbitrarily far from the estimate. Report the interval, and not the estimate or "
-            "its standard error. A larger epsilon or merged levels give two finite limits."
-        )
     counts = [
         f"About {count.value:,.0f} patients {_COUNT_NOTICES[kind]}."
         for kind, count in estimate.counts.items()
@@ -62,10 +55,7 @@ def exponentiate_coefficients(model: Model, coefficients: Estimates) -> Estimate
         return replace(coefficients, rows=rows)
     rows = [
         {"term": row["term"]}
-        | {
-            name: math.exp(row[name]) if row[name] < 700 else math.inf
-            for name in ("estimate", "low", "high")
-        }
+        | {name: math.exp(min(row[name], 700)) for name in ("estimate", "low", "high")}
         | {"p_value": row["p_value"]}
         for row in rows
     ]

@@ -50,8 +50,7 @@ class Estimates:
             raise InvalidRequestError(f"there are {len(self.rows)} rows; select one from rows")
         return self.rows[0][column]
 
-    def to_table(self) -> Table:
-        """Return the rows, and any notices as a column."""
+    def _build_export(self) -> Table:
         cells = {"notices": " ".join(self.notices)} if self.notices else {}
         return append_constant_columns(Table(self.rows, self.columns), cells)
 
@@ -59,12 +58,12 @@ class Estimates:
         """Return the rows, and any notices as a column. This needs the notebook extra."""
         import pandas
 
-        table = self.to_table()
+        table = self._build_export()
         return pandas.DataFrame(table.rows, columns=table.columns)
 
     def to_csv(self) -> str:
         """Return the rows as CSV, with any notices as a column."""
-        return format_csv(*self.to_table())
+        return format_csv(*self._build_export())
 
     def plot(self) -> "Figure":
         """Draw a forest plot, or survival curves. This needs the notebook extra."""

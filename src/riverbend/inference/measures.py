@@ -13,11 +13,8 @@ from riverbend.inference import intervals
 from riverbend.inference.cells import (
     Cell,
     Columns,
-    Noised,
     NoisedTable,
     check_columns,
-    check_deviation,
-    check_subset,
     list_notices,
     read_groups,
     split_cells,
@@ -38,8 +35,6 @@ class Quantity(NamedTuple):
     counts: Sequence[str]
     bind: Callable[[list[Cell]], Callable[[float], Interval]]
     inner_keys: Sequence[str] = ()
-    # As in read_groups.
-    other_columns: Sequence[str] = ()
 
 
 def _bind_totals(
@@ -49,37 +44,26 @@ def _bind_totals(
 
 
 def _define_proportion(events: str, total: str, is_odds: bool = False) -> Quantity:
-    def bind(cells: list[Cell]) -> Callable[[float], Interval]:
-        check_subset(cells, events, total)
-        function = intervals.bound_odds if is_odds else intervals.bound_proportion
-        return _bind_totals(function, events, total)(cells)
-
+    function = intervals.bound_odds if is_odds else intervals.bound_proportion
     name = f"{'odds' if is_odds else 'proportion'} of {events}"
-    return Quantity(name, "Wilson score", (events, total), bind)
+    return Quantity(name, "Wilson score", (events, total), _bind_totals(function, events, total))
 
 
 def _define_rate(result: NoisedTable, events: str, person_time: str) -> Quantity:
     check_columns(result, "total", person_time)
     bind = _bind_totals(intervals.bound_rate, events, person_time)
-    return Quantity(
-        f"rate of {events}", "Poisson score", [events], bind, other_columns=[person_time]
-    )
+    return Quantity(f"rate of {events}", "Poisson score", [events], bind)
 
 
 def _define_mean(result: NoisedTable, mean: str, deviation: str, total: str) -> Quantity:
     def bind(cells: list[Cell]) -> Callable[[float], Interval]:
         if len(cells) > 1:
             raise InvalidRequestError("means cannot be added up; name all other keys in `by`")
-        (cell,) = cells
-        size = cell.read_value(total)
-        if cell.origins is not None:
-            size = Noised(cell.origins[mean].first_total if mean in cell.origins else 0, 0)
-        values = cell.read_value(mean), cell.read_value(deviation), size
-        return functools.partial(intervals.bound_mean, *values)
+        return _bind_totals(intervals.bound_mean, mean, deviation, total)(cells)
 
     check_columns(result, "mean", mean)
-    check_deviation(result, mean, deviation)
-    return Quantity(f"mean {mean}", "normal", [total], bind, other_columns=[mean])
+    check_columns(result, "any", deviation)
+    return Quantity(f"mean {mean}", "normal", [total], bind)
 
 
 def _estimate_quantity(
@@ -87,9 +71,7 @@ def _estimate_quantity(
 ) -> Estimates:
     if not 0 < per < math.inf:
         raise InvalidRequestError(f"per must be greater than 0, got {per}")
-    keys, groups = read_groups(
-        result, by, by_hospital, quantity.counts, quantity.inner_keys, quantity.other_columns
-    )
+    keys, groups = read_groups(result, by, by_hospital, quantity.counts, quantity.inner_keys)
     rows = [values | quantity.bind(cells)(Z_95).to_row(per) for values, cells in groups]
     name = quantity.name + f" per {per:,g}" * (per != 1)
     method = f"The {name} has a {quantity.method} interval. {INTERVAL_NOTE}"
@@ -106,9 +88,7 @@ def _compare_groups(
     *,
     is_ratio: bool,
 ) -> Estimates:
-    keys, groups = read_groups(
-        result, by, by_hospital, quantity.counts, [group], quantity.other_columns
-    )
+    keys, groups = read_groups(result, by, by_hospital, quantity.counts, [group])
     combine = intervals.divide_intervals if is_ratio else intervals.subtract_intervals
     reference, rows = result.rows[0][group] if reference is None else reference, []
 
@@ -212,10 +192,7 @@ def estimate_mean(
     by: Columns = None,
     by_hospital: bool = False,
 ) -> Estimates:
-    """Return a mean over those of `total` patients who have a value, as AVG counts them.
-
-    `deviation` is the STDDEV of the same values.
-    """
+    """Return a mean of `total` patients. `deviation` is the STDDEV of the same values."""
     return _estimate_quantity(result, _define_mean(result, mean, deviation, total), by, by_hospital)
 
 

@@ -7,8 +7,6 @@ from typing import NamedTuple, get_args
 
 import numpy as np
 
-from riverbend.inference.estimates import Z_95
-from riverbend.inference.levels import list_levels
 from riverbend.inference.newton import compute_shrunk_step, correct_step
 from riverbend.inference.periods import Array
 from riverbend.inference.rounds import PooledRounds, Round
@@ -41,10 +39,6 @@ class NoisedCount(NamedTuple):
     value: float
     deviation: float
 
-    def round_value(self) -> int:
-        """Return a value of at least 0, without the digits that are only noise."""
-        return max(round(round(self.value), -int(math.log10(max(2 * self.deviation, 1)))), 0)
-
 
 @dataclass(frozen=True)
 class ModelEstimate:
@@ -62,16 +56,6 @@ class ModelEstimate:
     covariance: Array = field(default_factory=lambda: np.zeros((0, 0)))
     noise_covariance: Array = field(default_factory=lambda: np.zeros((0, 0)))
     dispersion: float = 1.0
-    # A term's index and the sign of its infinite confidence limit, if noise hides a level's events.
-    unbounded_ends: frozenset[tuple[int, int]] = frozenset()
-
-    def compute_limits(self) -> Array:
-        """Return the lower and the upper 95% confidence limits of the terms, as two rows."""
-        margins = Z_95 * np.sqrt(np.diag(self.covariance))
-        limits = np.array([self.coefficients - margins, self.coefficients + margins])
-        for index, sign in self.unbounded_ends:
-            limits[int(sign > 0), index] = sign * math.inf
-        return limits
 
 
 def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
@@ -126,17 +110,7 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
             )
     coefficients = transform @ (pooled.last.coefficients + step + correction) + offsets
     noise = transform @ noise @ transform.T
-    ends: set[tuple[int, int]] = set()
-    for level in list_levels(pooled, information, dispersion):
-        effects = transform @ level.direction
-        added = level.added_variance * np.outer(effects, effects)
-        covariance, noise = covariance + added, noise + added
-        for index in np.flatnonzero(effects).tolist():
-            ends.update(
-                (index, sign * int(np.sign(effects[index]))) for sign in level.unbounded_signs
-            )
-    arguments = terms, coefficients, covariance, noise, dispersion, frozenset(ends)
-    return ModelEstimate(counts, None, *arguments)
+    return ModelEstimate(counts, None, terms, coefficients, covariance, noise, dispersion)
 
 
 def _list_biases(pooled: PooledRounds, influence: Array) -> list[tuple[Array, float, str]]:

@@ -179,7 +179,7 @@ def _convert_returned_runs(new: HubState, last_sequence: int) -> None:
     for sequence, (encoded,) in enumerate(rows.fetchall(), last_sequence + 1):
         admission = decode(encoded, OldAdmission)
         if not execute(
-            "INSERT INTO runs SELECT ?1, ?2, ?3, sequence, ?4, ?1, 0 FROM requests WHERE id = ?5",
+            "INSERT INTO runs SELECT ?1, ?2, ?3, sequence, ?4, ?1 FROM requests WHERE id = ?5",
             (
                 sequence,
                 admission.run_id,

@@ -28,11 +28,8 @@ CREATE TABLE requests (
     sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, title TEXT, author TEXT, state TEXT,
     epsilon INTEGER, max_runs INTEGER, run_count INTEGER, dataset_count INTEGER,
     submitted_at INTEGER, cancellation TEXT, is_library INTEGER DEFAULT 0,
-    is_catalog INTEGER DEFAULT 0, study TEXT DEFAULT '', ethics_reference TEXT DEFAULT '',
-    expires_on TEXT DEFAULT '', code_digest BLOB
+    is_catalog INTEGER DEFAULT 0, study TEXT DEFAULT '', ethics_reference TEXT DEFAULT ''
 );
-CREATE INDEX requests_by_study ON requests (study);
-CREATE INDEX requests_by_code ON requests (code_digest);
 -- Each researcher's runs of a request with is_library, which has collaborators = "all".
 CREATE TABLE library_run_counts (
     request INTEGER, researcher TEXT, run_count INTEGER, PRIMARY KEY (request, researcher)
@@ -60,37 +57,12 @@ CREATE INDEX decisions_by_owner ON decisions (owner, request);
 CREATE INDEX revoked_decisions ON decisions (request) WHERE state = 'revoked';
 CREATE INDEX unapproved_decisions ON decisions (owner, state) WHERE state != 'approved';
 CREATE TABLE tentative_outcomes (request_id TEXT PRIMARY KEY, outcome TEXT) WITHOUT ROWID;
--- entry is a ListedDataOwner.
-CREATE TABLE listed_data_owners (
-    owner TEXT, name TEXT, entry BLOB, PRIMARY KEY (owner, name)
-) WITHOUT ROWID;
--- name and hospital are those of the signer of a MemberRecord. A researcher has no hospital.
-CREATE TABLE member_records (
-    sequence INTEGER PRIMARY KEY, chain_hash BLOB, key TEXT NOT NULL UNIQUE, kind TEXT,
-    request INTEGER, name TEXT, hospital TEXT, received_at INTEGER, is_confirmed INTEGER,
-    record BLOB
-);
-CREATE INDEX member_records_by_request ON member_records (request, received_at);
-CREATE INDEX unconfirmed_member_records ON member_records (sequence) WHERE NOT is_confirmed;
--- member is the Identity that signed the Subscription. owner is empty for a researcher.
-CREATE TABLE subscriptions (
-    id INTEGER PRIMARY KEY AUTOINCREMENT, owner TEXT, name TEXT, target TEXT, subscription BLOB,
-    member BLOB, digest_sent_at INTEGER, last_number INTEGER, delivered_number INTEGER, error TEXT,
-    certified_until REAL, UNIQUE (owner, name, target)
-);
-CREATE INDEX nonempty_queues ON subscriptions (id) WHERE last_number > delivered_number;
-CREATE TABLE queued_events (
-    queue INTEGER, number INTEGER, event BLOB, PRIMARY KEY (queue, number)
-) WITHOUT ROWID;
--- The requests of whose outcome the researchers have yet to be notified.
-CREATE TABLE awaited_outcomes (request_id TEXT PRIMARY KEY) WITHOUT ROWID;
 -- The order of integrations, by which hospitals fetch recent ones in advance.
 CREATE TABLE integrations (number INTEGER PRIMARY KEY, request INTEGER);
 -- An attempt is named by its Run.sequence. sequence is that of the first attempt.
--- admitted_at orders the runs of several groups. It is 0 for a run from before state format 4.
 CREATE TABLE runs (
     sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, researcher TEXT, request INTEGER,
-    fingerprint BLOB, shown_attempt INTEGER, admitted_at INTEGER DEFAULT 0
+    fingerprint BLOB, shown_attempt INTEGER
 );
 CREATE INDEX all_runs_by_researcher ON runs (researcher, sequence);
 CREATE INDEX all_runs_by_request ON runs (request, researcher);
@@ -108,17 +80,4 @@ CREATE TABLE answer_batches (id INTEGER PRIMARY KEY, answers BLOB);
 -- The delivered partials that the hub has lost, and asks their owners for.
 CREATE TABLE missing_partials (owner TEXT, run_id TEXT, PRIMARY KEY (owner, run_id)) WITHOUT ROWID;
 CREATE INDEX missing_partials_by_run ON missing_partials (run_id);
--- The next five tables are those of hub/state/groups/, and are empty in a hub of one group.
-CREATE TABLE acquired_slots (slot INTEGER PRIMARY KEY, history_length INTEGER);
-CREATE TABLE run_locations (id TEXT PRIMARY KEY, run_group TEXT) WITHOUT ROWID;
-CREATE TABLE misrouted_runs (id TEXT PRIMARY KEY, run_group TEXT) WITHOUT ROWID;
-CREATE TABLE granted_leases (
-    request_id TEXT, researcher TEXT, run_group TEXT, run_count INTEGER, run_limit INTEGER,
-    number INTEGER, PRIMARY KEY (request_id, researcher, run_group)
-) WITHOUT ROWID;
-CREATE TABLE held_leases (
-    request_id TEXT, researcher TEXT, run_limit INTEGER, other_run_count INTEGER, number INTEGER,
-    is_reported INTEGER, PRIMARY KEY (request_id, researcher)
-) WITHOUT ROWID;
-CREATE INDEX unreported_leases ON held_leases (is_reported) WHERE NOT is_reported;
 """

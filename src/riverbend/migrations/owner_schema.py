@@ -27,7 +27,7 @@ CREATE INDEX requests_by_integration ON requests (integration_position);
 CREATE TABLE debits (
     position INTEGER PRIMARY KEY, run_id TEXT NOT NULL UNIQUE, dataset TEXT, request_id TEXT,
     researcher TEXT, state TEXT, verdict_position INTEGER DEFAULT 0, was_settled INTEGER DEFAULT 0,
-    is_transferred INTEGER DEFAULT 0, commitment BLOB, commitment_position INTEGER, run_group TEXT
+    is_transferred INTEGER DEFAULT 0, commitment BLOB, commitment_position INTEGER
 );
 CREATE TABLE incomplete_runs (run_id TEXT PRIMARY KEY, verdict_position INTEGER) WITHOUT ROWID;
 CREATE TABLE changes (id BLOB PRIMARY KEY, position INTEGER) WITHOUT ROWID;
@@ -44,11 +44,6 @@ CREATE INDEX draws ON partials (question, epsilon DESC) WHERE question NOT NULL;
 CREATE TABLE earlier_plaintexts (position INTEGER PRIMARY KEY, plaintext BLOB);
 CREATE TABLE closures (run_id TEXT PRIMARY KEY, position INTEGER, closure BLOB);
 CREATE TABLE decided_requests (id TEXT PRIMARY KEY, position INTEGER, request BLOB);
--- sequence and head are those of the RecordPage that brought the MemberRecord.
-CREATE TABLE member_records (
-    id INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, sequence INTEGER, head BLOB, kind TEXT,
-    record BLOB
-);
 CREATE TABLE replaced_snapshots (id TEXT PRIMARY KEY);
 CREATE TABLE attempts (id BLOB PRIMARY KEY, caller BLOB, refusal TEXT) WITHOUT ROWID;
 CREATE TABLE discarded_records (record BLOB UNIQUE);

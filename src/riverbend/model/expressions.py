@@ -184,15 +184,7 @@ def list_distinct_nodes(*expressions: Expression | None) -> list[Expression]:
 
 def get_column_names(*expressions: Expression | None) -> set[str]:
     """Return the names of the columns that `expressions` read."""
-    names, visited_ids, stack = set(), set(), list(expressions)
-    while stack:
-        if isinstance(node := stack.pop(), Column):
-            names.add(node.name)
-        elif isinstance(node, Operation | Call) and id(node) not in visited_ids:
-            visited_ids.add(id(node))
-            # A code list has many thousands of constants.
-            stack += [item for item in node.arguments if type(item) is not Constant]
-    return names
+    return {node.name for node in list_distinct_nodes(*expressions) if isinstance(node, Column)}
 
 
 def is_shifted_date(operation: Operation) -> bool:

@@ -4,11 +4,12 @@ Integer, decimal, date and Boolean values have one integer form, their *stored v
 itself, the decimal times 10**scale, the days since 1970-01-01, and 0 or 1.
 """
 
+import contextlib
 import datetime
 import functools
 import os
 import re
-from collections.abc import Collection
+from collections.abc import Iterator
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, Literal
@@ -16,7 +17,7 @@ from typing import Any, Literal
 import msgspec
 
 from riverbend.model.expressions import EPOCH, MAX_DATE, MIN_DATE
-from riverbend.system.errors import InvalidRequestError, prefix_errors
+from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import is_printable, quote_value
 from riverbend.system.toml_files import find_file, read_toml_file
 
@@ -135,8 +136,6 @@ class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     tie_order: tuple[str, ...] = ()
     # Of the whole dataset: whether SQL may compare identifiers of different names.
     compares_identifiers: bool = True
-    # Whether an import may lack this table, in which case the dataset has no such table.
-    optional: bool = False
 
     @property
     def name(self) -> str:
@@ -146,11 +145,6 @@ class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     def list_tables(self) -> "tuple[Schema, ...]":
         """Return the dataset's tables, each as a schema of one table."""
         return self.tables or (self,)
-
-    def select_tables(self, names: Collection[str]) -> "Schema":
-        """Return the schema without those of several tables that are not in names."""
-        tables = tuple(table for table in self.tables if table.table in names)
-        return msgspec.structs.replace(self, tables=tables)
 
     def get_patient_row_limit(self) -> int:
         """Return the most rows that one patient can have in this table, in any valid snapshot."""
@@ -205,7 +199,6 @@ class _TableDeclaration(msgspec.Struct, forbid_unknown_fields=True, kw_only=True
     one_row_per_patient: bool = False
     patient_row_limit: int | None = None
     tie_order: tuple[str, ...] = ()
-    optional: bool = False
 
 
 class _SchemaFile(_TableDeclaration, kw_only=True):
@@ -220,7 +213,7 @@ class _SchemaFile(_TableDeclaration, kw_only=True):
 def load_schema(path: str | os.PathLike[str]) -> Schema:
     """Read and validate a schema file. path may also name a shipped schema, such as "visits"."""
     file = read_toml_file(find_file(path, SCHEMA_DIRECTORY), _SchemaFile, "schema")
-    with prefix_errors(str(path)):
+    with _prefix_errors(str(path)):
         if bool(file.table) == bool(file.name) or bool(file.name) != bool(file.tables):
             raise InvalidRequestError(
                 "a schema has either `table` and [columns], or `name` and [tables.NAME.columns]"
@@ -228,7 +221,7 @@ def load_schema(path: str | os.PathLike[str]) -> Schema:
         tables = []
         for name, content in file.tables.items():
             _validate_name("table", name)
-            with prefix_errors(f"table {name}", msgspec.ValidationError):
+            with _prefix_errors(f"table {name}"):
                 declaration = msgspec.convert(content, _TableDeclaration)
                 tables.append(_parse_table(name, file.privacy_unit, declaration))
         schema = _parse_table(file.table or file.name, file.privacy_unit, file)
@@ -237,6 +230,14 @@ def load_schema(path: str | os.PathLike[str]) -> Schema:
         )
         validate_schema(schema)
     return schema
+
+
+@contextlib.contextmanager
+def _prefix_errors(prefix: str) -> Iterator[None]:
+    try:
+        yield
+    except (InvalidRequestError, msgspec.ValidationError) as error:
+        raise InvalidRequestError(f"{prefix}: {error}") from None
 
 
 def _parse_table(name: str, privacy_unit: str, declaration: _TableDeclaration) -> Schema:
@@ -249,7 +250,6 @@ def _parse_table(name: str, privacy_unit: str, declaration: _TableDeclaration) -
         one_row_per_patient=declaration.one_row_per_patient,
         patient_row_limit=declaration.patient_row_limit,
         tie_order=declaration.tie_order,
-        optional=declaration.optional,
     )
 
 
@@ -257,8 +257,6 @@ def _parse_table(name: str, privacy_unit: str, declaration: _TableDeclaration) -
 def validate_schema(schema: Schema) -> None:
     """Raise InvalidRequestError unless schema, which may come from the network, is consistent."""
     _validate_name("dataset" if schema.tables else "table", schema.name)
-    if all(table.optional for table in schema.list_tables()):
-        raise InvalidRequestError("a schema needs at least one table that is not optional")
     if not schema.tables:
         _validate_table(schema)
         return
@@ -274,7 +272,7 @@ def validate_schema(schema: Schema) -> None:
         raise InvalidRequestError(f"a schema has at most {MAX_TABLE_COUNT} distinct tables")
     for table in schema.tables:
         _validate_name("table", table.table)
-        with prefix_errors(f"table {table.table}"):
+        with _prefix_errors(f"table {table.table}"):
             if table.tables or table.privacy_unit != schema.privacy_unit:
                 raise InvalidRequestError("it has tables or a privacy_unit of its own")
             _validate_table(table)
@@ -304,7 +302,7 @@ def _validate_table(schema: Schema) -> None:
         raise InvalidRequestError(f"privacy_unit {unit.name} must be a non-nullable identifier")
     if schema.order_column and schema.get_column(schema.order_column).type not in _RANGE_TYPES:
         raise InvalidRequestError("order_column must be an integer, decimal or date column")
-    with prefix_errors("tie_order"):
+    with _prefix_errors("tie_order"):
         for name in schema.tie_order:
             schema.get_column(name)
     for index in schema.indexes:

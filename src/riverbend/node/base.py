@@ -232,12 +232,10 @@ class Node(abc.ABC):
         gc.set_threshold(*GC_THRESHOLDS)
         _logger.info("started", extra={"version": SOFTWARE_VERSION})
         exit_code = await self._exit_code
-        _logger.info("stopping", extra={"exit_code": exit_code})
         if exit_code == 0:
             await self.drain_work()
         self.stop_serving()
         await self.replica.stop()
-        _logger.info("stopped")
         return exit_code
 
     def _check_operator(self, caller: Identity) -> None:
@@ -255,7 +253,6 @@ class Node(abc.ABC):
             problems=self.get_problems(),
             warnings=self.get_warnings(),
             is_preparing=self.is_preparing(),
-            run_group=self.config.run_group,
             hub_silence_seconds=self.get_hub_silence_seconds(),
         )
 

@@ -13,7 +13,6 @@ from riverbend.system.configuration import NodeConfig, load_config
 from riverbend.system.core_dumps import disable_core_dumps
 from riverbend.system.errors import InvalidRequestError, RiverbendError
 from riverbend.system.files import try_lock_file
-from riverbend.system.installation import require_kernels
 from riverbend.system.monitoring import configure_logging
 from riverbend.system.processes import ForkServer
 
@@ -32,7 +31,6 @@ def run_node(class_name: str, child_module: str) -> None:
 
     try:
         disable_core_dumps()
-        require_kernels("a node")
         config_path = str(Path(sys.argv[1]).absolute())
         config = load_config(config_path, NodeConfig)
         configure_logging(config.name)

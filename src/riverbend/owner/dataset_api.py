@@ -1,7 +1,8 @@
 """The calls that upload, publish, copy and compute on a hospital's snapshots."""
 
 import contextlib
-import functools
+import hmac
+import os
 import time
 from dataclasses import dataclass
 
@@ -11,11 +12,6 @@ from riverbend.consensus.file_quorum import UNAPPLIED_INDEX, FileQuorum
 from riverbend.consensus.replica import Replica
 from riverbend.engine.version import ENGINE_VERSION
 from riverbend.model.epsilon import validate_epsilon
-from riverbend.model.exclusion_lists import (
-    FINGERPRINT_BYTES,
-    MAX_EXCLUSION_CAPACITY,
-    hash_exclusion_list,
-)
 from riverbend.model.request_file import check_dataset_name
 from riverbend.model.schema import validate_schema
 from riverbend.node.base import get_unix_milliseconds
@@ -23,17 +19,16 @@ from riverbend.node.service import Service
 from riverbend.owner.api import OwnerApi, check_own_dataset
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.supervisor import WorkerSupervisor
-from riverbend.owner.merge_api import MergeApi
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
-from riverbend.owner.state.publications import Publication, derive_threshold_secret
+from riverbend.owner.state.publications import Publication
 from riverbend.protocol import owner_calls
-from riverbend.protocol.publication_ids import create_publication_id
+from riverbend.protocol.encoding import encode
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import Member
-from riverbend.system.errors import ConflictError, InvalidRequestError, UnavailableError
+from riverbend.system.errors import ConflictError, UnavailableError
 from riverbend.transport.identity import Identity
 
 _JOINER_TIMEOUT_SECONDS = 5.0
@@ -51,13 +46,8 @@ class DatasetApi:
     _workers: WorkerSupervisor
     _api: OwnerApi
 
-    @functools.cached_property
-    def _merges(self) -> MergeApi:
-        return MergeApi(self._state, self._snapshots, self._peers, self._api)
-
     def register_calls(self, service: Service) -> None:
         """Let service answer the calls."""
-        self._merges.register_calls(service)
         register = service.register
         register(owner_calls.GetDatasetSchema, ["operator", "data_owner"], self._get_schema)
         register(owner_calls.GetThresholdSecret, ["operator"], self._get_threshold_secret)
@@ -150,7 +140,9 @@ class DatasetApi:
         await self._replica.read_barrier()
         if not self._state.noise_secret:
             raise UnavailableError(f"{self._name} has not yet started a session with the hub")
-        return derive_threshold_secret(self._state.noise_secret, call.dataset)
+        # A debit's recomputation needs noise_secret too, so a restore keeps both or neither.
+        message = encode(("riverbend/4/thresholds", call.dataset))
+        return hmac.digest(self._state.noise_secret, message, "sha256")
 
     async def _write_chunk(self, _caller: Identity, call: owner_calls.WriteSnapshotChunk) -> None:
         await self._snapshots.write_chunk(call)
@@ -167,21 +159,12 @@ class DatasetApi:
         validate_epsilon(call.budget, "budget", allow_zero=True)
         if not await self._snapshots.install_snapshot(call.snapshot_id):
             raise UnavailableError(f"{self._name} lacks snapshot {call.snapshot_id}")
-        self._snapshots.touch_snapshot(call.snapshot_id)
-        exclusions = await self._check_exclusions(caller, call)
         quorum = await self._check_import_copies(call.snapshot_id)
         schema = self._snapshots.get_manifest(call.snapshot_id).schema
         validate_schema(schema)
-        publication_id = create_publication_id(call.data_date)
+        publication_id = os.urandom(8).hex()
         publication = Publication(
-            caller.name,
-            call.dataset,
-            publication_id,
-            schema,
-            call.snapshot_id,
-            False,
-            False,
-            *exclusions,
+            caller.name, call.dataset, publication_id, schema, call.snapshot_id
         )
         fields = (get_unix_milliseconds(), caller, call.nonce, publication, call.budget)
         reply = await self._api.commit_change(commands.PublishDataset(*fields))
@@ -190,33 +173,6 @@ class DatasetApi:
             # the snapshot, so a repetition of the call succeeds.
             await self._check_import_copies(call.snapshot_id)
         return reply
-
-    async def _check_exclusions(
-        self, caller: Identity, call: owner_calls.PublishDataset
-    ) -> tuple[bytes, int, bool]:
-        """Return the last three fields of the Publication, if the snapshot has the dataset's list.
-
-        Only a publication changes the list, and one that follows this check overtakes call.
-        """
-        manifest = self._snapshots.get_manifest(call.snapshot_id)
-        if manifest.checked_identifiers is not None:
-            raise InvalidRequestError(f"snapshot {call.snapshot_id} is only an increment")
-        exclusion_list = await self._merges.build_next_list(caller, call.dataset, call.addition)
-        position = self._state.changes.get_change_position(f"snapshot/{call.dataset}")
-        # Such a call has applied already, or never will.
-        is_decided = owner_calls.get_nonce_position(call.nonce) < position
-        expected_digest = hash_exclusion_list(exclusion_list.fingerprints)
-        if not is_decided and manifest.exclusion_digest != expected_digest:
-            raise ConflictError(
-                f"the snapshot was not filtered with the current list of the excluded patients of "
-                f"{call.dataset}; import again (in Python, with the reply of get_exclusion_list)"
-            )
-        if not (call.addition or self._state.governance.exclusions.has_list(call.dataset)):
-            return b"", 0, False
-        addition = exclusion_list.addition or owner_calls.ExclusionAddition()
-        capacity = min(addition.capacity, MAX_EXCLUSION_CAPACITY)
-        added = addition.fingerprints[: capacity * FINGERPRINT_BYTES]
-        return added, capacity, exclusion_list.may_be_incomplete and added != addition.fingerprints
 
     async def _check_import_copies(self, snapshot_id: str) -> FileQuorum:
         """Return the current quorum, or raise UnavailableError if too few of it have the rows."""
@@ -263,6 +219,4 @@ class DatasetApi:
         )
 
     async def _read_chunk(self, _caller: Identity, call: tasks.ReadSnapshotChunk) -> bytes:
-        if call.snapshot_id in self._snapshots.temporary_ids:
-            self._snapshots.touch_snapshot(call.snapshot_id)
         return await self._snapshots.read_chunk(call)

@@ -35,7 +35,6 @@ from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.calls import AddMember
-from riverbend.protocol.snapshot_calls import describe_incomplete_list
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import PermissionDeniedError, RiverbendError
@@ -102,8 +101,6 @@ class OwnerNode(Node):
         self._run_results = dict.fromkeys(RUN_RESULTS, 0)
         self._leader_tasks: list[asyncio.Task[None]] = []
         self._lacks_snapshot = asyncio.Event()
-        # The missing snapshots that neither this disk nor a peer supplied at the last attempt.
-        self._unobtainable_snapshot_ids: set[str] = set()
         # The holders' addresses by snapshot id, from the last FetchSnapshots.
         self._requested_snapshots: dict[str, list[str]] = {}
         self.service.register(FetchSnapshots, ["owner"], self._request_snapshots)
@@ -179,20 +176,12 @@ class OwnerNode(Node):
         """Add the datasets, the workers, the hub link and the queue."""
         problems, governance = super().get_problems(), self.state.governance
         problems += [
-            f"no reachable replica has verified rows of {name}; if every replica reports this, "
-            "run `riverbend dataset import`"
-            if entry.snapshot_id in self._unobtainable_snapshot_ids
-            else f"snapshot {entry.snapshot_id[:12]} is being verified or fetched"
-            for name, entry in governance.datasets.items()
-            if not self.snapshots.has_snapshot(entry.snapshot_id)
+            f"snapshot {snapshot_id[:12]} is being verified or fetched"
+            for snapshot_id in self._list_missing_snapshots()
         ]
         problems += [
             f"a recovery could not bring back the latest import of {name}; import it again"
             for name in filter(governance.needs_import, governance.list_dataset_names())
-        ]
-        problems += [
-            describe_incomplete_list(name)
-            for name in filter(governance.exclusions.may_be_incomplete, governance.publications)
         ]
         if not self.workers.is_ready():
             problems.append("no worker is running")
@@ -212,8 +201,7 @@ class OwnerNode(Node):
         """Add what a data owner or an operator should do about each dataset."""
         warnings = super().get_warnings() + list_escrow_warnings(self._list_current_budgets())
         warnings += list_upgrade_warnings(self.state)
-        if self._leader_tasks:
-            warnings += self._link.list_warnings() + self._session.list_warnings()
+        warnings += self._link.list_warnings() if self._leader_tasks else []
         budgets, names = self.state.budgets, self.state.governance.list_dataset_names()
         warnings += [
             f"the hospital and the hub may both have lost debits of {name}, so its runs are "
@@ -341,13 +329,9 @@ class OwnerNode(Node):
             self._lacks_snapshot.clear()
             while self._requested_snapshots:
                 await self._prefetch_snapshot(*self._requested_snapshots.popitem())
-            failed_ids = set()
             for snapshot_id in self._list_missing_snapshots():
                 if await self._obtain_snapshot(snapshot_id):
                     self.compute.update_workers()
-                else:
-                    failed_ids.add(snapshot_id)
-            self._unobtainable_snapshot_ids = failed_ids
             if self._list_missing_snapshots():
                 await asyncio.sleep(_SNAPSHOT_RETRY_SECONDS)
             else:

@@ -16,10 +16,8 @@ from riverbend.transport.identity import Credentials
 
 # How often a peer that is not ready is asked, and how often the others are checked for silence.
 _STATUS_INTERVAL_SECONDS, _CHECK_INTERVAL_SECONDS = 0.1, 0.25
-# A peer that is ready is asked at the first interval, or at the second while it has left a task
-# unanswered for _MAX_SILENCE_SECONDS, as every peer does in a burst.
-_MAX_STATUS_AGE_SECONDS, _MAX_BUSY_STATUS_AGE_SECONDS = 5.0, 1.0
-_MAX_SILENCE_SECONDS = 0.1
+# A peer that is ready is asked this rarely, unless it has left a task unanswered for the second.
+_MAX_STATUS_AGE_SECONDS, _MAX_SILENCE_SECONDS = 5.0, 0.1
 _STATUS_TIMEOUT_SECONDS = 1.0
 
 
@@ -45,11 +43,6 @@ class Peer:
         """Tell whether the peer has reported that it can compute on snapshot_ids."""
         status = self.status
         return bool(status and status.worker_count and snapshot_ids <= status.snapshot_ids)
-
-    def may_be_paused(self) -> bool:
-        """Tell whether a task is unanswered, and no recent status shows that the peer runs."""
-        is_silent = self.endpoint.get_silence_seconds() > _MAX_SILENCE_SECONDS
-        return is_silent and self.get_status_age() > _MAX_BUSY_STATUS_AGE_SECONDS
 
 
 @dataclass
@@ -119,7 +112,7 @@ class Peers:
                     if is_expired
                     or peer.is_past_new_year()
                     or not peer.is_ready(list_snapshot_ids())
-                    or peer.may_be_paused()
+                    or peer.endpoint.get_silence_seconds() > _MAX_SILENCE_SECONDS
                 ]
                 await asyncio.gather(*map(self._refresh_status, peers))
                 await asyncio.sleep(_STATUS_INTERVAL_SECONDS if peers else _CHECK_INTERVAL_SECONDS)

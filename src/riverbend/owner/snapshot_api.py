@@ -5,7 +5,6 @@ import datetime
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Literal
 
 from riverbend.consensus.replica import Replica
 from riverbend.node.service import Service
@@ -13,10 +12,8 @@ from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore, fetch_manifest
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import snapshot_calls
-from riverbend.protocol.publication_ids import parse_data_date
 from riverbend.protocol.snapshot_calls import Publication, SnapshotCopy
 from riverbend.storage.format import count_table_rows
-from riverbend.system.errors import UnavailableError
 from riverbend.transport.identity import Identity
 
 # A replaced snapshot is kept this long for the runs that began on it. An upload restarts the time.
@@ -45,15 +42,7 @@ class SnapshotApi:
     async def delete_replaced_snapshots(self, on_deletion: Callable[[], None]) -> None:
         """Until cancelled, delete each snapshot whose retention has ended."""
         while True:
-            await self._snapshots.remove_idle_staging(RETENTION_SECONDS)
             delays = self._compute_deletion_delays()
-            if any(delays.get(key, 1) <= 0 for key in self._snapshots.temporary_ids):
-                try:
-                    # This replica may have missed the publication of a merged snapshot.
-                    await self._replica.read_barrier()
-                    delays = self._compute_deletion_delays()
-                except UnavailableError:
-                    delays = {}
             if snapshot_id := next((key for key, delay in delays.items() if delay <= 0), None):
                 await self._snapshots.remove_snapshot(snapshot_id)
                 # A directory that could not be deleted is retried after another retention time.
@@ -65,13 +54,10 @@ class SnapshotApi:
     def _compute_deletion_delays(self) -> dict[str, float]:
         """Return the seconds until each deletion. A replica that is catching up deletes nothing."""
         governance, now = self._state.governance, time.monotonic()
-        current_ids = {entry.snapshot_id for entry in governance.datasets.values()}
-        # Once it is published, only the ledger decides when a merged snapshot is deleted.
-        self._snapshots.unmark_temporary(current_ids)
-        replaced_ids = governance.list_replaced_snapshots() | self._snapshots.temporary_ids
-        replaced_ids &= self._snapshots.list_stored_ids()
+        replaced_ids = governance.list_replaced_snapshots() & self._snapshots.list_stored_ids()
         times = {key: self._replacement_times.get(key, now) for key in replaced_ids}
         self._replacement_times = times
+        current_ids = {entry.snapshot_id for entry in governance.datasets.values()}
         is_current = self._replica.is_active and self._state.ledger.is_confirmed
         if not is_current or not current_ids <= self._snapshots.list_snapshot_ids():
             return {}
@@ -90,28 +76,19 @@ class SnapshotApi:
             key: now + datetime.timedelta(seconds=delay)
             for key, delay in self._compute_deletion_delays().items()
         }
-        # An installation renames a staged snapshot in a thread, so this order cannot miss one.
-        copies = [
-            SnapshotCopy(self._name, key, "incomplete") for key in self._snapshots.list_staged_ids()
-        ]
+        copies = []
         for key in sorted(self._snapshots.list_stored_ids()):
             entries = governance.datasets.values()
             if datasets := tuple(entry.dataset for entry in entries if entry.snapshot_id == key):
-                # After a restore, the hub may have a later exclusion.
-                is_confirmed = self._state.ledger.is_confirmed
-                state: Literal["current", "unconfirmed"] = (
-                    "current" if is_confirmed else "unconfirmed"
-                )
-                copies.append(SnapshotCopy(self._name, key, state, datasets))
+                copies.append(SnapshotCopy(self._name, key, "current", datasets))
             elif key in replaced_ids:
                 copies.append(
                     SnapshotCopy(self._name, key, "replaced", (), deletion_times.get(key))
                 )
             else:
-                copies.append(
-                    SnapshotCopy(self._name, key, "unpublished", (), deletion_times.get(key))
-                )
-        return copies
+                copies.append(SnapshotCopy(self._name, key, "unpublished"))
+        staged_ids = self._snapshots.list_staged_ids()
+        return copies + [SnapshotCopy(self._name, key, "incomplete") for key in staged_ids]
 
     async def _get_publication(
         self, _caller: Identity, call: snapshot_calls.GetPublication
@@ -120,10 +97,7 @@ class SnapshotApi:
         entry = self._state.governance.datasets.get(call.dataset)
         if entry is None or self._state.governance.needs_import(call.dataset):
             return None
-        needs_confirmation = entry.may_be_misread or entry.may_be_misordered
-        return Publication(
-            entry.snapshot_id, needs_confirmation, parse_data_date(entry.publication_id)
-        )
+        return Publication(entry.snapshot_id, entry.may_be_misread or entry.may_be_misordered)
 
     async def _get_row_counts(
         self, _caller: Identity, call: snapshot_calls.GetRowCounts

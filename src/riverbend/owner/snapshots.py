@@ -37,8 +37,6 @@ from riverbend.transport.endpoint import Endpoint
 _logger = logging.getLogger(__name__)
 _CHUNK_TIMEOUT_SECONDS = 30.0
 _STAGING_PREFIX = "staging-"
-# An empty file with this prefix and a snapshot's id keeps that id in temporary_ids.
-_TEMPORARY_PREFIX = "temporary-"
 _SNAPSHOT_ID_PATTERN = "[0-9a-f]" * 64
 # Each recheck reads this much of a snapshot, for damage that changes no file time.
 _RECHECK_BYTES = 4 << 20
@@ -86,40 +84,9 @@ class SnapshotStore:
         self._suspected_ids: set[str] = set()
         # By snapshot id: the segment index and offset of each block that is still to be rechecked.
         self._unchecked_blocks: dict[str, Iterator[tuple[int, int]]] = {}
-        # Merged and refused snapshots. Unless current, they are deleted like replaced ones.
-        self.temporary_ids = self._list_suffixes(_TEMPORARY_PREFIX)
-        # The staging ids of the running merges.
-        self._merge_ids: set[str] = set()
         self._installation_lock = asyncio.Lock()
         for path in self._directory.glob(f"{_STAGING_PREFIX}*"):
             shutil.rmtree(path, ignore_errors=True)
-        self.unmark_temporary(self.temporary_ids - self.list_stored_ids())
-
-    def _list_suffixes(self, prefix: str) -> set[str]:
-        return {path.name.removeprefix(prefix) for path in self._directory.glob(f"{prefix}*")}
-
-    async def mark_temporary(self, snapshot_id: str) -> None:
-        """Durably add snapshot_id to temporary_ids, and reset its age. Install it afterwards."""
-
-        def write_marker() -> None:
-            (self._directory / f"{_TEMPORARY_PREFIX}{snapshot_id}").touch()
-            sync_path(self._directory)
-
-        self.touch_snapshot(snapshot_id)
-        # A removal that has begun would delete the new marker.
-        async with self._installation_lock:
-            try:
-                await asyncio.to_thread(write_marker)
-            except OSError as error:
-                raise UnavailableError(f"cannot store the snapshot: {error}") from None
-            self.temporary_ids.add(snapshot_id)
-
-    def unmark_temporary(self, snapshot_ids: set[str]) -> None:
-        """Remove snapshot_ids from temporary_ids."""
-        for snapshot_id in self.temporary_ids & snapshot_ids:
-            with contextlib.suppress(OSError):
-                (self._directory / f"{_TEMPORARY_PREFIX}{snapshot_id}").unlink()
-            self.temporary_ids.remove(snapshot_id)
 
     def has_snapshot(self, snapshot_id: str) -> bool:
         """Tell whether the snapshot is here and verified."""
@@ -134,49 +101,9 @@ class SnapshotStore:
         return {path.name for path in self._directory.glob(_SNAPSHOT_ID_PATTERN)}
 
     def list_staged_ids(self) -> list[str]:
-        """Return the staging ids of the uploads, fetches and merges that have not finished."""
-        return sorted(self._list_suffixes(_STAGING_PREFIX))
-
-    async def remove_idle_staging(self, max_idle_seconds: float) -> None:
-        """Delete each upload or fetch that has written nothing for max_idle_seconds."""
-
-        def remove_if_idle(path: Path) -> None:
-            with contextlib.suppress(OSError):
-                written_at = max(item.stat().st_mtime for item in (path, *path.iterdir()))
-                if time.time() - written_at > max_idle_seconds:
-                    shutil.rmtree(path)
-
-        for staging_id in set(self.list_staged_ids()) - self._merge_ids:
-            async with self._installation_lock:
-                await asyncio.to_thread(remove_if_idle, self.get_staging_path(staging_id))
-
-    def get_staging_path(self, staging_id: str) -> Path:
-        """Return the directory of an upload, a fetch or a merge. The next start deletes it."""
-        return self._directory / f"{_STAGING_PREFIX}{staging_id}"
-
-    @contextlib.asynccontextmanager
-    async def create_merge_directory(self) -> AsyncIterator[Path]:
-        """Yield a temporary directory. An OSError within the block becomes an UnavailableError."""
-        path = self.get_staging_path(staging_id := os.urandom(32).hex())
-        self._merge_ids.add(staging_id)
-        try:
-            path.mkdir(0o700)
-            yield path
-        except OSError as error:
-            raise UnavailableError(f"cannot merge the snapshot: {error}") from None
-        finally:
-            self._merge_ids.remove(staging_id)
-            await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
-
-    def get_path(self, snapshot_id: str) -> Path:
-        """Return the directory of an installed snapshot."""
-        return self._directory / snapshot_id
-
-    async def install_merged(self, path: Path) -> None:
-        """Verify and install the snapshot that a merge has written to path."""
-        await self.mark_temporary(path.name)
-        if not await self.install_snapshot(path.name, path):
-            raise UnavailableError("the merged snapshot is damaged")
+        """Return the ids of the snapshots whose upload or fetch has not finished."""
+        paths = self._directory.glob(f"{_STAGING_PREFIX}*")
+        return sorted(path.name.removeprefix(_STAGING_PREFIX) for path in paths)
 
     def get_manifest(self, snapshot_id: str) -> Manifest:
         """Return the manifest of a verified snapshot."""
@@ -203,12 +130,11 @@ class SnapshotStore:
             with contextlib.suppress(UnavailableError):
                 await self.install_snapshot(snapshot_id)
 
-    async def install_snapshot(self, snapshot_id: str, staging_path: Path | None = None) -> bool:
+    async def install_snapshot(self, snapshot_id: str) -> bool:
         """Verify the installed or else the staged files, and tell whether the snapshot is here."""
-        staging_path = staging_path or self.get_staging_path(snapshot_id)
         async with self._installation_lock:
             if snapshot_id not in self._manifests and (
-                manifest := await asyncio.to_thread(self._install_files, snapshot_id, staging_path)
+                manifest := await asyncio.to_thread(self._install_files, snapshot_id)
             ):
                 self._manifests[snapshot_id] = manifest
         return snapshot_id in self._manifests
@@ -248,9 +174,9 @@ class SnapshotStore:
         with (path / segments[index].file_name).open("rb") as file:
             checked_range.verify_content(os.pread(file.fileno(), end - start, start))
 
-    def _install_files(self, snapshot_id: str, staging_path: Path) -> Manifest | None:
+    def _install_files(self, snapshot_id: str) -> Manifest | None:
         final_path = self._directory / snapshot_id
-        for path in (final_path, staging_path):
+        for path in (final_path, self._directory / f"{_STAGING_PREFIX}{snapshot_id}"):
             if not (path / MANIFEST_NAME).exists():
                 continue
             try:
@@ -304,7 +230,7 @@ class SnapshotStore:
 
     async def write_chunk(self, chunk: WriteSnapshotChunk) -> None:
         """Write into the staging directory. The manifest is written last."""
-        path = self.get_staging_path(chunk.snapshot_id) / chunk.file_name
+        path = self._directory / f"{_STAGING_PREFIX}{chunk.snapshot_id}" / chunk.file_name
 
         def write() -> None:
             path.parent.mkdir(parents=True, exist_ok=True)
@@ -359,8 +285,6 @@ class SnapshotStore:
             (self._verification_directory / snapshot_id).unlink(missing_ok=True)
             get_checksum_path(self._verification_directory, snapshot_id).unlink(missing_ok=True)
             await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
-            if not path.exists():
-                self.unmark_temporary({snapshot_id})
 
     def get_age_seconds(self, snapshot_id: str) -> float:
         """Return the time since the snapshot was installed or touched, or 0 if it is absent."""

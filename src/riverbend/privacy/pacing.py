@@ -75,14 +75,8 @@ def compute_paced_remaining(budget: BudgetStatus) -> int:
 
 
 def _unlock_amount(amount: int, year: int, start_day: int, day: int) -> int:
-    """What the first day leaves locked unlocks in equal parts on every later day of the year."""
     day_count = count_days(year) - start_day
-    later_day_count = max(count_days(year) - 1 - max(day, start_day), 0)
-    if day_count <= _ADVANCE_DAY_COUNT:
-        return amount
-    denominator = day_count * (day_count - 1)
-    locked_numerator = (day_count - _ADVANCE_DAY_COUNT) * later_day_count
-    return amount * (denominator - locked_numerator) // denominator
+    return amount * min(max(day - start_day, 0) + _ADVANCE_DAY_COUNT, day_count) // day_count
 
 
 def compute_balance(budget: BudgetStatus) -> int:

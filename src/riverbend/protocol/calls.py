@@ -7,7 +7,7 @@ import msgspec
 
 from riverbend.protocol.encoding import Count, Name, decode_union
 from riverbend.protocol.replica_status import ReplicaStatus
-from riverbend.system.configuration import GOVERNANCE_GROUP, Member
+from riverbend.system.configuration import Member
 
 Reply = TypeVar("Reply")
 
@@ -44,8 +44,6 @@ class NodeStatus(msgspec.Struct, frozen=True):
     warnings: list[str] = []
     # On an owner's leader: whether requests are still being planned, or their arrays loaded.
     is_preparing: bool = False
-    # As in NodeConfig.
-    run_group: str = GOVERNANCE_GROUP
 
 
 class GetNodeStatus(Call[NodeStatus], frozen=True):

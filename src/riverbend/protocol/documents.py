@@ -63,10 +63,6 @@ class RequestDocument(Document, frozen=True, kw_only=True):
         is_unchecked = statistic.version != STATISTIC_VERSION or has_unlisted_texts(statistic)
         return is_unchecked or self.has_unmatched_values is True
 
-    def compute_code_digest(self) -> bytes:
-        """Return a hash of the SQL, parameters, bounds, keys, weights and mechanism."""
-        return hashlib.sha256(encode((self.draft.statistic, self.release))).digest()
-
 
 def has_unlisted_texts(statistic: Statistic) -> bool:
     """Return whether a run can pass a text that the check of its request has not seen."""
@@ -135,12 +131,6 @@ class RunDocument(Document, frozen=True, kw_only=True):
     has_own_key: bool | msgspec.UnsetType = msgspec.UNSET
     # Set if each hospital is to decline the run: as AFFORDABLE, or for its usual reason.
     is_check: bool | msgspec.UnsetType = msgspec.UNSET
-    # By hospital: an epsilon that replaces the run's, and is at least as large.
-    owner_epsilons: dict[Name, Count] | msgspec.UnsetType = msgspec.UNSET
-
-    def get_epsilon(self, owner: str) -> int:
-        """Return the epsilon of the partial of owner."""
-        return self.owner_epsilons.get(owner, self.epsilon) if self.owner_epsilons else self.epsilon
 
     def encode_for_signature(self) -> bytes:
         """Return the bytes that the researcher signs."""
@@ -165,8 +155,7 @@ class RunDocument(Document, frozen=True, kw_only=True):
         parameters = normalize_parameters(self.parameters)
         partial_key = b"" if self.has_own_key else self.partial_key
         fields = (self.request_id, parameters, self.datasets, self.epsilon, partial_key)
-        owner_epsilons = sorted((self.owner_epsilons or {}).items())
-        return hashlib.sha256(encode((self.researcher, *fields, *owner_epsilons))).digest()[:16]
+        return hashlib.sha256(encode((self.researcher, *fields))).digest()[:16]
 
 
 def compute_run_id(researcher: str, request_id: str, idempotency_key: str) -> str:
@@ -238,8 +227,6 @@ class RunLimits:
                 f"epsilon {format_epsilon(run.epsilon)} exceeds the request's "
                 f"{format_epsilon(draft.epsilon)}"
             )
-        if run.owner_epsilons:
-            self._check_owner_epsilons(run, run.owner_epsilons)
         check_deadline(run.deadline_milliseconds / 1000)
         if draft.statistic.model:
             epsilons = split_epsilon(draft.statistic, draft.epsilon)
@@ -248,22 +235,6 @@ class RunLimits:
             ):
                 raise InvalidRequestError(f"this round must have the idempotency key {key!r}")
         return decode_parameters(draft.statistic.parameters, run.parameters)
-
-    def _check_owner_epsilons(self, run: RunDocument, owner_epsilons: dict[str, int]) -> None:
-        draft, owners = self.request.draft, set(map(get_owner, run.datasets))
-        if draft.statistic.model or draft.catalog:
-            raise InvalidRequestError("a run of a model or a catalog cannot have owner_epsilons")
-        for owner, epsilon in owner_epsilons.items():
-            if owner not in owners:
-                raise InvalidRequestError(
-                    f"owner_epsilons names {quote_value(owner)}, which is not a hospital of the run"
-                )
-            if not run.epsilon <= epsilon <= draft.epsilon:
-                raise InvalidRequestError(
-                    f"the epsilon of {owner} must be from the run's {format_epsilon(run.epsilon)} "
-                    f"to the request's {format_epsilon(draft.epsilon)}, "
-                    f"got {format_epsilon(epsilon)}"
-                )
 
 
 def check_deadline(deadline_seconds: float, name: str = "deadline_seconds") -> None:

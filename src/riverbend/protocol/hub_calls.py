@@ -15,7 +15,7 @@ from riverbend.protocol.calls import Call
 from riverbend.protocol.closures import FinalRunState, RunRecord
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.network_records import NetworkRecords
-from riverbend.system.errors import InvalidRequestError, NotFoundError, PermissionDeniedError
+from riverbend.system.errors import NotFoundError, PermissionDeniedError
 
 MAX_PAGE_SIZE = 10_000
 # The hub answers a waiting call after this long at the latest, which shows that it is alive.
@@ -46,10 +46,6 @@ STALE_MEMBERSHIP_MESSAGE = "a restore of the hub overtook this change"
 # The start of the ConflictError for a final run with a partial that its hospital has lost too.
 LOST_RESULT_MESSAGE = "the hub lost the result"
 MAX_RUNS_MESSAGE = "the request has used all of its max_runs"
-# The ConflictError of a SubmitRun that must be sent again without attempt_id.
-STALE_ATTEMPT_MESSAGE = "the request was pending, and this may be a delayed copy of a refused run"
-# The start of the InvalidRequestError for a run whose datasets have the wrong accountant.
-NEEDS_ZCDP_MESSAGE = 'noise = "gaussian" needs the zcdp accountant at every dataset'
 
 
 class Decision(msgspec.Struct, frozen=True):
@@ -67,8 +63,6 @@ class RequestStatus(msgspec.Struct, frozen=True):
     decisions: dict[str, Decision]
     run_count: int
     submitted_at: int
-    # False if run_count is a lower bound, because a run group or an unsynced hospital is absent.
-    is_run_count_exact: bool = True
 
 
 class RequestRow(msgspec.Struct, frozen=True, array_like=True):
@@ -89,13 +83,9 @@ class RequestRow(msgspec.Struct, frozen=True, array_like=True):
     unknown_decision_count: int
     study: str = ""
     ethics_reference: str = ""
-    # An ISO date, or empty.
-    expires_on: str = ""
     # With collaborators = "all". A researcher's run_count is then her own, also in RequestStatus.
     is_library: bool = False
     is_catalog: bool = False
-    # As in RequestStatus.
-    is_run_count_exact: bool = True
 
 
 class RunStatus(msgspec.Struct, frozen=True, array_like=True):
@@ -197,9 +187,6 @@ class ListRequests(Call[list[RequestRow]], frozen=True):
     datasets: list[Name] | None = None
     # As in ListRuns.
     allows_omissions: bool = False
-    # Only the requests with exactly this study, or with this RequestDocument.compute_code_digest.
-    study: Name | None = None
-    code_digest: Digest | None = None
 
 
 class ApprovalRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -247,8 +234,8 @@ class SubmitRun(Call[RunStatus], frozen=True):
     run: Signed
     # How long the researcher has waited already, for example for the connection.
     waited_milliseconds: Count = 0
-    # Random, and empty from a client that has seen the request integrated. Once a run is refused
-    # because its request is pending, only a call with an empty attempt_id can admit it.
+    # Random, from a client that has not read the request's state. If the call is refused because
+    # the request is pending, so is every delayed copy of it.
     attempt_id: Annotated[bytes, msgspec.Meta(max_length=16)] = b""
     # The parameters that were given as numbers, dates or Booleans. None may be of type text.
     non_text_parameters: list[Name] = []
@@ -259,12 +246,9 @@ class SubmitRun(Call[RunStatus], frozen=True):
     is_unchecked: bool = False
 
     def is_refusal_final(self, error: BaseException) -> bool:
-        # Any other cause can end before a delayed copy arrives, or begin after a copy's admission.
-        # A rollback to disk images can also delete the stored refusal of a pending request's run.
-        if isinstance(error, InvalidRequestError):
-            return not str(error).startswith(NEEDS_ZCDP_MESSAGE)
-        outcomes = ("the request is rejected", "the request is withdrawn")
-        return str(error).startswith((*outcomes, STALE_ATTEMPT_MESSAGE))
+        # A restore of the hub, or the caller's revocation, can follow another copy's admission.
+        is_exhausted = str(error).startswith(MAX_RUNS_MESSAGE)
+        return not (is_exhausted or isinstance(error, NotFoundError | PermissionDeniedError))
 
 
 class ResumeRun(Call[RunStatus], frozen=True):
@@ -354,8 +338,6 @@ class Session(msgspec.Struct, frozen=True):
     receipt_sequence: Count = 0
     # The running and interrupted runs that await the owner's answer.
     open_run_ids: list[Name] = []
-    # The last Report.checkpoint that the group has.
-    checkpoint: tuple[Count, Digest] = (0, b"")
 
 
 class OpenSession(Call[Session], frozen=True):
@@ -433,8 +415,6 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     previous_sequence: Count = 0
     # Set if the call has with_closures.
     closures: ClosurePage | None = None
-    # That of the latest member record; see protocol/member_records.py.
-    member_record_sequence: Count = 0
 
 
 class PullWork(Call[Work], frozen=True):
@@ -516,14 +496,6 @@ class OwnerLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
     report_milliseconds: Count = 0
 
 
-class ListedDataOwner(msgspec.Struct, frozen=True, array_like=True):
-    """A data owner whose approvals her hospital accepts. Empty datasets means all of them."""
-
-    name: Name
-    public_key: Digest
-    datasets: tuple[Name, ...]
-
-
 class Report(Call[list[Outcome]], frozen=True):
     """Everything that an owner has to tell the hub. The reply is parallel to answers.
 
@@ -554,11 +526,6 @@ class Report(Call[list[Outcome]], frozen=True):
     loss_position: Count = 0
     # With is_complete: the origins of all of the ledger's LossEntry records.
     lost_origins: list[Digest] = []
-    # To a run group, in place of a receipt: the position and hash of a ledger record. The group has
-    # all that the owner had learned of the group's runs before that record.
-    checkpoint: tuple[Count, Digest] = (0, b"")
-    # The whole list, with the session's first receipt and with the first after each change.
-    data_owners: list[ListedDataOwner] | None = None
 
 
 class ReturnedRequest(msgspec.Struct, frozen=True, array_like=True):

@@ -13,7 +13,6 @@ from riverbend.model.statistic import EncodedParameters
 from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.documents import Document
 from riverbend.protocol.encoding import Count, Name, Signed
-from riverbend.system.configuration import GOVERNANCE_GROUP
 
 GENESIS_HASH = bytes(32)
 VetoCause = Literal["withdrawn", "rejected"]
@@ -128,8 +127,6 @@ class DebitOptions(msgspec.Struct, frozen=True, omit_defaults=True):
     # to the spent and reserved amounts.
     run_epsilon: Count = 0
     saved_charge: Count = 0
-    # The group of the hub that offered the run. No other gets its envelope.
-    run_group: Name = GOVERNANCE_GROUP
 
 
 class DebitEntry(_Entry, frozen=True):

@@ -27,5 +27,3 @@ class NetworkRecords(msgspec.Struct, frozen=True):
     roster: dict[Name, list[bytes]] = {}
     # The latest signed CatalogDocument of each catalog.
     catalogs: list[Signed] = []
-    # Every signed RoutingDocument.
-    routing: list[Signed] = []

@@ -5,18 +5,11 @@ repeated call nor a delayed one can undo a later change. The reply to a change w
 has its receipt, so that no restore can undo it.
 """
 
-import datetime
 import os
 from typing import Annotated, Literal
 
 import msgspec
 
-from riverbend.model.exclusion_lists import (
-    DEFAULT_EXCLUSION_CAPACITY,
-    FINGERPRINT_BYTES,
-    MAX_ADDITION_CAPACITY,
-    MAX_EXCLUSION_CAPACITY,
-)
 from riverbend.model.schema import Schema
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.calls import Call
@@ -24,7 +17,7 @@ from riverbend.protocol.documents import Document
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.hub_calls import PageSize
 from riverbend.protocol.ledger import DebitEntry, DecisionEntry
-from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
+from riverbend.system.errors import PermissionDeniedError
 
 SNAPSHOT_CHUNK_BYTES = 2 * 2**20
 
@@ -290,40 +283,6 @@ class InstallSnapshot(Call[bool], frozen=True):
     snapshot_id: SnapshotId
 
 
-class ExclusionAddition(msgspec.Struct, frozen=True):
-    """The patients that a load adds to an exclusion list, padded to capacity patients.
-
-    Each PublishDataset stores at most MAX_EXCLUSION_CAPACITY of those that the list still lacks.
-    """
-
-    fingerprints: bytes = b""
-    capacity: int = DEFAULT_EXCLUSION_CAPACITY
-    # The operator's statement that the list then has every patient who was ever excluded.
-    is_complete: bool = False
-
-    def count_publications(self) -> int:
-        """Return how many PublishDataset calls store it. Only the public capacity decides that."""
-        return max(-(-self.capacity // MAX_EXCLUSION_CAPACITY), 1)
-
-    def check_capacity(self) -> None:
-        """Raise InvalidRequestError unless capacity is valid, and holds the fingerprints."""
-        if not DEFAULT_EXCLUSION_CAPACITY <= self.capacity <= MAX_ADDITION_CAPACITY:
-            raise InvalidRequestError(
-                f"capacity (--capacity) is {self.capacity:,}, expected "
-                f"{DEFAULT_EXCLUSION_CAPACITY:,} to {MAX_ADDITION_CAPACITY:,}"
-            )
-        count, remainder = divmod(len(self.fingerprints), FINGERPRINT_BYTES)
-        if remainder:
-            raise InvalidRequestError(f"each fingerprint must have {FINGERPRINT_BYTES} bytes")
-        if count > self.capacity:
-            raise InvalidRequestError(
-                f"{count:,} patients are not yet excluded, but capacity (--capacity) is "
-                f"{self.capacity:,}; raise it to a round number of at most "
-                f"{MAX_ADDITION_CAPACITY:,}, which the hub learns"
-                + ("" if self.is_complete else ", or divide the list")
-            )
-
-
 class PublishDataset(Call[Count | None], frozen=True):
     """Switch a dataset to a snapshot that a majority has. budget applies to the first dataset."""
 
@@ -331,8 +290,6 @@ class PublishDataset(Call[Count | None], frozen=True):
     dataset: Name
     snapshot_id: SnapshotId
     budget: Count
-    data_date: datetime.date | None = None
-    addition: ExclusionAddition | None = None
 
     def is_refusal_final(self, error: BaseException) -> bool:
         return _is_stored_outcome(error)

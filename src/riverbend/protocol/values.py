@@ -15,8 +15,6 @@ Versions 1 and 2 hold one draw, with the id and the epsilon of their run.
 import math
 import operator
 import struct
-import sys
-from array import array
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -38,7 +36,7 @@ class Draw(NamedTuple):
 
     id: str
     epsilon: int
-    values: Sequence[int]
+    values: list[int]
     omitted_count: int | None
 
 
@@ -82,12 +80,6 @@ def has_draw_list(data: bytes) -> bool:
 
 def unpack_draws(data: bytes, run_id: str = "", run_epsilon: int = 0) -> list[Draw]:
     """Invert pack_draws, or pack_values for the run with run_id and run_epsilon."""
-    draws = unpack_array_draws(data, run_id, run_epsilon)
-    return [draw._replace(values=list(draw.values)) for draw in draws]
-
-
-def unpack_array_draws(data: bytes, run_id: str, run_epsilon: int) -> list[Draw]:
-    """Like unpack_draws, but the values are arrays, which need no object for each value."""
     version, byte_count = data[:1], len(data)
     if byte_count % _VALUE_BYTES == 1 and data[0] in (_VERSION_1, _VERSION_2):
         numbers = _unpack_numbers(data[1:])
@@ -107,23 +99,19 @@ def unpack_array_draws(data: bytes, run_id: str, run_epsilon: int) -> list[Draw]
     )
 
 
-def _unpack_numbers(data: bytes) -> "array[int]":
-    numbers = array("q", data)
-    if sys.byteorder == "big":
-        numbers.byteswap()
-    return numbers
+def _unpack_numbers(data: bytes) -> list[int]:
+    return list(struct.unpack(f"<{len(data) // _VALUE_BYTES}q", data))
 
 
 def _unpack_draw(data: bytes) -> Draw:
     draw_id, epsilon = _DRAW_HEADER.unpack_from(data)
-    values = _unpack_numbers(data[_DRAW_HEADER.size :])
-    omitted_count = values.pop()
+    *values, omitted_count = _unpack_numbers(data[_DRAW_HEADER.size :])
     return Draw(draw_id.hex(), epsilon, values, omitted_count)
 
 
 def unpack_values(data: bytes) -> list[int]:
     """Return the values of the merged draws in data."""
-    return list(merge_draws(unpack_draws(data)).values)
+    return merge_draws(unpack_draws(data)).values
 
 
 def merge_epsilons(epsilons: Sequence[int]) -> int:

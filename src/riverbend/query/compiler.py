@@ -2,7 +2,7 @@
 
 import dataclasses
 import functools
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -37,7 +37,6 @@ from riverbend.model.statistic import Statistic, validate_statistic
 from riverbend.query import limits, regression
 from riverbend.query.analysis.costs import CostAnalysis
 from riverbend.query.analysis.identifier_uses import refuse_mixed_comparisons
-from riverbend.query.analysis.join_search import list_cutoff_searches
 from riverbend.query.analysis.kernel_memory import KernelMemory, bound_duckdb_bytes
 from riverbend.query.analysis.noise_flow import NoiseFlow
 from riverbend.query.analysis.noised_selection import SelectionAnalysis
@@ -50,16 +49,14 @@ from riverbend.query.analysis.patient_time import (
 from riverbend.query.analysis.plan_depth import check_plan_depth
 from riverbend.query.analysis.row_limits import add_row_limits
 from riverbend.query.analysis.time_limits import add_time_limits, find_max_stored_rows
-from riverbend.query.binder.declarations import Conflict, Declarations
+from riverbend.query.binder.declarations import Declarations
 from riverbend.query.binder.expressions import bind_expression
-from riverbend.query.binder.frequency_tables import rewrite_ranking
 from riverbend.query.binder.normalization import normalize_query
 from riverbend.query.binder.queries import bind_query
 from riverbend.query.binder.scopes import Binders, BoundQuery, Compilation, Environment, open_block
 from riverbend.query.binder.sources import check_table_names
 from riverbend.query.binder.subqueries import bind_subquery
 from riverbend.query.optimizer import passes as optimizer
-from riverbend.query.optimizer.cutoff_searches import add_cutoff_searches
 from riverbend.query.optimizer.join_rewrites import lower_output_joins, rewrite_patient_joins
 from riverbend.query.optimizer.match_aggregates import substitute_part
 from riverbend.query.optimizer.pair_rewrites import PairRewriter
@@ -68,19 +65,18 @@ from riverbend.query.optimizer.wide_numbers import WideNumberRewriter
 from riverbend.query.plan import Aggregation, Plan
 from riverbend.query.presence_counts import add_presence_counts, check_full_join_keys
 from riverbend.query.ratio_samples import share_ratio_samples
-from riverbend.query.refusals import MixedWindowError, RefusalError, locate_refusals
+from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.release_equality import renumber_columns
 from riverbend.query.rewriting import list_expressions, replace_inputs
 from riverbend.query.samples import list_cutoff_components, merge_samples
-from riverbend.query.syntax.parsing import list_names, parse_sql
+from riverbend.query.syntax.parsing import parse_sql
 from riverbend.query.weights import apply_weights
 
 
 def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = True) -> Plan:
     """Return the plan of `statistic`, or raise InvalidRequestError that says what to rewrite.
 
-    The plan does not depend on the data. There is one set of SQL rules: statistic.version only
-    decides to which expression an ambiguous entry of [bounds] or [keys] applies.
+    The plan depends on neither the data nor statistic.version: there is one set of SQL rules.
     Without `limits_time`, it lacks the row limits that shorten its padding.
     """
     validate_statistic(statistic)
@@ -116,12 +112,10 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     parts += list_expressions(tuple(walk_relation(query.relation)))
     with locate_refusals(root):
         quotients = flow.list_quotients(parts)
-        aggregations = share_ratio_samples(aggregations, quotients, compilation)
-    narrow_aggregations = []
+        aggregations = share_ratio_samples(aggregations, quotients, compilation.inference)
     for index, (select, _) in enumerate(compilation.aggregations.values()):
         with locate_refusals(select):
-            narrow_aggregations.append(_finish_aggregation(aggregations[index], compilation))
-            aggregations[index] = _widen_numbers(narrow_aggregations[index], compilation)
+            aggregations[index] = _finish_aggregation(aggregations[index], compilation)
     columns_read = _list_columns_read(aggregations, schema)
     cardinalities, texts = compilation.cardinalities, compilation.checks.text_lengths
     measure_memory = functools.partial(
@@ -145,44 +139,24 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     patient_bytes += memory.table_bytes
     release = build_release(output, aggregations, compilation, statistic)
     row_limit = max(table.get_patient_row_limit() for table in schema.list_tables())
-    # The limits and the release are final. These steps change only the method and its padding.
-    aggregations = [
-        _remove_wide_numbers(item, narrow, compilation, row_limit)
-        for item, narrow in zip(aggregations, narrow_aggregations, strict=True)
-    ]
-    analyses = cardinalities, compilation.inference, texts, schema
-    patient_seconds = estimate_covered_seconds(*analyses, *arguments, aggregations)
-    searched = [add_cutoff_searches(item, compilation.inference) for item in aggregations]
-    if any(map(list_cutoff_searches, searched)):
-        searched_seconds = estimate_covered_seconds(*analyses, *arguments, searched)
-        if searched_seconds < patient_seconds:
-            aggregations, patient_seconds = searched, searched_seconds
     max_relation_rows = max(
         limits.MAX_PATIENT_RELATION_ROWS if item.limits_stored_rows else item.max_row_product
         for item in aggregations
     )
+    analyses = cardinalities, compilation.inference, texts, schema
     ranked_indexes = [
         index for index, item in enumerate(aggregations) if has_ranked_join(*analyses, item)
     ]
-    reservation = KernelMemory(
-        aggregations,
-        cardinalities,
-        texts,
-        compilation.inference,
-        max_row_count=min(row_count, row_limit),
-        max_relation_rows=max_relation_rows,
-        ranked_indexes=ranked_indexes,
-    )
     plan = Plan(
         tuple(aggregations),
         renumber_columns(release),
         columns_read,
         cost_class,
-        patient_seconds,
+        estimate_covered_seconds(*analyses, cost_class, duckdb_reason is not None, aggregations),
         duckdb_reason,
         max(limits.MAX_PATIENT_BYTES // 2 // memory.row_bytes, 1),
         bound_duckdb_bytes(aggregations, row_count) if duckdb_reason else patient_bytes,
-        reservation.vector_bytes,
+        measure_memory(min(row_count, row_limit), max_relation_rows, ranked_indexes).vector_bytes,
     )
     if not schema.compares_identifiers:
         refuse_mixed_comparisons(plan)
@@ -209,40 +183,12 @@ def bind_statistic(
 ) -> tuple[exp.Expr, Compilation, BoundQuery]:
     """Return `root` in normal form, the state of its binding, and its rows."""
     root = normalize_query(root)
-    for _ in range(limits.MAX_RANKINGS):
-        try:
-            return _bind_normal_form(statistic, root, schema, scan_cells)
-        except MixedWindowError as error:
-            if not rewrite_ranking(error.window):
-                raise
-    return _bind_normal_form(statistic, root, schema, scan_cells)
-
-
-def _bind_normal_form(
-    statistic: Statistic,
-    root: exp.Expr,
-    schema: Schema,
-    scan_cells: Callable[[Compilation], BoundQuery] | None,
-    conflicts: Collection[Conflict] = (),
-) -> tuple[exp.Expr, Compilation, BoundQuery]:
-    declarations = Declarations(statistic, conflicts)
-    cohorts = {name: normalize_query(sql.copy()) for name, sql in declarations.cohorts.items()}
-    for query in (root, *cohorts.values()):
-        check_table_names(query, schema, [*cohorts, *declarations.code_lists])
+    check_table_names(root, schema)
     binders = Binders(bind_expression, bind_query, bind_subquery)
-    table_names = list_names([root, *cohorts.values()], exp.Table)
-    compilation = Compilation(schema, declarations, binders, table_names)
+    table_names = {table.name.lower() for table in root.find_all(exp.Table)}
+    compilation = Compilation(schema, Declarations(statistic), binders, table_names)
     compilation.scan_cells = scan_cells
-    environment = Environment(compilation)
-    for name, sql in cohorts.items():
-        ctes = {**environment.ctes, name: (exp.CTE(this=sql), environment)}
-        environment = Environment(compilation, ctes)
-    rows = bind_query(root, environment)
-    # Only binding shows which SELECTs aggregate across patients, so a conflict needs a second pass.
-    # A request of version 3 keeps the ranges that its data owners approved.
-    if not conflicts and statistic.version != 3 and (conflicts := declarations.list_conflicts()):
-        return _bind_normal_form(statistic, root, schema, scan_cells, conflicts)
-    return root, compilation, rows
+    return root, compilation, bind_query(root, Environment(compilation))
 
 
 def _list_columns_read(aggregations: Iterable[Aggregation], schema: Schema) -> tuple[str, ...]:
@@ -291,39 +237,8 @@ def _finish_aggregation(aggregation: Aggregation, compilation: Compilation) -> A
     check_plan_depth(aggregation)
     bounded_sums = compilation.checks.overflow.bounded_sums
     arguments = compilation.cardinalities, compilation.inference, bounded_sums
-    return PairRewriter(*arguments).rewrite_aggregation(aggregation)
-
-
-def _widen_numbers(
-    aggregation: Aggregation,
-    compilation: Compilation,
-    stored_row_count: int = limits.MAX_PATIENT_ROW_COUNT,
-) -> Aggregation:
-    bounded_sums = compilation.checks.overflow.bounded_sums
-    arguments = compilation.cardinalities, compilation.inference, bounded_sums, stored_row_count
+    aggregation = PairRewriter(*arguments).rewrite_aggregation(aggregation)
     return WideNumberRewriter(*arguments).rewrite_aggregation(aggregation)
-
-
-def _remove_wide_numbers(
-    aggregation: Aggregation, narrow: Aggregation, compilation: Compilation, stored_row_count: int
-) -> Aggregation:
-    """Return `aggregation` with the expressions of `narrow`, its form before _widen_numbers.
-
-    That needs numbers that cannot overflow for `stored_row_count` rows, and no row limits, which
-    refer to the relations of `aggregation`.
-    """
-    if aggregation.row_limits or aggregation.input is narrow.input:
-        return aggregation
-    if _widen_numbers(narrow, compilation, stored_row_count) is not narrow:
-        return aggregation
-    narrow = project_shared_expressions(narrow)
-    return replace(
-        aggregation,
-        input=narrow.input,
-        keys=narrow.keys,
-        contributions=narrow.contributions,
-        samples=narrow.samples,
-    )
 
 
 def _apply_exact_forms(aggregation: Aggregation, compilation: Compilation) -> Aggregation:

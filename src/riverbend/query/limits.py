@@ -16,11 +16,7 @@ MAX_PARSER_STEPS = 40_000
 # These two count after every reference to a CTE or an alias has been expanded.
 MAX_SOURCES = 400
 MAX_EXPRESSION_NODES = 50_000
-# The items after IN are cheaper than other terms, so this many count as one.
-LIST_ITEMS_PER_NODE = 4
 MAX_INFERENCE_STEPS = 1_600_000
-# The SELECTs that rank all patients' rows. The statistic is bound once more for each.
-MAX_RANKINGS = 4
 MAX_OPERATORS = 600
 MAX_CONSTANT_ROWS = 2_000
 # A join's condition is bound once for each row of a constant table that has at most this many.

@@ -49,9 +49,6 @@ class CutoffTest(msgspec.Struct, frozen=True):
     cause: CutoffCause
     component_indexes: tuple[int, ...]
     condition: Expression | None = None
-    # If not empty, a pair of the bounded join satisfies `condition` exactly if it satisfies one of
-    # these, each of which the kernels search for.
-    search_conditions: tuple[Expression, ...] = ()
 
 
 class Sample(msgspec.Struct, frozen=True):
@@ -130,13 +127,12 @@ class Aggregation(msgspec.Struct, frozen=True):
         return None
 
     def _reads_only_kept_rows(self) -> bool:
-        """Tell whether a patient's rows beyond `max_rows` matter only to counts and searches."""
-        tests = (test for sample in self.samples for test in sample.cutoff_tests)
+        """Tell whether a patient's rows beyond `max_rows` matter only by their number."""
         return (
             not (self.may_lack_cells or self.max_norm)
             and all(item.kind != "patient_count" for item in self.table.components)
             and all(sample.condition is None for sample in self.samples)
-            and all(test.cause == "rows" or test.search_conditions for test in tests)
+            and all(test.cause == "rows" for item in self.samples for test in item.cutoff_tests)
         )
 
     def resolve_row_limits(self) -> Iterator[tuple[list[Relation], int]]:

@@ -100,9 +100,6 @@ def declare_columns(
         elif kind not in _NUMERIC_KINDS:
             raise InvalidRequestError(f"{name} has the type {kind}; convert it to a number in sql")
         elif limits := bounds.get(name) or _infer_bounds(facts, name in durations):
-            if name == formula.time and limits.low % 1:
-                # Efron's method needs the periods of whole times to start at a whole time.
-                limits = Bounds(Decimal(math.floor(limits.low)), limits.high)
             bounds[name] = limits
             is_integral = kind in ("boolean", "integer") and limits.low % 1 == 0
             if is_integral and limits.high - limits.low == 1 and name in formula.terms:

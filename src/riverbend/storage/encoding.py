@@ -1,7 +1,7 @@
 """Encodes the rows of whole patients as codes, in an order that the input order cannot change."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -44,8 +44,6 @@ class TableBlock:
     codes: dict[str, Array]
     increasing_identifiers: frozenset[str]
     unique_identifiers: frozenset[str]
-    # For the identifier map: the values of each ranked column.
-    identifiers: dict[str, pa.Array] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -57,8 +55,6 @@ class PatientBlock:
     tables: list[TableBlock]
     # The identifiers of up to two patients with a conflict in compute_sort_keys.
     conflicting_patients: tuple[str, ...]
-    # Per patient, if the layout has an identifier map.
-    patient_ids: pa.Array | None = None
 
 
 class BlockEncoder:
@@ -71,7 +67,6 @@ class BlockEncoder:
         checked_identifiers: frozenset[str] = frozenset(),
     ) -> None:
         """distinct_values is by table and column, in the order of a ValueEncoder's numbers."""
-        self._has_identifier_map = layout.has_identifier_map
         self._unit = layout.schema.privacy_unit
         self._checked_identifiers = checked_identifiers
         self._tables = list(map(_TableEncoder, layout.list_tables(), distinct_values))
@@ -88,8 +83,7 @@ class BlockEncoder:
         if is_checked and (spellings := find_similar_identifiers(patient_ids)):
             raise InvalidRequestError(
                 f"{self._unit} has both {' and '.join(map(quote_value, spellings))}, which may be "
-                "one patient, whose privacy loss would then double. They differ only in case, "
-                "leading zeros or Unicode variants of characters. Export one spelling, or list "
+                "one patient, whose privacy loss would then double. Export one spelling, or list "
                 "the column in a mapping's verbatim_columns if they are two."
             )
         patients = _split_like(ranks, arrays)
@@ -105,11 +99,10 @@ class BlockEncoder:
         hashes, blocks = hash_identifiers(patient_ids), []
         for encoder, rows, owners in zip(self._tables, tables, patients, strict=True):
             table_ranks = {name: next(identifier_ranks) for name in encoder.identifier_names}
-            blocks.append(encoder.encode_rows(patient_ids, owners, table_ranks, rows))
+            blocks.append(encoder.encode_rows(patient_ids, owners, table_ranks, rows.codes))
             hashes = mix_bits(hashes + encoder.hash_patients(blocks[-1]))
         conflicting_patients = tuple(map(str, patient_ids.take(conflicting_indexes[:2])))
-        stored_ids = patient_ids if self._has_identifier_map else None
-        return PatientBlock(hashes, blocks, conflicting_patients, stored_ids)
+        return PatientBlock(hashes, blocks, conflicting_patients)
 
     def _check_spellings(self, columns: list[tuple[pa.Array, Array]], names: list[str]) -> None:
         """Refuse 11 and 0011 in the columns of one patient, any two of which SQL may compare."""
@@ -128,8 +121,7 @@ class BlockEncoder:
             )
             raise InvalidRequestError(
                 f"one patient has both {first} and {second}, which may be one identifier that no "
-                "join would match. They differ only in case, number format or Unicode variants of "
-                "characters. Export one spelling, or list the columns in a mapping's "
+                "join would match. Export one spelling, or list the columns in a mapping's "
                 "verbatim_columns if they are two."
             )
 
@@ -160,7 +152,7 @@ class _TableEncoder:
         patient_ids: pa.Array,
         patients: Array,
         ranks: dict[str, Array],
-        rows: EncodedRows,
+        values: dict[str, Array],
     ) -> TableBlock:
         """patients holds each row's index in patient_ids, and ranks has -1 for NULL."""
         row_counts = np.bincount(patients, minlength=len(patient_ids))
@@ -171,7 +163,7 @@ class _TableEncoder:
             codes[name] = narrow_codes(
                 np.minimum(column_ranks.view(np.uint64), value_count), value_count
             )
-        for name, numbers in rows.codes.items():
+        for name, numbers in values.items():
             table = self._codes_by_number.get(name)
             codes[name] = numbers if table is None else table.take(numbers)
         sort_keys = [codes[name] for name in list_sort_columns(self._schema)]
@@ -179,10 +171,9 @@ class _TableEncoder:
         codes = {name: column_codes.take(order) for name, column_codes in codes.items()}
         if self._month_codes is not None:
             codes[order_column + MONTH_SUFFIX] = self._month_codes.take(codes[order_column])
-        stored_names = self.identifier_names if self._layout.has_identifier_map else ()
-        identifiers = {name: rows.identifiers[name].take(order) for name in stored_names}
-        increasing, unique = self._classify_identifiers(codes, patients.take(order))
-        return TableBlock(row_counts, codes, increasing, unique, identifiers)
+        return TableBlock(
+            row_counts, codes, *self._classify_identifiers(codes, patients.take(order))
+        )
 
     def hash_patients(self, block: TableBlock) -> Array:
         """Return a hash of each patient's rows."""

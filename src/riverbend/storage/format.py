@@ -128,7 +128,7 @@ class StoredArray(msgspec.Struct, frozen=True, array_like=True):
     bit_width: int
 
 
-class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
+class Segment(msgspec.Struct, frozen=True):
     """One file of whole patients. It has at least one patient."""
 
     file_name: str
@@ -137,8 +137,6 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     row_count: int
     patient_count: int
     arrays: dict[str, StoredArray]
-    # The bytes that identifier_map.py describes. With several tables, only the dataset has them.
-    identifier_map: dict[str, StoredArray] = {}
 
 
 class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -153,11 +151,6 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     tables: "tuple[Manifest, ...]" = ()
     # The IMPORTER_VERSION that wrote it, or 0 before format version 3.
     importer_version: int = 0
-    has_identifier_map: bool = False
-    # Of the exclusion list that was applied to the rows.
-    exclusion_digest: str = ""
-    # Only for an increment: the columns whose spellings a merge must check against the stored ones.
-    checked_identifiers: tuple[str, ...] | None = None
 
 
 def count_table_rows(manifest: Manifest) -> dict[str, int]:

@@ -3,9 +3,6 @@
 Neither depends on the other patients or on the column's Arrow type.
 """
 
-import re
-import unicodedata
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -14,9 +11,6 @@ from riverbend.storage.arrow_columns import Array, pad_texts
 from riverbend.storage.sorting import mark_changes, rank_integers, sort_rows
 
 _INTEGER_PATTERN = r"^(0|-?[1-9][0-9]{0,18})$"
-# Format characters, the combining grapheme joiner and variation selectors.
-_INVISIBLE_PATTERN = r"[\p{Cf}\x{34F}\x{FE00}-\x{FE0F}\x{E0100}-\x{E01EF}]"
-_DASH_PATTERN = r"[\p{Pd}\x{2212}]"
 _SERIAL_NUMBER_PATTERN = r"^[^0-9]*0*(?P<number>[0-9]{1,19})$"
 
 
@@ -47,9 +41,8 @@ def hash_identifiers(identifiers: pa.Array) -> Array:
     if pa.types.is_integer(identifiers.type):
         return mix_bits(np.abs(identifiers.to_numpy()).astype(np.uint64) + np.uint64(1))
     encoded = identifiers.dictionary_encode()
-    texts = _fold_unicode(encoded.dictionary)
-    numbers = pc.struct_field(pc.extract_regex(texts, _SERIAL_NUMBER_PATTERN), 0)
-    keys = pc.coalesce(numbers.cast(pa.uint64()), hash_texts(_fold_ascii(texts)))
+    numbers = pc.struct_field(pc.extract_regex(encoded.dictionary, _SERIAL_NUMBER_PATTERN), 0)
+    keys = pc.coalesce(numbers.cast(pa.uint64()), hash_texts(_fold_identifiers(encoded.dictionary)))
     return mix_bits(keys.to_numpy() + np.uint64(1)).take(np.asarray(encoded.indices))
 
 
@@ -70,13 +63,13 @@ def _mark_integers(texts: pa.Array) -> Array:
 
 
 def find_similar_identifiers(identifiers: pa.Array) -> list[str]:
-    """Return two of the distinct identifiers that fold_identifiers makes equal, if any exist.
+    """Return two of the distinct identifiers that differ only in case or leading zeros, if any do.
 
     Such identifiers have equal hashes.
     """
     if pa.types.is_integer(identifiers.type):
         return []
-    indexes = fold_identifiers(identifiers).dictionary_encode().indices.to_numpy()
+    indexes = _fold_identifiers(identifiers).dictionary_encode().indices.to_numpy()
     similar = identifiers.filter(indexes == np.bincount(indexes).argmax()).to_pylist()
     return sorted(similar)[:2] if len(similar) > 1 else []
 
@@ -92,8 +85,11 @@ def find_spelling_conflict(identifiers: pa.Array, patients: Array, is_checked: A
     texts = encoded.dictionary
     if not is_checked.all():
         # A verbatim column keeps the punctuation of UUIDs and floats, which the others lose.
-        texts = remove_number_formats(texts)
-    folded = fold_identifiers(texts).dictionary_encode()
+        is_uuid = pc.match_substring_regex(texts, r"^\{?(-?[[:xdigit:]]{4}){8}\}?$")
+        digits = pc.replace_substring(pc.ascii_trim(texts, "{}"), "-", "")
+        texts = pc.replace_substring_regex(texts, r"^(-?\d+)[.,]0+$", r"\1")
+        texts = pc.if_else(is_uuid, digits, texts)
+    folded = _fold_identifiers(texts).dictionary_encode()
     if len(folded.dictionary) == len(texts):
         return []
     spellings = encoded.indices.to_numpy()
@@ -106,35 +102,8 @@ def find_spelling_conflict(identifiers: pa.Array, patients: Array, is_checked: A
     return [int(first_rows[conflicts[0]]), int(rows[conflicts[0]])] if len(conflicts) else []
 
 
-def remove_number_formats(texts: pa.Array) -> pa.Array:
-    """Return texts without the punctuation of UUIDs and the zero decimals of integers."""
-    is_uuid = pc.match_substring_regex(texts, r"^\{?(-?[[:xdigit:]]{4}){8}\}?$")
-    digits = pc.replace_substring(pc.ascii_trim(texts, "{}"), "-", "")
-    return pc.if_else(is_uuid, digits, pc.replace_substring_regex(texts, r"^(-?\d+)[.,]0+$", r"\1"))
-
-
-def fold_identifiers(texts: pa.Array) -> pa.Array:
-    """Return texts without differences of case, leading zeros and Unicode variants."""
-    return _fold_ascii(_fold_unicode(texts))
-
-
-def _fold_ascii(texts: pa.Array) -> pa.Array:
-    return pc.if_else(pc.ascii_is_decimal(texts), pc.ascii_ltrim(texts, "0"), pc.ascii_lower(texts))
-
-
-def _fold_unicode(texts: pa.Array) -> pa.Array:
-    is_other = pc.invert(pc.string_is_ascii(texts))
-    if not is_other.true_count:
-        return texts
-    others = pc.replace_substring_regex(texts.filter(is_other), _INVISIBLE_PATTERN, "")
-    folded = pa.array(map(_fold_unicode_text, others.to_pylist()), texts.type)
-    folded = pc.replace_substring_regex(folded, _DASH_PATTERN, "-")
-    return pc.replace_with_mask(texts, is_other, folded)
-
-
-def _fold_unicode_text(text: str) -> str:
-    text = unicodedata.normalize("NFKC", unicodedata.normalize("NFKD", text).casefold())
-    return re.sub(r"[^\D0-9]", lambda digit: str(int(digit[0])), text)
+def _fold_identifiers(texts: pa.Array) -> pa.Array:
+    return pc.if_else(pc.ascii_is_decimal(texts), pc.ascii_ltrim(texts, "0"), pc.utf8_lower(texts))
 
 
 def rank_identifiers(identifiers: pa.Array) -> Array:

@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -30,16 +30,10 @@ class Layout:
     columns: dict[str, StoredColumn]
     projections: tuple[Projection, ...]
     tables: "tuple[Layout, ...]" = ()
-    has_identifier_map: bool = False
 
     def list_tables(self) -> "tuple[Layout, ...]":
         """Return the layout of each of the dataset's tables."""
         return self.tables or (self,)
-
-    def add_identifier_map(self) -> "Layout":
-        """Return this layout for a snapshot that also stores its identifiers."""
-        tables = tuple(table.add_identifier_map() for table in self.tables)
-        return replace(self, tables=tables, has_identifier_map=True)
 
 
 def plan_layout(

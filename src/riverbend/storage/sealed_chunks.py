@@ -1,6 +1,5 @@
 """Copies ranges of a segment file into memory that nothing can change, and verifies them there."""
 
-import ctypes
 import fcntl
 import functools
 import logging
@@ -16,11 +15,7 @@ from riverbend.storage.format import SnapshotError
 from riverbend.system.memory_limits import may_swap
 
 _logger = logging.getLogger(__name__)
-# A Python that was built for an old C library, such as conda's, lacks these and os.memfd_create.
-_MFD_CLOEXEC, _MFD_ALLOW_SEALING, _F_ADD_SEALS = 1, 2, 1033
-_F_SEAL_SEAL, _F_SEAL_SHRINK, _F_SEAL_GROW, _F_SEAL_WRITE = 1, 2, 4, 8
-_SEALS = _F_SEAL_WRITE | _F_SEAL_GROW | _F_SEAL_SHRINK | _F_SEAL_SEAL
-_C_LIBRARY = ctypes.CDLL(None, use_errno=True)
+_SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_SEAL
 # Python has no name for it.
 _MAP_LOCKED = 0x2000
 # The descriptors and mappings of the chunks that nothing refers to any more.
@@ -45,20 +40,13 @@ def _report_swap() -> None:
     _logger.warning("verified rows may be swapped; forbid swap, or raise the locked memory limit")
 
 
-def _create_memory_file() -> int:
-    descriptor: int = _C_LIBRARY.memfd_create(b"riverbend-rows", _MFD_CLOEXEC | _MFD_ALLOW_SEALING)
-    if descriptor < 0:
-        raise OSError(number := ctypes.get_errno(), os.strerror(number))
-    return descriptor
-
-
 class SealedChunk:
     """A sealed memfd with ranges of the file at path. Damage raises SnapshotError."""
 
     def __init__(self, path: Path, ranges: Sequence[CheckedRange]) -> None:
         self._ranges = ranges
         self.size = sum(item.end - item.start for item in ranges)
-        self.descriptor = _create_memory_file()
+        self.descriptor = os.memfd_create("riverbend-rows", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
         resources = ExitStack()
         resources.callback(os.close, self.descriptor)
         weakref.finalize(self, _unused_resources.append, resources)
@@ -70,7 +58,7 @@ class SealedChunk:
                     ):
                         raise SnapshotError(f"{path} ends at byte {start}, expected {end} or more")
                     start += count
-        fcntl.fcntl(self.descriptor, _F_ADD_SEALS, _SEALS)
+        fcntl.fcntl(self.descriptor, fcntl.F_ADD_SEALS, _SEALS)
         if may_swap():
             try:
                 resources.enter_context(map_chunk(self.descriptor, _MAP_LOCKED))

@@ -8,7 +8,6 @@ from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
-import msgspec
 import numpy as np
 
 from riverbend.storage.arrow_columns import Array
@@ -27,7 +26,6 @@ from riverbend.storage.format import (
     Segment,
     StoredArray,
 )
-from riverbend.storage.identifier_map import get_map_key, pack_identifiers
 from riverbend.storage.layout import Layout
 from riverbend.storage.sorting import mark_changes, sort_rows
 from riverbend.storage.thresholds import ThresholdKey
@@ -116,14 +114,6 @@ class _TableBuilder:
             name: np.concatenate([block.codes.pop(name) for block in blocks])
             for name in layout.columns
         }
-        self._identifiers = {
-            get_map_key(layout.schema.table, name): [
-                block.identifiers.pop(name) for block in blocks
-            ]
-            for name in list(blocks[0].identifiers)
-        }
-        # Complete once build_arrays has ended.
-        self.identifier_map: dict[str, Array] = {}
         self.indexes = list(
             pool.run_tasks(
                 partial(index_rows, projection, self.codes[projection.column], self.row_counts)
@@ -149,14 +139,8 @@ class _TableBuilder:
             self.codes[name] = self.codes[name].take(row_order)
             return {}
 
-        def pack_column(key: str) -> dict[str, Array]:
-            self.identifier_map[key] = pack_identifiers(self._identifiers.pop(key), row_order)
-            return {}
-
         projections = self._layout.projections
-        tasks: list[Callable[[], dict[str, Array]]]
-        tasks = [partial(pack_column, key) for key in self._identifiers]
-        tasks += [
+        tasks: list[Callable[[], dict[str, Array]]] = [
             partial(_build_entries, projection, index, row_order, patients, len(row_counts))
             for projection, index in zip(projections, self.indexes, strict=True)
         ]
@@ -219,18 +203,11 @@ def write_segment(
         for table, table_positions in zip(tables, positions, strict=True):
             for arrays in table.build_arrays(order, not layout.tables):
                 table_positions |= writer.write_arrays(arrays)
-        packed = {key: a for table in tables for key, a in sorted(table.identifier_map.items())}
-        if layout.has_identifier_map:
-            patient_ids = [block.patient_ids for block in blocks]
-            packed[layout.schema.privacy_unit] = pack_identifiers(patient_ids, order)
-        identifier_map = writer.write_arrays(packed)
         writer.finish_file()
 
     def describe_segment(counts: Array, arrays: dict[str, StoredArray]) -> tuple[Segment, int]:
         sha256, row_count = writer.digest.hexdigest(), int(counts.sum())
         segment = Segment(path.name, writer.size, sha256, row_count, len(counts), seeds | arrays)
-        if arrays is totals or not layout.tables:
-            segment = msgspec.structs.replace(segment, identifier_map=identifier_map)
         return segment, int(counts.max())
 
     conflicting_patients = tuple(item for b in blocks for item in b.conflicting_patients)[:2]

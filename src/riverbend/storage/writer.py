@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import errno
+import fcntl
 import hashlib
 import itertools
 import math
@@ -36,7 +37,7 @@ from riverbend.storage.spilled_segments import SpilledSegment, write_spilled_seg
 from riverbend.storage.thresholds import ThresholdKey
 from riverbend.storage.values import EncodedRows
 from riverbend.system.cores import count_cores
-from riverbend.system.files import lock_path, replace_file, sync_path
+from riverbend.system.files import lock_directory, replace_file, sync_path
 from riverbend.system.threads import ThreadPool, open_thread_pool
 
 # Rows that are encoded together. Fewer would contend for the interpreter lock, more miss caches.
@@ -81,9 +82,6 @@ def write_snapshot(
     segment_row_count: int = SEGMENT_ROW_COUNT,
     checked_identifiers: frozenset[str] = frozenset(),
     limits_own_texts: bool = False,
-    stores_identifiers: bool = False,
-    is_increment: bool = False,
-    exclusion_digest: str = "",
     threshold_secret: bytes = b"",
     pools: WriterPools | None = None,
 ) -> str:
@@ -94,8 +92,6 @@ def write_snapshot(
     In the columns checked_identifiers, spellings such as 7 and 007 are refused, since they may be
     one identifier. limits_own_texts applies check_own_texts. Without pools, the calling thread does
     all the work. threshold_secret keys the thresholds of thresholds.py, and so can change the id.
-    stores_identifiers adds the identifier map, which merging.py needs of a snapshot and of an
-    increment. The manifest records exclusion_digest.
 
     The snapshot's schema lacks belongs_to_patient where patients share an identifier's values.
     """
@@ -133,8 +129,6 @@ def write_snapshot(
 
         verified_schema = check.verify_schema(read_rows, pool)
         layout = plan_layout(verified_schema, distinct_values, int(identifier_counts.max()))
-        if stores_identifiers:
-            layout = layout.add_identifier_map()
 
         def write_buckets(index: int, buckets: range) -> WrittenSegment:
             blocks = _group_buckets(buckets, row_counts, block_row_count)
@@ -159,10 +153,7 @@ def write_snapshot(
                 on_progress(sum(item.segment.row_count for item in segments), total_row_count)
         patients = [item for written in segments for item in written.conflicting_patients]
         layout = dataclasses.replace(layout, schema=verify_comparisons(verified_schema, patients))
-        checked_names = tuple(sorted(checked_identifiers)) if is_increment else None
-        return publish_snapshot(
-            staging_directory, layout, segments, exclusion_digest, checked_names
-        )
+        return publish_snapshot(staging_directory, layout, segments)
 
 
 def get_segment_path(staging_directory: Path, segment_index: int) -> Path:
@@ -181,31 +172,21 @@ def create_staging_directory(output_directory: Path) -> Iterator[Path]:
     for directory in new_directories:
         sync_path(directory.parent)
     with contextlib.ExitStack() as stack:
-        with lock_path(output_directory):
+        with lock_directory(output_directory, fcntl.LOCK_EX):
             for directory in output_directory.glob(f"{_STAGING_PREFIX}*"):
-                with contextlib.suppress(OSError), lock_path(directory, is_blocking=False):
+                with contextlib.suppress(OSError), lock_directory(directory):
                     shutil.rmtree(directory)
             directory = Path(tempfile.mkdtemp(prefix=_STAGING_PREFIX, dir=output_directory))
-            stack.enter_context(lock_path(directory, is_blocking=False))
+            stack.enter_context(lock_directory(directory))
         stack.callback(shutil.rmtree, directory, ignore_errors=True)
         yield directory
 
 
 def publish_snapshot(
-    staging_directory: Path,
-    layout: Layout,
-    segments: list[WrittenSegment],
-    exclusion_digest: str = "",
-    checked_identifiers: tuple[str, ...] | None = None,
+    staging_directory: Path, layout: Layout, segments: list[WrittenSegment]
 ) -> str:
     """Add the manifest, rename staging_directory to the snapshot's id, and return that id."""
-    manifest = msgspec.structs.replace(
-        _build_manifest(layout, segments),
-        has_identifier_map=layout.has_identifier_map,
-        exclusion_digest=exclusion_digest,
-        checked_identifiers=checked_identifiers,
-    )
-    content = msgspec.json.encode(manifest, order="deterministic")
+    content = msgspec.json.encode(_build_manifest(layout, segments), order="deterministic")
     replace_file(staging_directory / MANIFEST_NAME, content)
     directory = staging_directory.with_name(hashlib.sha256(content).hexdigest())
     try:

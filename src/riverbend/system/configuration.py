@@ -4,7 +4,6 @@ Relative paths in either file are resolved against the file's own directory.
 """
 
 import os
-import re
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
 
@@ -14,24 +13,6 @@ from riverbend.system.errors import InvalidRequestError
 from riverbend.system.toml_files import read_toml_file
 
 HUB_GROUP = "hub"
-CONSORTIUM_GROUP = "consortium"
-# What `riverbend login` writes, and commands read, by default.
-LOGIN_PROFILE_PATH = Path("~/.riverbend/profile.toml")
-# The hub's first consensus group, which has the requests, the members and the receipts.
-GOVERNANCE_GROUP = "governance"
-
-
-def check_run_group_name(name: str) -> None:
-    """Raise InvalidRequestError unless name can be that of a further group of the hub."""
-    if name == GOVERNANCE_GROUP or not re.fullmatch(r"[a-z][a-z0-9-]{0,31}", name):
-        raise InvalidRequestError(
-            "a run group's name must be 1 to 32 lower-case letters, digits and hyphens, start "
-            f"with a letter, and differ from {GOVERNANCE_GROUP!r}, got {name[:100]!r}"
-        )
-
-
-EMAIL_ADDRESS_PATTERN = r"[A-Za-z0-9_+'-]+(?:\.[A-Za-z0-9_+'-]+)*@[A-Za-z0-9-]+(?:\.[A-Za-z0-9-]+)*"
-ORIGIN_PATTERN = r"https?://(?:[A-Za-z0-9.-]+|\[[0-9A-Fa-f:]+\])(?::[0-9]{1,5})?"
 
 
 def get_node_role(group: str) -> Literal["hub", "owner"]:
@@ -52,46 +33,10 @@ class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
 class IdentityFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The PEM files that make up an identity."""
 
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1] = 1
     ca_certificate: str
     certificate: str
     private_key: str
-
-
-class SmtpConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The mail server through which the hub sends notifications."""
-
-    host: Annotated[str, msgspec.Meta(min_length=1)]
-    # 0 selects the usual port of security: 587, 465 or 25.
-    port: Annotated[int, msgspec.Meta(ge=0, le=65535)] = 0
-    security: Literal["starttls", "tls", "none"] = "starttls"
-    sender: Annotated[str, msgspec.Meta(pattern=rf"^{EMAIL_ADDRESS_PATTERN}\Z")]
-    username: str = ""
-    password: str = ""
-    # The domains to which members may have email sent. Empty allows all.
-    recipient_domains: tuple[str, ...] = ()
-
-    def __post_init__(self) -> None:
-        if self.username and self.security == "none":
-            raise ValueError('a username needs security = "starttls" or "tls"')
-        if not (self.username + self.password).isascii():
-            raise ValueError("username and password must be ASCII")
-
-
-class NotificationConfig(
-    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
-):
-    """Where the hub may send notifications. It must be the same on all of the hub's machines."""
-
-    smtp: SmtpConfig | None = None
-    # The only servers that webhooks may name, each as https://HOST[:PORT].
-    webhook_origins: tuple[
-        Annotated[str, msgspec.Meta(pattern=rf"^{ORIGIN_PATTERN}/?\Z")], ...
-    ] = ()
-    # The absolute path of a PEM file with authorities to trust besides the system's.
-    ca_certificate: Annotated[str, msgspec.Meta(pattern=r"^(/|\Z)")] = ""
-    # How long a login's messages continue after its certificate, which lasts hours, has expired.
-    login_grace_days: Annotated[int, msgspec.Meta(ge=0, le=365)] = 14
 
 
 class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -109,9 +54,6 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     data_directory: str
     # Never copied or restored together with data_directory.
     witness_directory: str
-    # The consensus group of a hub node.
-    run_group: str = GOVERNANCE_GROUP
-    # For a hub node of another group, the addresses of the governance group.
     hub_addresses: list[str] = []
     # HTTP CONNECT proxies, as http://[user:password@]host:port, for the hub and for peers.
     proxy: str = ""
@@ -133,7 +75,6 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     max_open_runs_per_researcher: int = 1000
     # The hub moves final runs from its state into an archive once it has this many.
     archive_run_count: Annotated[int, msgspec.Meta(ge=1)] = 1000
-    notifications: NotificationConfig | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def consensus_directory(self) -> Path:
@@ -178,8 +119,6 @@ class Profile(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     partial_key: str = ""
     # For a researcher's copies of her results. The default is NAME.results, beside partial_key.
     result_directory: str = ""
-    # The issuer that renews the certificate, if `riverbend login` wrote this profile.
-    login_url: str = ""
     proxy: str = ""
 
 
@@ -193,7 +132,6 @@ _PATH_FIELDS = (
     "witness_directory",
 )
 ConfigType = TypeVar("ConfigType", NodeConfig, Profile)
-_Files = TypeVar("_Files", bound=IdentityFiles)
 
 
 def load_config(path: str | os.PathLike[str], config_type: type[ConfigType]) -> ConfigType:
@@ -201,14 +139,9 @@ def load_config(path: str | os.PathLike[str], config_type: type[ConfigType]) -> 
     file_path = Path(path).expanduser().absolute()
     description = "profile" if config_type is Profile else "node configuration"
     config = read_toml_file(file_path, config_type, description)
-    return resolve_paths(config, file_path.parent)
-
-
-def resolve_paths(config: _Files, directory: Path, *other_fields: str) -> _Files:
-    """Return config with its path fields, and other_fields, resolved against directory."""
     absolute_paths = {
-        field: os.path.normpath(directory / getattr(config, field))
-        for field in (*_PATH_FIELDS, *other_fields)
+        field: os.path.normpath(file_path.parent / getattr(config, field))
+        for field in _PATH_FIELDS
         if getattr(config, field, "")
     }
     return msgspec.structs.replace(config, **absolute_paths)

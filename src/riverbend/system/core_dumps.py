@@ -1,8 +1,8 @@
 """Keeps a process's patient rows and private keys out of core dumps."""
 
-import contextlib
 import ctypes
 import os
+import resource
 import sys
 
 _PR_SET_DUMPABLE = 4
@@ -14,11 +14,7 @@ def disable_core_dumps() -> None:
     Linux ignores RLIMIT_CORE if dumps go to a pipe, as under systemd. Without the dumpable flag,
     only root can trace the process, or read its memory, descriptors or environment in /proc.
     """
-    # Windows has no resource limits.
-    with contextlib.suppress(ImportError):
-        import resource
-
-        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     if sys.platform == "linux":
         prctl = ctypes.CDLL(None, use_errno=True).prctl
         if prctl(_PR_SET_DUMPABLE, ctypes.c_ulong(0)):

@@ -1,20 +1,13 @@
 """Reading, hashing, locking and durably writing whole files."""
 
 import contextlib
+import fcntl
 import hashlib
 import os
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
 from riverbend.system.errors import InvalidRequestError
-
-try:
-    import fcntl
-except ImportError:
-    _HAS_FLOCK = False
-else:
-    _HAS_FLOCK = True
 
 # Beside a busy thread, each block waits twice for the GIL, 5 ms each time. With the 256 KiB blocks
 # of hashlib.file_digest that made hashing 13 times slower.
@@ -45,31 +38,28 @@ def hash_file(path: Path) -> str:
     return digest.hexdigest()
 
 
-def try_lock_file(descriptor: int, is_shared: bool = False) -> bool:
+def try_lock_file(descriptor: int, operation: int = fcntl.LOCK_EX) -> bool:
     """Take a flock without blocking, and return False if another holder prevents it."""
     try:
-        fcntl.flock(descriptor, (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | fcntl.LOCK_NB)
+        fcntl.flock(descriptor, operation | fcntl.LOCK_NB)
     except BlockingIOError:
         return False
     return True
 
 
 def sync_path(path: Path) -> None:
-    """Make a file or a directory durable. Windows can sync only a file that is open to write."""
-    is_posix = hasattr(os, "O_DIRECTORY")
-    if not is_posix and path.is_dir():
-        return
-    descriptor = os.open(path, os.O_RDONLY if is_posix else os.O_RDWR)
+    """Make a file or a directory durable."""
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
 
 
-def replace_file(path: Path, content: bytes, mode: int = 0o644) -> None:
+def replace_file(path: Path, content: bytes) -> None:
     """Durably replace path, so that a reader or a crash finds its old or its new content."""
     temporary_path = path.with_name(f".{path.name}.tmp")
-    with open(temporary_path, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644), "wb") as file:
         file.write(content)
         file.flush()
         os.fsync(file.fileno())
@@ -78,23 +68,13 @@ def replace_file(path: Path, content: bytes, mode: int = 0o644) -> None:
 
 
 @contextlib.contextmanager
-def lock_path(path: Path, is_blocking: bool = True) -> Iterator[None]:
-    """Hold an exclusive lock on an existing file or directory during the block.
-
-    Without is_blocking, another holder causes an OSError.
-    """
-    if not _HAS_FLOCK:
-        import filelock
-
-        # Windows cannot open a directory, and a lock on a file there would block its readers.
-        digest = hashlib.sha256(os.fsencode(path.resolve())).hexdigest()
-        lock_file_path = Path(tempfile.gettempdir(), f"riverbend-{digest[:32]}.lock")
-        with filelock.FileLock(lock_file_path, blocking=is_blocking):
-            yield
-        return
-    descriptor = os.open(path, os.O_RDONLY)
+def lock_directory(
+    directory: Path, operation: int = fcntl.LOCK_EX | fcntl.LOCK_NB
+) -> Iterator[None]:
+    """Hold a flock on directory during the block."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
+        fcntl.flock(descriptor, operation)
         yield
     finally:
         os.close(descriptor)

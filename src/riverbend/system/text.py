@@ -35,8 +35,7 @@ _NON_PRINTABLE_PATTERN = (
 )
 _FORMULA_PATTERN = re.compile(r"[\t\r\n]|\s*[=+\-@\uff1d\uff0b\uff0d\uff20]")
 _MAX_QUOTED_LENGTH = 60
-# Only the names of single sign-on have the part from "@".
-MEMBER_NAME_PATTERN = re.compile(r"(?=.{1,64}\Z)[a-z0-9][a-z0-9._-]*(@[a-z0-9][a-z0-9._-]*)?")
+MEMBER_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,63}")
 
 
 def check_visible_text(text: str, name: str, *, multiline: bool = False) -> None:

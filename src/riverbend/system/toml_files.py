@@ -17,18 +17,8 @@ StructType = TypeVar("StructType", bound=msgspec.Struct)
 MAX_FILE_BYTES = 256 * 1024
 
 # tomllib needs time and memory that are quadratic in the number of parts of a key.
-_KEY_PART = r"""(?:[\w-]++|"(?>[^"\\\n]|\\.)*+"|'[^'\n]*+')"""
+_KEY_PART = r"""(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')"""
 _LONG_DOTTED_KEY_PATTERN = re.compile(rf"(?:\.[ \t]*+{_KEY_PART}[ \t]*+){{32}}")
-# The pattern of a line that the parser refuses, and its probable remedy.
-_LINE_REMEDIES = (
-    (r"(?i)\s*+(select|with)\s", 'put the SQL between sql = """ and """'),
-    (
-        r"[^=]*+=\s*+-?(\.\d|\d++,\d|\d++\.(?!\d))",
-        "write a decimal number with a point between digits, such as 0.5",
-    ),
-    (r"""[^=]*+=\s*+("[^"]*+|'[^']*+)$""", "close the quote at the end of that line"),
-    (r"[^=]*+=\s*+(?!(?i:true|false)\b)[^\W\d]", 'put text in quotes, as in title = "Visits"'),
-)
 
 
 def parse_toml(text: str, max_length: int) -> dict[str, Any]:
@@ -39,8 +29,7 @@ def parse_toml(text: str, max_length: int) -> dict[str, Any]:
         line_number = text.count("\n", 0, match.start()) + 1
         raise InvalidRequestError(f"line {line_number} has a dotted key of more than 32 parts")
     try:
-        # With a final line feed, an error in the last line has a line number too.
-        return tomllib.loads(f"{text}\n", parse_float=Decimal)
+        return tomllib.loads(text, parse_float=Decimal)
     except (RecursionError, InvalidOperation):
         raise InvalidRequestError("invalid TOML: nesting too deep or exponent too large") from None
     except ValueError as error:
@@ -51,8 +40,8 @@ def _describe_toml_error(message: str, text: str) -> str:
     description = f"invalid TOML: {escape_for_terminal(message)}"
     match = re.search(r"at line ([0-9]+), column", message)
     if match is None:
-        return description + _describe_unclosed_text(text)
-    line = f"{text}\n".split("\n")[int(match.group(1)) - 1]
+        return description
+    line = text.split("\n")[int(match.group(1)) - 1]
     description += f": {quote_value(line)}"
     if re.search("[\u2018\u2019\u201c\u201d]", line):
         description += "; replace typographic quotes with straight quotes"
@@ -62,18 +51,7 @@ def _describe_toml_error(message: str, text: str) -> str:
         description += "; put text that has a backslash in ''' quotes, which take it literally"
     elif "\x00" in line:
         description += "; save the file with the encoding UTF-8"
-    elif remedy := next((text for pattern, text in _LINE_REMEDIES if re.match(pattern, line)), ""):
-        description += f"; {remedy}"
     return description
-
-
-def _describe_unclosed_text(text: str) -> str:
-    """Name the line of a triple quote that is never closed, which the parser does not."""
-    for quote in ('"""', "'''"):
-        if text.count(quote) % 2:
-            line_number = text.count("\n", 0, text.rindex(quote)) + 1
-            return f"; close the {quote} of line {line_number}"
-    return ""
 
 
 def read_text(path: Path, max_length: int) -> str:

@@ -64,11 +64,7 @@ class Endpoint:
         self._is_dial_abandoned = False
         self._ping: asyncio.Future[bytes] | None = None
         self._ping_time = self._call_time = -math.inf
-        # The last ping's duration, or _sustained_seconds if that is longer.
         self.round_trip_seconds = 0.0
-        # A decaying maximum, which one ping raises at most to its timeout. So repeated delays
-        # extend the timeouts, and a single pause does not slow the detection of the next.
-        self._sustained_seconds = 0.0
         self._ping_delay_seconds = DEFAULT_PING_DELAY_SECONDS
         # When a link of _MIN_BYTES_PER_SECOND would have carried all calls, and the last ping.
         self._drain_time = self._ping_drain_time = -math.inf
@@ -241,7 +237,7 @@ class Endpoint:
         self._connection = connection
         # A slow handshake does not count against the first call's hedge delay.
         connection.progress_notice_time = self._call_time = loop.time()
-        self.round_trip_seconds = self._sustained_seconds = (loop.time() - start_time) / 2
+        self.round_trip_seconds = (loop.time() - start_time) / 2
         self._clear_ping()
         self._send_ping(connection)
         if self._silence:
@@ -267,7 +263,7 @@ class Endpoint:
             return
         self._clear_ping()
         now = ping.get_loop().time()
-        self._record_round_trip(now - self._ping_time)
+        self.round_trip_seconds = max(now - self._ping_time, self.round_trip_seconds / 2)
         self._drain_time = min(self._drain_time, now + _MAX_PING_DELAY_SECONDS)
         credentials = self._credentials
         # The hub's own log is the source of the list.
@@ -281,11 +277,6 @@ class Endpoint:
             self.enforce_revocations()
         self.list_check_time = now
         self._postpone_silence_check()
-
-    def _record_round_trip(self, seconds: float) -> None:
-        limit_seconds = PING_TIMEOUT_SECONDS + _DELAY_FACTOR * self._sustained_seconds
-        self._sustained_seconds = max(min(seconds, limit_seconds), self._sustained_seconds / 2)
-        self.round_trip_seconds = max(seconds, self._sustained_seconds)
 
     def _postpone_silence_check(self) -> None:
         """Check now, which saves a wake-up if the replica has answered since the timer was set."""

@@ -16,7 +16,6 @@ every copy of the call, or if every attempt was refused.
 """
 
 import asyncio
-import copy
 import math
 import random
 from collections.abc import Callable, Sequence
@@ -100,18 +99,6 @@ class GroupClient:
         # Set while an attempt has failed or been overdue since the last reply.
         self.has_failed_attempt = asyncio.Event()
         self._connecting: asyncio.Task[None] | None = None
-
-    def share_connections(self) -> "GroupClient":
-        """Return a client on the same connections, whose failovers do not move this one."""
-        client = copy.copy(self)
-        client.has_failed_attempt = asyncio.Event()
-        client._silence_times, client._list_checks = dict(self._silence_times), {}
-        client._connecting = None
-        return client
-
-    def get_current_address(self) -> str:
-        """Return the address that gets the next call."""
-        return self._current.address
 
     def prefer_address(self, address: str) -> None:
         """Move later calls to address once it is connected, if it is a configured, healthy one."""
@@ -216,7 +203,7 @@ class GroupClient:
                     discard_outcome(attempt)
         raise UnavailableError(
             f"{self._group} is unavailable after {timeout_seconds:g} s ({cause}); "
-            "any change that it was asked for may still apply, and repeating the call is safe"
+            "the call may still apply, and repeating it is safe"
         )
 
     async def maintain_connections(self) -> None:

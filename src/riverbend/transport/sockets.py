@@ -2,22 +2,17 @@
 
 import asyncio
 import collections
-import math
+import contextlib
+import resource
 import select
 import socket
 import time
 from collections.abc import Callable
 
 from riverbend.protocol.encoding import decode
-from riverbend.system.configuration import HUB_GROUP, split_address
-from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
+from riverbend.system.configuration import split_address
+from riverbend.system.errors import InvalidRequestError, UnavailableError
 from riverbend.transport.identity import NODE_ROLES, Credentials
-from riverbend.transport.proxies import (
-    HTTPS_PORT,
-    ProxyAuthenticationError,
-    find_system_proxy,
-    open_tunnel,
-)
 from riverbend.transport.rpc import Connection
 from riverbend.transport.tls import ConditionChooser, HandshakeDeclinedError, TlsStream
 
@@ -25,7 +20,6 @@ CONNECT_TIMEOUT_SECONDS = 10.0
 _ACCEPT_TIMEOUT_SECONDS = 30.0
 _HANDSHAKE_SECONDS_PER_ITERATION = 0.002
 _BACKLOG = 4096
-_CLOCK_POLL_SECONDS = 1.0
 # The descriptors that accepted connections leave for files and for dialed connections.
 _RESERVED_DESCRIPTOR_COUNT = 256
 
@@ -72,9 +66,6 @@ class _StreamLimit:
     """
 
     def __init__(self) -> None:
-        # Only nodes listen, and Windows has no such module.
-        import resource
-
         limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._max_count = max(limit - _RESERVED_DESCRIPTOR_COUNT, limit // 2)
         self._node_streams: set[TlsStream] = set()
@@ -179,15 +170,9 @@ async def dial(
 ) -> Connection:
     """Connect to a node of the given group, or raise UnavailableError.
 
-    A conditional handshake may also raise HandshakeDeclinedError. Without proxy, a user reaches a
-    hub on port 443 as a browser would. Proxies refuse other ports by default.
+    A conditional handshake may also raise HandshakeDeclinedError.
     """
     host, port = split_address(address)
-    await credentials.renew_certificate()
-    renewal_time = credentials.renewal_time
-    is_user = credentials.identity.role not in NODE_ROLES
-    if not proxy and is_user and (group, port) == (HUB_GROUP, HTTPS_PORT):
-        proxy = await asyncio.to_thread(find_system_proxy, host, port)
     loop = asyncio.get_running_loop()
     connection = Connection()
     stream = TlsStream(
@@ -200,9 +185,7 @@ async def dial(
     try:
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
             if proxy:
-                tunnel = await asyncio.to_thread(
-                    open_tunnel, proxy, host, port, CONNECT_TIMEOUT_SECONDS
-                )
+                tunnel = await asyncio.to_thread(_open_tunnel, proxy, host, port)
                 tunnel.setblocking(False)
                 await loop.create_connection(lambda: stream, sock=tunnel)
             else:
@@ -216,10 +199,7 @@ async def dial(
         if stream.is_conditional and isinstance(error, HandshakeDeclinedError):
             raise
         cause = str(error) or type(error).__name__
-        # Retries with a wrong password could lock the user's account.
-        is_final = is_user and isinstance(error, ProxyAuthenticationError)
-        error_type = PermissionDeniedError if is_final else UnavailableError
-        raise error_type(f"cannot connect to {address}: {cause}") from None
+        raise UnavailableError(f"cannot connect to {address}: {cause}") from None
     if (
         connection.is_closed
         or connection.peer.role not in NODE_ROLES
@@ -230,19 +210,7 @@ async def dial(
     if credentials.revocations.is_revoked(connection.peer):
         connection.close()
         raise UnavailableError(f"the certificate of {connection.peer.name} is revoked")
-    if renewal_time < math.inf:
-        loop.call_later(_CLOCK_POLL_SECONDS, _close_at_time, connection, renewal_time)
     return connection
-
-
-def _close_at_time(connection: Connection, unix_time: float) -> None:
-    """Make the next call dial again. It polls, since no timer advances while a laptop sleeps."""
-    if connection.is_closed:
-        return
-    if (delay_seconds := min(unix_time - time.time(), _CLOCK_POLL_SECONDS)) > 0:
-        asyncio.get_running_loop().call_later(delay_seconds, _close_at_time, connection, unix_time)
-    else:
-        connection.close(UnavailableError("the connection's certificate is due for renewal"))
 
 
 async def attach_socket(
@@ -252,3 +220,31 @@ async def attach_socket(
     loop = asyncio.get_running_loop()
     _, connection = await loop.create_unix_connection(lambda: Connection(on_open), sock=stream)
     return connection
+
+
+def _open_tunnel(proxy: str, host: str, port: int) -> socket.socket:
+    from base64 import b64encode
+    from http.client import HTTPConnection, HTTPException
+    from urllib.parse import unquote, urlsplit
+
+    url = urlsplit(proxy)
+    if url.scheme != "http" or not url.hostname:
+        raise InvalidRequestError("proxy is not of the form http://[user:password@]host:port")
+    authority = f"[{host}]:{port}" if ":" in host else f"{host.encode('idna').decode()}:{port}"
+    headers = {"Host": authority}
+    if url.username:
+        secret = f"{unquote(url.username)}:{unquote(url.password or '')}"
+        headers["Proxy-Authorization"] = "Basic " + b64encode(secret.encode()).decode()
+    client = HTTPConnection(url.hostname, url.port, timeout=CONNECT_TIMEOUT_SECONDS)
+    # Before Python 3.12, set_tunnel sends neither the Host header nor an IPv6 address's brackets.
+    with contextlib.closing(client):
+        client.request("CONNECT", authority, headers=headers)
+        # The client closes its own descriptor with the response.
+        with client.sock.dup() as tunnel:
+            try:
+                with client.getresponse() as response:
+                    if response.status // 100 != 2:
+                        raise OSError(f"the proxy answered {response.status} {response.reason!r}")
+            except HTTPException as error:
+                raise OSError(f"malformed reply from the proxy: {error!r}") from None
+            return socket.socket(fileno=tunnel.detach())

@@ -20,12 +20,10 @@ from riverbend.system.futures import complete_future
 
 # SSL_MODE_NO_AUTO_CHAIN: the CA certificate is not sent, since every peer has it.
 _MODE_NO_AUTO_CHAIN = 0x8
-# The most plaintext that a record holds. A memory BIO keeps its peak size until the connection
-# ends, so data passes through it one record at a time.
-_RECORD_BYTES = 2**14
-_READ_BYTES = 2 * _RECORD_BYTES
-# A record's header ends with the 2-byte length of the rest (RFC 8446, section 5.2).
-_HEADER_BYTES = 5
+# A memory BIO keeps its peak size until the connection ends, so data passes through it in slices.
+# This is also the most plaintext that a record holds.
+_SLICE_BYTES = 2**14
+_READ_BYTES = 2 * _SLICE_BYTES
 _CONDITION_PREFIX = b"riverbend-unless-list-"
 _CONDITION_PATTERN = re.compile(_CONDITION_PREFIX + rb"([0-9]+)")
 # OpenSSL's text for the alert that follows an error of the server's ALPN callback.
@@ -101,8 +99,6 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
         self.is_conditional = False
         self._socket: asyncio.Transport
         self._is_established = False
-        # The received bytes of an incomplete header, and what the current record still lacks.
-        self._header_prefix, self._missing_byte_count = b"", 0
         self._error: ConnectionError | None = None
         self._timeout_seconds = timeout_seconds
         self.handshake: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -142,10 +138,8 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
         chunks: list[bytes] = []
         was_established = self._is_established
         try:
-            if data:
-                self._decrypt_records(self._header_prefix + data, chunks)
-            elif not was_established:
-                self._continue_handshake()
+            for offset in range(0, len(data) or 1, _SLICE_BYTES):
+                self._decrypt_slice(data[offset : offset + _SLICE_BYTES], chunks)
         except SSL.Error as error:
             self._error = _describe_error(error)
         # A record can take seconds on a narrow link. Empty data tells inner that one is arriving.
@@ -156,33 +150,23 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
             self._send_ciphertext()
             self._socket.close()
 
-    def _decrypt_records(self, data: bytes, chunks: list[bytes]) -> None:
-        """Read once per complete record, since a read that raises costs more than one with data."""
-        tls, offset, size, self._header_prefix = self._tls, 0, len(data), b""
-        while offset < size:
-            end = offset + self._missing_byte_count
-            if end == offset:
-                if size - offset < _HEADER_BYTES:
-                    self._header_prefix = data[offset:]
-                    return
-                end += _HEADER_BYTES + (data[offset + 3] << 8 | data[offset + 4])
-            tls.bio_write(data[offset:end])
-            offset, self._missing_byte_count = end, end - size if end > size else 0
+    def _decrypt_slice(self, ciphertext: bytes, chunks: list[bytes]) -> None:
+        if ciphertext:
+            self._tls.bio_write(ciphertext)
+        try:
             if not self._is_established:
                 self._continue_handshake()
-            elif end <= size:
-                try:
-                    chunks.append(tls.recv(_RECORD_BYTES))
-                except SSL.WantReadError:
-                    # The record has no application data.
-                    continue
+            while True:
+                chunks.append(self._tls.recv(_SLICE_BYTES))
+        except SSL.WantReadError:
+            return
 
     def _continue_handshake(self) -> None:
         try:
             self._tls.do_handshake()
         except SSL.WantReadError:
             self._send_ciphertext()
-            return
+            raise
         self._is_established = True
         if not self.handshake.done():
             self.handshake.set_result(None)
@@ -222,14 +206,11 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
             self._inner.resume_writing()
 
     def write(self, data: Any) -> None:
-        if self._error or self._socket.is_closing():
+        if self.is_closing():
             return
-        if not data:
-            self._send_ciphertext()
-            return
-        tls, records = self._tls, []
-        for offset in range(0, len(data), _RECORD_BYTES):
-            tls.sendall(data[offset : offset + _RECORD_BYTES])
+        records = []
+        for offset in range(0, len(data) or 1, _SLICE_BYTES):
+            self._tls.sendall(data[offset : offset + _SLICE_BYTES])
             records.append(self._take_ciphertext())
         self._socket.write(b"".join(records))
 

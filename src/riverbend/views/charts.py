@@ -6,7 +6,6 @@ One key runs along the x axis, a key with few values gives the series, and the o
 import datetime
 import itertools
 import math
-import os
 import re
 import statistics
 from collections.abc import Sequence
@@ -119,7 +118,7 @@ def build_chart(column: str, rows: Rows, intervals: Rows, is_stepped: bool = Fal
     return Chart(
         column=escape_for_terminal(column),
         x_name=escape_for_terminal(x_name),
-        x_labels=_shorten_labels(x_values) if x_name else [""] * len(x_values),
+        x_labels=[_shorten_label(value) if x_name else "" for value in x_values],
         x_positions=_scale_positions(range(len(x_values)) if style == "bars" else x_values),
         style=style,
         series_labels=[_label_key(series_name, v) if series_name else "" for v in series_values],
@@ -265,24 +264,8 @@ def _is_ordered(values: Sequence[object]) -> bool:
     return all(type(v) in (int, float, Decimal, datetime.date) for v in values)
 
 
-def _shorten_labels(values: Sequence[object]) -> list[str]:
-    """Return a label for each of the distinct values. No two shortened ones are equal."""
-    texts = ["NULL" if item is None else escape_for_terminal(format_value(item)) for item in values]
-    # The index at which each text first differs from the most similar one.
-    indexes = dict.fromkeys(texts, 0)
-    for pair in itertools.pairwise(sorted(indexes)):
-        for text in pair:
-            indexes[text] = max(indexes[text], len(os.path.commonprefix(pair)))  # noqa: RUF071
-    labels = [_shorten_label(text, indexes[text]) for text in texts]
-    if len(set(labels)) < len(indexes):
-        return [f"{number}. {label}" for number, label in enumerate(labels, 1)]
-    return labels
-
-
-def _shorten_label(text: str, kept_index: int) -> str:
-    part_length = _MAX_LABEL_LENGTH // 3
-    if len(text) > _MAX_LABEL_LENGTH and kept_index >= _MAX_LABEL_LENGTH - 1:
-        text = f"{text[:part_length]}…{text[kept_index - part_length // 2 :]}"
+def _shorten_label(value: object) -> str:
+    text = "NULL" if value is None else escape_for_terminal(format_value(value))
     return text if len(text) <= _MAX_LABEL_LENGTH else text[: _MAX_LABEL_LENGTH - 1] + "…"
 
 

@@ -3,7 +3,7 @@
 import csv
 import datetime
 import io
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from decimal import Decimal
 from typing import Any, NamedTuple
 
@@ -64,12 +64,6 @@ def describe_list_omissions(absent_hospitals: Sequence[str]) -> str:
 def format_amount(amount: Decimal) -> str:
     """Return an amount of epsilon to four decimal places, or else to three significant digits."""
     return f"{round(amount, max(4, 2 - amount.adjusted())).normalize():,f}"
-
-
-def format_amount_range(amounts: Iterable[Decimal]) -> str:
-    """Return a text such as "0.41 to 0.47", or one amount if they round alike."""
-    ordered = sorted(amounts) or [Decimal(0)]
-    return " to ".join(dict.fromkeys(map(format_amount, (ordered[0], ordered[-1]))))
 
 
 def is_number(value: object) -> bool:

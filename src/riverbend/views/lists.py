@@ -22,7 +22,6 @@ def _summarize_item(item: msgspec.Struct) -> dict[str, Any]:
     if budget := fields.pop("budget", None):
         fields["table"] = list_table_names(fields.pop("schema"))
         fields |= {n: getattr(budget, n) for n in ("year", "accountant", "limit", "remaining")}
-        fields["unpaced_remaining"] = budget.unpaced_remaining if budget.paced_share else None
     for name, value in fields.items():
         if name in ("id", "run_id", "request_id"):
             fields[name] = value[:SHORT_ID_LENGTH]

@@ -26,7 +26,7 @@ try:
     from matplotlib.figure import Figure, SubFigure
     from matplotlib.patches import Patch
 except ImportError as error:
-    raise ImportError("plot() needs Matplotlib: pip install matplotlib") from error
+    raise ImportError("plot() needs Matplotlib: pip install 'riverbend[notebook]'") from error
 
 
 _PANELS_PER_ROW = 3

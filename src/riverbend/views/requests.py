@@ -1,25 +1,12 @@
 """The parts of a request's report that the terminal, the console and notebooks share."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from decimal import Decimal
 
 from riverbend.aggregator.description import ErrorEstimate
 from riverbend.model.scalars import format_scalar
 from riverbend.model.statistic import KeyDomain, ParameterDomain, Statistic
 from riverbend.views.blocks import Section
-
-
-def describe_unknown_datasets(unknown_names: list[str], known_names: list[str]) -> str:
-    """Return the refusal of a request that names datasets which the network lacks."""
-
-    def join_names(names: list[str], max_count: int = 12) -> str:
-        suffix = f" and {len(names) - max_count:,} more" if names[max_count:] else ""
-        return ", ".join(names[:max_count]) + suffix
-
-    return (
-        f"unknown dataset{'s' if unknown_names[1:] else ''} {join_names(unknown_names)}; "
-        f"datasets may list only those of this network: {join_names(known_names) or 'none'}"
-    )
 
 
 def describe_cost(epsilon: Decimal, max_runs: int) -> str:
@@ -32,11 +19,6 @@ def build_noise_section(errors: Sequence[ErrorEstimate]) -> Section:
     """Return the expected noise of each aggregate."""
     lines = [f"{error.name}: {error.describe_margin()}" for error in errors]
     return Section("Expected noise (95%, per cell, if every dataset contributes)", lines)
-
-
-def build_code_sections(codes: Mapping[str, list[str]]) -> list[Section]:
-    """Return the names of a request's codes, of which none is omitted."""
-    return [Section(heading, lines) for heading, lines in codes.items()]
 
 
 def list_declarations(statistic: Statistic) -> list[str]:
@@ -54,10 +36,6 @@ def list_declarations(statistic: Statistic) -> list[str]:
     lines += [f"key {name}: {_describe_key(key)}" for name, key in sorted(statistic.keys.items())]
     weights = sorted((statistic.weights or {}).items())
     lines += [f"weight of {name}: {weight}" for name, weight in weights]
-    for name, sql in (statistic.cohorts or {}).items():
-        lines += [f"cohort {name}: {line}" for line in sql.split("\n")]
-    for name, codes in (statistic.code_lists or {}).items():
-        lines.append(f"code list {name}: {', '.join(map(repr, codes))}")
     if statistic.max_row_norm:
         lines.append(f"max_row_norm: {format_scalar(statistic.max_row_norm)}")
     return [*lines, f"noise: {statistic.noise}"] if statistic.noise else lines

@@ -25,10 +25,7 @@ _MAX_DECIMAL_PLACES = 9
 _EXCLUSION_DESCRIPTIONS = {
     "pending": "It is silent, but can still answer until the deadline.",
     "deadline": "It did not answer before the deadline.",
-    "budget_exhausted": (
-        "Its privacy budget for this year is too small for the run. Only paced requests can spend "
-        "a paced share."
-    ),
+    "budget_exhausted": "Its privacy budget for this year is too small for the run.",
     "request_cap": "The run would pass its spending cap for one request.",
     "researcher_cap": "The run would pass its spending cap for one researcher.",
     "pace_limit": "The run costs more than its paced budget allows today.",
@@ -55,10 +52,6 @@ _EXCLUSION_DESCRIPTIONS = {
     "restored": "It was restored from a backup, and no longer has this run's values.",
     "budget_unconfirmed": "It has lost records, and its data owner must confirm the budget.",
     "needs_approval": "It has lost records, and its data owner must approve the request again.",
-    "needs_exclusion_list": (
-        "It has lost records, and its operator must give the list of excluded patients again "
-        "with `riverbend dataset exclude-patients FILE --complete-list`."
-    ),
     "lost": "It was restored or removed before it delivered, and it stays charged.",
     "failed": "It could not execute the query.",
 }
@@ -113,16 +106,11 @@ def format_exclusions(excluded: Mapping[str, str]) -> str:
     return ", ".join(f"{name} ({reason})" for name, reason in excluded.items())
 
 
-def tabulate_result(columns: Sequence[str], rows: Rows, intervals: Rows, caveats: Caveats) -> Table:
-    """Return a result for export. Each row has the caveats, so no sort or filter removes them."""
+def format_result_csv(columns: Sequence[str], rows: Rows, intervals: Rows, caveats: Caveats) -> str:
+    """Return a result as CSV. Each row has the caveats, so no sort or filter removes them."""
     table = tabulate_estimates(columns, rows, intervals, is_csv=True)
     cells = {"interval_kind": f"{INTERVAL_NAME} (no sampling error)"} | caveats.get_cells()
-    return append_constant_columns(table, cells)
-
-
-def format_result_csv(columns: Sequence[str], rows: Rows, intervals: Rows, caveats: Caveats) -> str:
-    """Return the table of tabulate_result as CSV."""
-    return format_csv(*tabulate_result(columns, rows, intervals, caveats))
+    return format_csv(*append_constant_columns(table, cells))
 
 
 def append_constant_columns(table: Table, cells: Mapping[str, str]) -> Table:

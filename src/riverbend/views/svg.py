@@ -104,9 +104,7 @@ def _render_panel(
         title = tooltip and render_element("title", tooltip)
         parts.append(render_element("path", title, class_=f"{kind} series-{series_index}", d=path))
     box = f"0 0 {width} {_BOTTOM + 26 + is_rotated * round(text_width * 0.85)}"
-    svg = render_element("svg", *parts, class_="chart", viewBox=box, role="img", aria_label=label)
-    # A narrow window scrolls the chart, since scaling it down would make its labels unreadable.
-    return render_element("div", svg, class_="scroll" + " full-chart" * (width == _FULL_WIDTH))
+    return render_element("svg", *parts, class_="chart", viewBox=box, role="img", aria_label=label)
 
 
 def _choose_ticks(low: float, high: float) -> list[tuple[float, str]]:

@@ -33,10 +33,4 @@ def describe_terms(draft: RequestDraft) -> list[str]:
             "nothing. Results and catalog cells from before then stay readable."
         ),
     }
-    terms = [text for key, text in paragraphs.items() if getattr(draft, key)]
-    if draft.ethics_reference and not draft.expires_on:
-        terms.append(
-            "No expiry: it has an ethics reference but no expires_on, so an approval outlasts the "
-            "ethics approval unless it is revoked."
-        )
-    return terms
+    return [text for key, text in paragraphs.items() if getattr(draft, key)]

@@ -113,22 +113,12 @@ def _list_releases(index, log, year):
     )
 
 
-def _find_unsettled_time(index, run):
-    """Return from when a released partial of run can have a reserved debit, or infinity.
-
-    The debit of an interrupted run, or one whose verdict a restored hub lacks, is reserved until
-    its hospital gets the acceptance or the closure. A client can have the result before that.
-    """
-    is_resumed = run.result and run.result.is_resumed
-    return run.ended_at if is_resumed else max(run.ended_at, index.find_run_loss(run))
-
-
 def check_budget_bounds(index):
     """Unlike check_budget_reads, this also covers the reads before and during a recovery."""
     for dataset in index.budget_operations.keys() & index.ledgers.keys():
         log, operations = index.ledgers[dataset], index.budget_operations[dataset]
-        late_charges = [
-            (_find_unsettled_time(index, index.runs[run_id]), log.holds[run_id].charge)
+        late_holds = [
+            (log.holds[run_id], index.runs[run_id])
             for run_id in log.holds.keys() & index.runs.keys()
             if log.states[run_id][-2:] == ["reserved", "settled"]
         ]
@@ -138,7 +128,12 @@ def check_budget_bounds(index):
             totals = list(itertools.accumulate((charge for _, charge in releases), initial=0))
             for read in (item for item in operations if item.view and item.view.year == year):
                 released = totals[bisect.bisect_left(releases, (read.invoked_at,))]
-                unsettled = sum(charge for time, charge in late_charges if time < read.completed_at)
+                # A debit whose verdict a restored hub lacks is reserved until its closure returns.
+                unsettled = sum(
+                    hold.charge
+                    for hold, run in late_holds
+                    if max(run.ended_at, index.find_run_loss(run)) < read.completed_at
+                )
                 if read.view.spent + min(read.reserved, unsettled) < released:
                     yield Violation("budget_reads_cover_releases", dataset, (read, released))
                 if read.view.spent > read.view.limit:
@@ -148,7 +143,7 @@ def check_budget_bounds(index):
                     yield Violation("confirmed_budgets_are_never_undone", dataset, read)
 
 
-def list_known_positions(index, log):
+def _list_known_positions(index, log):
     """Return (time, position) for each entry that is known to have been committed by time."""
     known = []
     for run_id, hold in log.holds.items():
@@ -168,7 +163,7 @@ def list_known_positions(index, log):
     )
 
 
-def list_earliest_times(index, log):
+def _list_earliest_times(index, log):
     """Return, by position, a time before which the entry cannot have been committed."""
     change_times = collections.defaultdict(list)
     for item in index.budget_operations[log.dataset]:
@@ -213,8 +208,8 @@ def check_budget_reads(index):
         for year in {read.view.year for read in reads}:
             for entry, budget, _ in log.replay_budget(year):
                 positions_by_state[budget].append(entry.position)
-        known = list_known_positions(index, log)
-        earliest_times = list_earliest_times(index, log)
+        known = _list_known_positions(index, log)
+        earliest_times = _list_earliest_times(index, log)
         minimum_position = 0
         for read in sorted(reads, key=lambda item: item.invoked_at):
             if read.invoked_at < recovered_at:

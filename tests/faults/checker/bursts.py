@@ -6,7 +6,8 @@ import math
 import statistics
 
 from tests.faults import history
-from tests.faults.checker.index import REPAIR_ACTIONS
+
+_REPAIRS = ("start", "resume", "heal", "set_disk_faults")
 
 
 def _list_runs(index, burst):
@@ -28,15 +29,13 @@ def _list_deadline_overruns(index):
         if not run.result or "deadline" not in run.result.excluded.values():
             continue
         ended_at = run.results[0].completed_at
-        if index.is_hub_undisturbed(run, ended_at):
+        if index.is_hub_undisturbed(run.submitted_at, ended_at):
             overruns.append(ended_at - run.first_seen_at - run.submission.deadline_seconds)
     return overruns
 
 
 def count_bursts(index):
-    faults = [
-        item for item in index.list_events(history.Fault) if item.action not in REPAIR_ACTIONS
-    ]
+    faults = [item for item in index.list_events(history.Fault) if item.action not in _REPAIRS]
     fault_times = sorted(fault.injected_at for fault in faults)
     counts = collections.Counter()
     for burst in index.list_events(history.Burst):

@@ -8,7 +8,6 @@ import math
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.index import Violation, find_regression
-from tests.faults.checker.pacing import PaceCauses
 
 _LATER_DECISIONS = {
     "pending": {"approved", "rejected", "revoked"},
@@ -160,38 +159,19 @@ def check_unknown_decisions(index):
             yield Violation("unknown_decisions_follow_an_epoch", dataset, read)
 
 
-def _list_quotas(index):
-    """Yield each request with the runs that share one max_runs, and the reads that count them."""
-    for request_id, request in index.requests.items():
-        groups = collections.defaultdict(lambda: ([], []))
-        for run in request.runs:
-            groups[request.get_quota_key(run.submission.client)][0].append(run)
-        for read in request.observations:
-            # A data owner is shown the sum over all researchers.
-            key = request.get_quota_key(read.client)
-            if key is None or not getattr(read, "dataset", ""):
-                groups[key][1].append(read)
-        for runs, reads in groups.values():
-            yield request_id, request, runs, reads
-
-
 def check_run_admission(index):
-    targets = (name for fault in index.list_events(history.Fault) for name in fault.targets)
-    has_run_group_fault = any(name.startswith("runs-") for name in targets)
-    pace_causes = PaceCauses(index)
-    for request_id, request, runs, reads in _list_quotas(index):
-        submitted_times = sorted(run.submitted_at for run in runs)
-        unrefused_times = sorted(run.submitted_at for run in runs if not run.is_refused)
-        admitted_times = sorted(run.first_seen_at for run in runs)
+    for request_id, request in index.requests.items():
+        submitted_times = sorted(run.submitted_at for run in request.runs)
+        unrefused_times = sorted(run.submitted_at for run in request.runs if not run.is_refused)
+        admitted_times = sorted(run.first_seen_at for run in request.runs)
         max_runs = request.submission.max_runs
         if (admitted_count := bisect.bisect_left(admitted_times, math.inf)) > max_runs:
             yield Violation("max_runs_is_enforced", request_id, (admitted_count, max_runs))
         for log in filter(None, map(index.ledgers.get, request.submission.datasets)):
-            if sum(run.id in log.holds for run in runs) > max_runs:
+            if sum(run.id in log.holds for run in request.runs) > max_runs:
                 yield Violation("debits_stay_within_max_runs", request_id, log.dataset)
-        for operation in reads:
+        for operation in request.observations:
             minimum = bisect.bisect_left(admitted_times, operation.invoked_at)
-            minimum *= operation.view.is_run_count_exact or not has_run_group_fault
             maximum = bisect.bisect_left(unrefused_times, operation.completed_at)
             if not minimum <= operation.view.run_count <= maximum:
                 yield Violation("run_count_is_current", request_id, (minimum, maximum, operation))
@@ -200,7 +180,7 @@ def check_run_admission(index):
             (item.completed_at for item in request.observations if item.view.state == "integrated"),
             default=math.inf,
         )
-        for run in runs:
+        for run in request.runs:
             if run.observations and (
                 request.outcomes - {"integrated"} or run.first_seen_at < earliest_integration
             ):
@@ -210,11 +190,7 @@ def check_run_admission(index):
                 is_admissible = run.first_seen_at < submission.invoked_at or (
                     integration_seen_at < submission.invoked_at and earlier_count <= max_runs
                 )
-                if (
-                    submission.error == "ConflictError"
-                    and is_admissible
-                    and not pace_causes.explains_refusal(run, submission)
-                ):
+                if submission.error == "ConflictError" and is_admissible:
                     yield Violation("run_refusals_have_a_cause", run.id, submission)
 
 

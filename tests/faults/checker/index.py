@@ -15,8 +15,6 @@ from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 
 FINAL_RUN_STATES = ("complete", "incomplete", "failed")
-CAP_KINDS = ("request", "researcher", "library")
-REPAIR_ACTIONS = ("start", "resume", "heal", "set_disk_faults")
 _HUB_RECOVERY_SECONDS = 5.0
 # After these, a replica is not active until it has caught up, so its group may start an epoch.
 _DISK_LOSSES = (
@@ -66,18 +64,6 @@ def _find_incomparable_pair(operations, is_at_most):
     return None
 
 
-def _get_node_group(name):
-    """The nodes of a run group, such as runs-1-2, belong to the hub."""
-    return HUB_GROUP if name.startswith("runs-") else re.sub(r"-\d$", "", name)
-
-
-def _get_hub_group(name):
-    """Return the hub group of a node or group name, or None for a hospital's."""
-    if match := re.match(rf"(?:{HUB_GROUP}-)?(runs-\d+)", name):
-        return f"{HUB_GROUP}-{match[1]}"
-    return HUB_GROUP if name.startswith(HUB_GROUP) else None
-
-
 def find_regression(operations, is_at_most):
     """Return (earlier, later) if the views are not one ascending chain in real-time order.
 
@@ -123,14 +109,6 @@ class RequestLog(OperationLog):
         self._first_invocations = {}
         for item in sorted(self.decisions, key=lambda item: item.invoked_at):
             self._first_invocations.setdefault((item.dataset, item.kind), item.invoked_at)
-
-    def allows_researcher(self, name):
-        names = self.submission.collaborators
-        return names in (None, "all") or name in (self.submission.client, *names)
-
-    def get_quota_key(self, researcher):
-        """Return a key that is equal for the researchers who share one max_runs."""
-        return researcher if self.submission.collaborators == "all" else None
 
     def get_span(self):
         """Return the times between which hospitals can have recorded decisions."""
@@ -215,16 +193,15 @@ class LedgerLog:
     def replay_caps(self):
         """Yield (entry, scope, cap, spent) for the capped scopes that a hold or policy affects.
 
-        scope is ("request", id), ("researcher", name) or ("library", name). spent has the reserve.
+        scope is ("request", id) or ("researcher", name). spent includes the reserve.
         """
         caps, spent = {}, collections.Counter()
         for entry, transitions in self.steps:
             for item in transitions:
                 scopes = [("request", item.hold.request_id), ("researcher", item.hold.researcher)]
-                scopes += [("library", item.hold.researcher)] * item.hold.is_library
                 spent.update(dict.fromkeys(scopes, item.get_used_multiple() * item.hold.charge))
             if isinstance(entry, history.PolicyChange):
-                caps = {kind: getattr(entry, f"{kind}_cap") for kind in CAP_KINDS}
+                caps = {"request": entry.request_cap, "researcher": entry.researcher_cap}
                 scopes = list(spent)
             elif not isinstance(entry, history.Hold):
                 continue
@@ -288,7 +265,7 @@ class HistoryIndex:
             if fault.action == "restore_group":
                 self.restores[fault.targets[0]].append(fault)
             if fault.action.startswith(_DISK_LOSSES) and not fault.action.endswith("_seconds"):
-                for group in set(map(_get_node_group, fault.targets)):
+                for group in {re.sub(r"-\d$", "", name) for name in fault.targets}:
                     self._disk_loss_times[group].append(fault.injected_at)
         self.other_closures = _group_events(events, history.OtherClosure, lambda item: item.run_id)
         self.verdicts = _group_events(
@@ -302,40 +279,22 @@ class HistoryIndex:
 
     @functools.cached_property
     def _hub_fault_times(self):
-        """Map each hub group to the sorted times of its faults."""
-        times = collections.defaultdict(list)
-        for fault in self.list_events(history.Fault):
-            groups = [_get_hub_group(name) for name in fault.targets]
-            for group in set(groups) - {None} if any(groups[:1]) else ():
-                bisect.insort(times[group], fault.injected_at)
-        return times
+        faults = self.list_events(history.Fault)
+        times = [
+            item.injected_at for item in faults if "".join(item.targets[:1]).startswith(HUB_GROUP)
+        ]
+        return sorted(times) if faults else None
 
-    def _list_hub_groups(self, run):
-        """Return the groups that run depends on: governance and its own, or all if unknown."""
-        groups = {
-            answer.hub_group
-            for dataset in run.submission.datasets
-            for answer in self.answers.get((get_owner(dataset), run.id), ())
-        }
-        return {HUB_GROUP, *(groups - {""} or self._hub_fault_times)}
-
-    def is_hub_undisturbed(self, run, end_time):
-        """Return whether faults are recorded, and none hit run's hub groups up to end_time."""
-        start_time = run.submitted_at - _HUB_RECOVERY_SECONDS
-        return self._has_faults and not any(
-            bisect.bisect(times, start_time) < bisect.bisect(times, end_time)
-            for times in (self._hub_fault_times[group] for group in self._list_hub_groups(run))
+    def is_hub_undisturbed(self, start_time, end_time):
+        """Return whether the history records its faults, and none hit the hub in or near a span."""
+        times = self._hub_fault_times
+        return times is not None and (
+            bisect.bisect(times, start_time - _HUB_RECOVERY_SECONDS)
+            == bisect.bisect(times, end_time)
         )
 
     def list_events(self, event_type):
         return [event for event in self.events if isinstance(event, event_type)]
-
-    def was_removed(self, owner, time):
-        return any(
-            (fault.action, fault.targets) == ("remove_hospital", [owner])
-            and fault.injected_at < time
-            for fault in self.list_events(history.Fault)
-        )
 
     def count_epochs(self, group, time):
         """Return a number that differs for two times between which group may have had an epoch."""

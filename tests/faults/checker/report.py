@@ -7,7 +7,6 @@ from tests.faults.checker import (
     budgets,
     bursts,
     governance,
-    library,
     privacy_loss,
     releases,
     restores,
@@ -52,8 +51,6 @@ _CHECKS = (
     restores.check_losses,
     reuse.check_reusing_debits,
     reuse.check_draws,
-    library.check_access,
-    library.check_catalogs,
 )
 _EXAMPLES_PER_RULE = 3
 _MAX_EXAMPLE_LENGTH = 2000
@@ -133,18 +130,12 @@ class Report:
         )
         return counts
 
-    def summarize_violations(self):
-        """Return one line with the number of violations of each rule."""
-        counts = collections.Counter(violation.rule for violation in self.violations)
-        return ", ".join(f"{rule} ({count})" for rule, count in counts.items())
-
     def __str__(self):
-        """The violations come first, because the output of a failed test may be truncated."""
-        lines, by_rule = [], collections.defaultdict(list)
+        lines = format_counts(self.counts) + bursts.describe_bursts(self.index)
+        by_rule = collections.defaultdict(list)
         for violation in self.violations:
             by_rule[violation.rule].append(violation)
         for rule, violations in by_rule.items():
             lines.append(f"{len(violations):>9,}  VIOLATION {rule}")
             lines += [str(item)[:_MAX_EXAMPLE_LENGTH] for item in violations[:_EXAMPLES_PER_RULE]]
-        lines += format_counts(self.counts) + bursts.describe_bursts(self.index)
         return "\n".join([*lines, f"{len(self.violations):>9,}  violations in total"])

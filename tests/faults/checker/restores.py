@@ -10,7 +10,7 @@ import math
 from riverbend.protocol.hub_calls import MAX_RUNS_MESSAGE
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
-from tests.faults.checker.index import REPAIR_ACTIONS, Violation, get_owner
+from tests.faults.checker.index import Violation, get_owner
 
 # These need the debit of the run that is their subject.
 _DEBIT_RULES = {"claims_have_a_saved_debit", "released_partials_are_charged"}
@@ -94,17 +94,6 @@ def _count_lost_runs(index, request, is_recovering=False):
     return sum(is_recovering or not _is_debited(index, run) for run in runs)
 
 
-def _may_have_absent_owner(index, request):
-    """Return whether a fault can have kept an owner of request from syncing with a restored hub."""
-    owners = tuple(map(get_owner, request.submission.datasets))
-    return any(
-        fault.action in ("cut", "cut_one_way") or name.startswith(owners)
-        for fault in index.list_events(history.Fault)
-        if fault.action not in REPAIR_ACTIONS
-        for name in fault.targets
-    )
-
-
 def _is_recovering(view):
     return "unknown" in view.decisions.values()
 
@@ -133,8 +122,7 @@ def _is_lost_by_hub(index, rule, subject, evidence):
             return index.find_run_loss(run) < max(item.completed_at for item in evidence[1:])
         case "max_runs_is_enforced":
             admitted_count, max_runs = evidence
-            lost_count = _count_lost_runs(index, request, _may_have_absent_owner(index, request))
-            return admitted_count - lost_count <= max_runs
+            return admitted_count - _count_lost_runs(index, request, True) <= max_runs
         case "run_count_is_current":
             minimum, maximum, read = evidence
             lost_count = _count_lost_runs(index, request, _is_recovering(read.view))

@@ -8,14 +8,7 @@ import msgspec
 
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
-from tests.faults.checker.index import (
-    CAP_KINDS,
-    FINAL_RUN_STATES,
-    Violation,
-    find_regression,
-    get_owner,
-)
-from tests.faults.checker.pacing import PaceCauses
+from tests.faults.checker.index import FINAL_RUN_STATES, Violation, find_regression, get_owner
 
 _OPEN_STATES = ("pending", "running", "interrupted")
 _PROGRESS_STATES = ("pending", "delivered")
@@ -68,20 +61,9 @@ def _list_ordered_reads(index, run):
         yield reads, _keeps_answers
 
 
-def _is_refused_access(index, operation):
-    """checker/library.py has the rules on these operations."""
-    if isinstance(operation, history.RunSubmission):
-        is_allowed = index.requests[operation.request_id].allows_researcher(operation.client)
-    else:
-        is_allowed = not isinstance(operation, history.ForeignRead | history.CatalogRead)
-    return not is_allowed and operation.error in ("NotFoundError", "PermissionDeniedError")
-
-
 def check_errors(index):
     for operation in index.events:
         if not isinstance(operation, history.Operation) or operation.error in _EXPECTED_ERRORS:
-            continue
-        if _is_refused_access(index, operation):
             continue
         is_unknown_run = isinstance(operation, history.RunRead | history.RunResumption) and (
             operation.invoked_at < index.runs[operation.run_id].first_seen_at
@@ -158,8 +140,6 @@ def _has_veto_after_loss(index, dataset, request_id):
 
 
 def check_exclusions(index):
-    pace_causes = PaceCauses(index)
-
     @functools.cache
     def get_minimum_remaining(dataset):
         log = index.ledgers[dataset]
@@ -179,7 +159,7 @@ def check_exclusions(index):
         for _, scope, cap, spent in log.replay_caps():
             margins[scope] = min(margins[scope], cap - spent)
         for entry in log.ledger.entries:
-            for kind in CAP_KINDS:
+            for kind in ("request", "researcher"):
                 if (cap := getattr(entry, f"{kind}_cap", None)) is not None:
                     margins[kind, None] = min(margins[kind, None], cap)
         return margins
@@ -200,7 +180,11 @@ def check_exclusions(index):
             is_blocked = request.get_first_invocation(dataset, "reject", "revoke") < seen_at
             return is_blocked or _has_veto_after_loss(index, dataset, run.submission.request_id)
         if reason == "removed":
-            return index.was_removed(get_owner(dataset), seen_at)
+            return any(
+                (fault.action, fault.targets) == ("remove_hospital", [get_owner(dataset)])
+                and fault.injected_at < seen_at
+                for fault in index.list_events(history.Fault)
+            )
         if reason == "restored":
             return index.find_loss(get_owner(dataset), run.submitted_at, seen_at) < seen_at
         log = index.ledgers.get(dataset)
@@ -215,19 +199,15 @@ def check_exclusions(index):
             ) and index.may_have_epoch(HUB_GROUP, run.submitted_at, seen_at)
         if reason == "max_runs" and log:
             request = index.requests[run.submission.request_id]
-            key = request.get_quota_key(run.submission.client)
-            debit_count = sum(
-                item.id in log.holds and request.get_quota_key(item.submission.client) == key
-                for item in request.runs
-            )
+            debit_count = sum(item.id in log.holds for item in request.runs)
             is_any_lost = any(index.find_run_loss(item) < seen_at for item in request.runs)
             return debit_count >= request.submission.max_runs and is_any_lost
         if reason == "budget_exhausted" and dataset in index.ledgers:
             return get_minimum_remaining(dataset) < get_max_charge(dataset, run.submission.epsilon)
-        if reason == "pace_limit":
-            return pace_causes.has_cause(run, dataset, seen_at)
-        is_library = index.requests[run.submission.request_id].submission.collaborators == "all"
-        if reason in ("request_cap", "researcher_cap", *["library_cap"] * is_library) and log:
+        if reason == "pace_limit" and log and (limit := log.ledger.min_run_limit) is not None:
+            is_paced = index.requests[run.submission.request_id].submission.is_paced
+            return is_paced and limit < get_max_charge(dataset, run.submission.epsilon)
+        if reason in ("request_cap", "researcher_cap") and dataset in index.ledgers:
             kind, margins = reason.removesuffix("_cap"), get_minimum_cap_margins(dataset)
             key = run.submission.request_id if kind == "request" else run.submission.client
             margin = min(margins[kind, key], margins[kind, None])
@@ -314,7 +294,7 @@ def list_late_reads(index):
         )
         for operation in run.observations:
             is_late = operation.invoked_at > closed_at and not operation.view.result
-            if is_late and index.is_hub_undisturbed(run, operation.completed_at):
+            if is_late and index.is_hub_undisturbed(run.submitted_at, operation.completed_at):
                 yield operation
 
 
@@ -333,27 +313,9 @@ def check_recovery(index):
                 yield Violation("repaired_owners_answer", run.id, run.operations[-1])
 
 
-def _measure_delay_seconds(delays, start_time, end_time):
-    """Return how much of a span is within any of delays, which are sorted by started_at."""
-    total_seconds = 0.0
-    for delay in delays:
-        start_time = max(start_time, delay.started_at)
-        seconds = max(min(delay.ended_at, end_time) - start_time, 0)
-        total_seconds, start_time = total_seconds + seconds, start_time + seconds
-    return total_seconds
-
-
 def check_deadlines(index, slack_seconds):
-    """Hold each run to its deadline, counted from the acknowledgment of its submission.
-
-    The recorder acts for every researcher in one thread, on a machine that other tests share. So
-    scheduling delays after the deadline do not count.
-    """
-    delays = sorted(index.list_events(history.SchedulingDelay), key=lambda item: item.started_at)
+    """Hold each run to its deadline, counted from the acknowledgment of its submission."""
     for run in index.runs.values():
-        deadline = run.first_seen_at + run.submission.deadline_seconds
-        overrun_seconds = run.ended_at - deadline
-        if overrun_seconds > slack_seconds:
-            overrun_seconds -= _measure_delay_seconds(delays, deadline, run.ended_at)
+        overrun_seconds = run.ended_at - run.first_seen_at - run.submission.deadline_seconds
         if run.observations and overrun_seconds > slack_seconds:
             yield Violation("runs_end_by_their_deadline", run.id, f"{overrun_seconds:.2f} s late")

@@ -27,13 +27,7 @@ function saveSelection() {
   history.replaceState(selection, "");
 }
 
-// A comment leads to a new history entry of the same page, which takes over the selection.
-const CARRIED_SELECTION_KEY = "carried-selection";
-
 function restoreSelection() {
-  const carried = sessionStorage.getItem(CARRIED_SELECTION_KEY);
-  sessionStorage.removeItem(CARRIED_SELECTION_KEY);
-  if (carried) history.replaceState(JSON.parse(carried), "");
   for (const box of listSelectionBoxes()) box.checked = history.state?.[box.value] ?? box.checked;
 }
 
@@ -41,12 +35,12 @@ function restoreSelection() {
 let latestTotalsQuery;
 async function updateTotals(form) {
   const parts = [...document.querySelectorAll("[data-follows-selection]")];
-  if (!parts.length || !form.dataset.review) return;
+  if (!parts.length) return;
   const query = new URLSearchParams({ action: form.querySelector("[name=action]").value });
   for (const id of new FormData(form).getAll("id")) query.append("id", id);
   latestTotalsQuery = query;
   for (const part of parts) part.hidden = true;
-  const page = query.has("id") && (await fetchPage(`${form.dataset.review}?${query}`));
+  const page = query.has("id") && (await fetchPage(`${location.pathname}?${query}`));
   if (!page || query !== latestTotalsQuery) return;
   // Without the hub, the review is another page.
   if (!page.getElementById(parts[0].id)) return location.reload();
@@ -130,9 +124,7 @@ async function pollPage() {
     const page = await fetchPage(location.href);
     if (!page) continue;
     const main = page.querySelector("main");
-    // A new page would discard a comment that is being written.
-    const isEditing = [...document.querySelectorAll("textarea")].some((field) => field.value !== field.defaultValue);
-    if (main.innerHTML !== previousHtml && !isEditing) {
+    if (main.innerHTML !== previousHtml) {
       previousHtml = main.innerHTML;
       document.querySelector("main").replaceWith(main);
       document.querySelector(".notices [role=status]")?.remove();
@@ -154,23 +146,14 @@ document.addEventListener("change", ({ target }) => {
 editor?.form.addEventListener("input", saveDraft);
 editor?.addEventListener("scroll", updateEditor);
 
-document.addEventListener("click", (event) => {
-  const { target } = event;
-  // The list's own history entry has its filter and selection.
-  if (target.matches("[data-cancel]") && history.length > 1 && document.referrer.split("?")[0] === target.href.split("?")[0]) {
-    event.preventDefault();
-    history.back();
-  }
+document.addEventListener("click", ({ target }) => {
   if (target.matches("[data-reload]")) location.reload();
   if (target.matches("[data-back]")) history.back();
   if (target.matches("[data-discard-draft]")) discardDraft();
   if (target.matches("[data-undo-discard]")) undoDiscard();
 });
 
-document.addEventListener("submit", ({ submitter, target }) => {
-  submitter?.setAttribute("aria-busy", "true");
-  if (target.matches("[data-keeps-selection]")) sessionStorage.setItem(CARRIED_SELECTION_KEY, JSON.stringify(history.state));
-});
+document.addEventListener("submit", ({ submitter }) => submitter?.setAttribute("aria-busy", "true"));
 
 window.addEventListener("pageshow", () => {
   for (const button of document.querySelectorAll("[aria-busy]")) button.removeAttribute("aria-busy");

@@ -16,7 +16,7 @@ import functools
 import shutil
 import tempfile
 import time
-from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -30,11 +30,7 @@ from riverbend.deploy.local.data import (
     estimate_row_counts,
     link_snapshot,
 )
-from riverbend.deploy.local.members import (
-    fetch_threshold_secrets,
-    publish_datasets,
-    wait_for_datasets,
-)
+from riverbend.deploy.local.members import publish_datasets, wait_for_datasets
 from riverbend.deploy.local.processes import NodeProcess, get_node_command, stop_processes
 from riverbend.deploy.local.watchdog import Watchdog
 from riverbend.deploy.probes import probe_nodes
@@ -43,19 +39,11 @@ from riverbend.deploy.provisioning import (
     ClusterSettings,
     ConfigEditor,
     get_profile_path,
-    provision_last_run_group,
     provision_network,
     validate_settings,
 )
 from riverbend.protocol.calls import NodeStatus
-from riverbend.system.configuration import (
-    GOVERNANCE_GROUP,
-    HUB_GROUP,
-    Member,
-    NodeConfig,
-    Profile,
-    load_config,
-)
+from riverbend.system.configuration import Member, NodeConfig, Profile, load_config
 from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
 from riverbend.system.files import read_file, replace_file
 from riverbend.system.retries import iterate_attempts
@@ -95,15 +83,6 @@ def _ignore_progress(description: str, completed: int, total: int) -> None:
 
 def _build_stall_error(node: ClusterNode) -> UnavailableError:
     return UnavailableError(f"{node.name} is not ready: {'; '.join(node.problems)}")
-
-
-def _retry_routing_change(change: Callable[..., object], *arguments: object) -> None:
-    """The hub refuses a change if a ready node answers late, as on an overloaded machine."""
-    for _ in iterate_attempts(STALL_TIMEOUT_SECONDS, _POLL_SECONDS):
-        with contextlib.suppress(InvalidRequestError, UnavailableError):
-            change(*arguments)
-            return
-    change(*arguments)
 
 
 def _run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -190,18 +169,12 @@ class LocalCluster:
         return load_config(self.get_config_path(name), NodeConfig)
 
     def get_node_names(self, group: str | None = None) -> list[str]:
-        """Return the nodes of one group or of all, including any that were added to nodes/.
-
-        group is a hospital, "hub", or one group of the hub: "governance", "runs-1" and so on.
-        """
-        groups, run_groups = self.settings.get_node_groups(), self.settings.get_run_groups()
+        """Return the nodes of one group or of all, including any that were added to nodes/."""
+        groups = self.settings.get_node_groups()
         for path in sorted(self.directory.glob("nodes/*/node.toml")):
-            if (name := path.parent.name) not in groups:
-                config = self.load_node_config(name)
-                groups[name] = config.group
-                if config.group == HUB_GROUP:
-                    run_groups[name] = config.run_group
-        return [name for name in groups if group in (None, groups[name], run_groups.get(name))]
+            if path.parent.name not in groups:
+                groups[path.parent.name] = self.load_node_config(path.parent.name).group
+        return [name for name in groups if group in (None, groups[name])]
 
     def get_pid(self, name: str) -> int | None:
         """Return a node's pid, which is also its process group id, or None if it is down."""
@@ -213,7 +186,6 @@ class LocalCluster:
 
     def find_leader(self, group: str, are_local: bool = True) -> ClusterNode:
         """Wait until exactly one node of group reports that it leads, and return it."""
-        group = GOVERNANCE_GROUP if group == HUB_GROUP else group
         for _ in iterate_attempts(STALL_TIMEOUT_SECONDS, _POLL_SECONDS):
             nodes = self._describe_nodes(self._load_configs(self.get_node_names(group)), are_local)
             leaders = [node for node in nodes if node.role == "leader"]
@@ -224,22 +196,16 @@ class LocalCluster:
     def start_cluster(self, on_progress: ProgressCallback = _ignore_progress) -> None:
         """Create what is missing, start every node that is down, and wait until all can serve."""
         if not self._manifest.snapshot_ids:
-            if self.settings.data_files:
-                self.start_nodes(on_progress)
             self.load_data(on_progress=on_progress)
-        self.start_nodes(on_progress)
-        if not self._manifest.is_initialized:
-            self.initialize(self._manifest.snapshot_ids, on_progress)
-            self.wait_until_ready(on_progress=on_progress)
-
-    def start_nodes(self, on_progress: ProgressCallback = _ignore_progress) -> None:
-        """Start every node that is down, and wait until all are ready."""
         names = self.get_node_names()
         for index, name in enumerate(names):
             on_progress("Starting nodes", index, len(names))
             if self.get_pid(name) is None:
                 self.start(name)
         self.wait_until_ready(on_progress=on_progress)
+        if not self._manifest.is_initialized:
+            self.initialize(self._manifest.snapshot_ids, on_progress)
+            self.wait_until_ready(on_progress=on_progress)
 
     def load_data(
         self,
@@ -247,10 +213,7 @@ class LocalCluster:
         on_progress: ProgressCallback = _ignore_progress,
         on_note: Callable[[str], None] | None = None,
     ) -> dict[str, str]:
-        """Give the named nodes, by default all, their snapshot. Return the ids by hospital.
-
-        With data_files, call start_nodes first: an import needs its hospital's threshold_secret.
-        """
+        """Give the named nodes, by default all, their snapshot. Return the ids by hospital."""
         directories: dict[str, list[Path]] = {}
         for config in self._load_configs(names):
             if config.group in self.hospitals:
@@ -258,14 +221,7 @@ class LocalCluster:
                 config.snapshot_directory.mkdir(exist_ok=True)
                 directories.setdefault(config.group, []).append(config.snapshot_directory)
         first_directories = {hospital: paths[0] for hospital, paths in directories.items()}
-        secrets: dict[str, bytes] = {}
-        if self.settings.data_files:
-            secrets = _run_coroutine(
-                fetch_threshold_secrets(self.directory, self.settings, directories)
-            )
-        snapshot_ids = create_snapshots(
-            self.settings, first_directories, secrets, on_progress, on_note
-        )
+        snapshot_ids = create_snapshots(self.settings, first_directories, on_progress, on_note)
         for hospital, (first_directory, *other_directories) in directories.items():
             for directory in other_directories:
                 link_snapshot(first_directory / snapshot_ids[hospital], directory)
@@ -285,40 +241,9 @@ class LocalCluster:
         """List each hospital's data owners, publish its dataset, and wait for the hub's list."""
         _run_coroutine(publish_datasets(self.directory, self.settings, snapshot_ids, on_progress))
         _run_coroutine(wait_for_datasets(self.directory, self.datasets, on_progress))
-        self.balance_run_groups()
         self._manifest.snapshot_ids = dict(snapshot_ids)
         self._manifest.is_initialized = True
         self._save_manifest()
-
-    def balance_run_groups(self, slot_groups: Sequence[str] = ()) -> None:
-        """Add the settings' run groups to the hub, and spread the slots over slot_groups or all."""
-        if run_groups := sorted(set(self.settings.get_run_groups().values()) - {GOVERNANCE_GROUP}):
-            with self.connect("admin") as admin:
-                for group in run_groups:
-                    _retry_routing_change(admin.add_run_group, group, self._list_addresses(group))
-                _retry_routing_change(admin.balance_slots, slot_groups)
-
-    def add_run_group(self) -> str:
-        """Create and start a further group of the running hub, without slots. Return its name."""
-        run_group_count = self.settings.run_group_count + 1
-        settings = msgspec.structs.replace(self.settings, run_group_count=run_group_count)
-        validate_settings(settings)
-        with self.connect("admin") as admin:
-            # This fails before anything is written if the hub is down.
-            admin.list_run_groups()
-            provision_last_run_group(self.directory, settings, self.load_node_config("hub-1"))
-            self.settings = self._manifest.settings = settings
-            self._save_manifest()
-            group = list(settings.get_run_groups().values())[-1]
-            for name in (names := self.get_node_names(group)):
-                self.start(name)
-            self.wait_until_ready(names)
-            _retry_routing_change(admin.add_run_group, group, self._list_addresses(group))
-        return group
-
-    def _list_addresses(self, group: str) -> list[str]:
-        configs = self._load_configs(self.get_node_names(group))
-        return [config.get_own_member().address for config in configs]
 
     def start(self, name: str) -> int:
         """Start one node that is down, without waiting for it. Return its pid."""

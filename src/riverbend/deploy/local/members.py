@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 
 from riverbend.client.asynchronous import AsyncClient
@@ -18,19 +18,6 @@ _CALL_TIMEOUT_SECONDS = 120.0
 _VERIFICATION_TIMEOUT_SECONDS = 1800.0
 _MAX_CONCURRENT_HOSPITALS = 32
 _POLL_SECONDS = 0.1
-
-
-async def fetch_threshold_secrets(
-    directory: Path, settings: ClusterSettings, hospitals: Iterable[str]
-) -> dict[str, bytes]:
-    """Return the threshold_secret of each hospital's dataset, once it has reached the hub."""
-    secrets = {}
-    for hospital in hospitals:
-        profile_path = get_profile_path(directory, f"{hospital}-operator")
-        async with AsyncClient(profile_path, None, _CALL_TIMEOUT_SECONDS) as operator:
-            dataset = f"{hospital}/{settings.schema.table}"
-            secrets[hospital] = await operator.get_threshold_secret(dataset)
-    return secrets
 
 
 async def publish_datasets(

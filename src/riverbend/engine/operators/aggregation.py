@@ -1,13 +1,13 @@
 """Feeds each block's rows to the samples of one aggregation across patients."""
 
 from collections.abc import Callable, Sequence
-from functools import partial, reduce
+from functools import partial
 
 from riverbend.engine import _kernels as kernels
 from riverbend.engine.operators.blocks import Block
 from riverbend.engine.operators.cells import KeyIndex, bind_cells
 from riverbend.engine.operators.clipping import ClippedSample
-from riverbend.engine.operators.matching import PairCondition, PatientPairs, RangeMatches
+from riverbend.engine.operators.matching import PatientPairs
 from riverbend.engine.operators.planner import bind_relation
 from riverbend.engine.operators.row_limits import RowLimits
 from riverbend.engine.operators.rows import (
@@ -19,12 +19,11 @@ from riverbend.engine.operators.rows import (
     find_origin,
 )
 from riverbend.engine.operators.samples import Sample
-from riverbend.engine.operators.searches import bind_conjuncts
 from riverbend.engine.operators.storage import Storage
 from riverbend.engine.scalars.arrays import Values
 from riverbend.engine.scalars.binder import Binder
-from riverbend.engine.scalars.operands import Predicate, draw_serial_number, list_conjuncts
-from riverbend.engine.vectors import AND_NOT, OR
+from riverbend.engine.scalars.operands import draw_serial_number, list_conjuncts
+from riverbend.engine.vectors import AND_NOT
 from riverbend.query import plan
 
 
@@ -52,26 +51,10 @@ class Aggregation:
         has_all_rows = aggregation.counts_without_cell or self._bounds_pairs
         self.source = source if has_all_rows else cell_source
         self._cell_conjuncts = list_conjuncts(cells.conjuncts)
-        # Several samples read these planes, each through every selection since the scan.
-        self._common_planes = [
-            (plane, column)
-            for plane in cells.number.planes
-            if len(aggregation.samples) > 1
-            and (column := plane.source if isinstance(plane, Predicate) else plane)
-            and column.stored_name
-        ]
         sample_class = ClippedSample if aggregation.max_norm else Sample
         self._samples = [
             sample_class(binder, aggregation, item, cells, cell_source)
             for item in aggregation.samples
-        ]
-        # The search conditions of each cut-off test of each sample.
-        self._pair_conditions = [
-            [
-                [PairCondition(bind_conjuncts(binder, item)) for item in test.search_conditions]
-                for test in sample.cutoff_tests
-            ]
-            for sample in aggregation.samples
         ]
         self._row_limits = None
         if aggregation.row_limits:
@@ -80,43 +63,29 @@ class Aggregation:
             )
         self._aggregation = aggregation
         self._without_cell_count = self._left_out_count = 0
+        # The patients who lost pairs before the samples saw them.
+        self._excess_count = 0
 
     def add_block(self, block: Block) -> None:
         """Add the contributions of the patients in block, or raise an error and add nothing."""
         patients = self._row_limits.find_admitted_patients(block) if self._row_limits else None
         rows, without_cell_count = self.source.execute(block, patients), 0
-        # Each sample's cut-off counts, if it sees only the kept pairs.
-        pair_counts = None
+        excess_count = 0
         if self._bounds_pairs:
             if isinstance(rows, PatientPairs):
                 seeds, limit = block.read_patient_array("seeds"), self._aggregation.max_rows
-                if kept := rows.matches.list_kept_pairs(seeds, limit):
-                    pair_counts, rows = self._count_cutoffs(rows.matches, kept[1]), kept[0]
+                rows, excess_count = rows.matches.list_kept_pairs(seeds, limit) or (rows, 0)
             rows = filter_rows(rows, self._cell_conjuncts)
         elif self._aggregation.counts_without_cell and self._cell_conjuncts:
             rows, without_cell_count = self._select_rows_with_cell(rows)
-        for plane, column in self._common_planes:
-            if not find_origin(rows).is_stored(column):
-                rows.get_vector(plane)
         # Evaluation is lazy and can fail, so nothing is added until all vectors exist.
-        outcomes = [sample.evaluate_block(block, rows, not pair_counts) for sample in self._samples]
-        for index, (additions, counts) in enumerate(outcomes):
-            self._samples[index].add_block(additions, pair_counts[index] if pair_counts else counts)
+        outcomes = [sample.evaluate_block(block, rows) for sample in self._samples]
+        for sample, outcome in zip(self._samples, outcomes, strict=True):
+            sample.add_block(*outcome)
+        self._excess_count += excess_count
         self._without_cell_count += without_cell_count
         if patients is not None:
             self._left_out_count += block.patient_count - kernels.count_bits(patients)
-
-    def _count_cutoffs(self, matches: RangeMatches, excess_count: int) -> list[list[int]]:
-        """Return each sample's cut-off counts. A test without a search counts excess rows."""
-
-        def count_patients(conditions: list[PairCondition]) -> int:
-            patients = map(matches.mark_patients, conditions)
-            return kernels.count_bits(reduce(partial(kernels.combine_bits, OR), patients))
-
-        return [
-            [count_patients(conditions) if conditions else excess_count for conditions in tests]
-            for tests in self._pair_conditions
-        ]
 
     def _select_rows_with_cell(self, rows: Rows) -> tuple[Rows, int]:
         """Return those of rows that have a cell, and the number of patients with any other row."""
@@ -137,7 +106,9 @@ class Aggregation:
 
     def collect_cutoff_counts(self) -> list[int]:
         """Return the cut-off counts, in the order of the release."""
-        counts = [count for sample in self._samples for count in sample.cutoff_counts]
+        counts = [
+            count + self._excess_count for sample in self._samples for count in sample.cutoff_counts
+        ]
         if self._aggregation.counts_without_cell:
             counts.append(self._without_cell_count)
         return [*counts, self._left_out_count] if self._aggregation.counts_left_out else counts

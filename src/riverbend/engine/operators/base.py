@@ -28,8 +28,6 @@ class Operator:
     patient_tokens: Tokens = NO_TOKENS
     # Operands whose codes never decrease over a patient's rows.
     sorted_operands: frozenset[Operand] = frozenset()
-    # Predicates on stored columns that hold for every row.
-    conditions: Sequence[Predicate] = ()
     # The most rows of one patient.
     max_row_count = 1
     # The estimated share of the snapshot that the most selective input reads.
@@ -40,12 +38,6 @@ class Operator:
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         """Return the rows of the patients in the bitmap `candidates`, or of all if it is None."""
         raise NotImplementedError
-
-    def execute_filtered(
-        self, block: Block, candidates: Vector | None, conjuncts: Sequence[Predicate]
-    ) -> Rows:
-        """Return the rows of execute on which all conjuncts hold."""
-        return filter_rows(self.execute(block, candidates), conjuncts)
 
     def add_filter(self, predicates: Sequence[Predicate]) -> "Operator":
         """Return an operator for the rows on which all predicates hold."""
@@ -66,7 +58,6 @@ class Operator:
         self.tokens, self.patient_tokens = source.tokens, source.patient_tokens
         self.sorted_operands, self.max_row_count = source.sorted_operands, source.max_row_count
         self.selectivity, self.cost = source.selectivity, source.cost
-        self.conditions = source.conditions
 
     def clone(self) -> Self:
         """Return a shallow copy."""
@@ -102,7 +93,7 @@ class Filter(Operator):
         self._conjuncts = conjuncts
 
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
-        return self.source.execute_filtered(block, candidates, self._conjuncts)
+        return filter_rows(self.source.execute(block, candidates), self._conjuncts)
 
     def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
         return self.source.add_filter([*self._conjuncts, *conjuncts])
@@ -122,13 +113,6 @@ class Shared(Operator):
             execute = partial(self.source.execute, block, candidates)
             return sharing.reuse_result((self, candidates), execute)
         return self.source.execute(block, candidates)
-
-    def execute_filtered(
-        self, block: Block, candidates: Vector | None, conjuncts: Sequence[Predicate]
-    ) -> Rows:
-        if block.sharing and block.sharing.is_shared(self._serial_number):
-            return super().execute_filtered(block, candidates, conjuncts)
-        return self.source.execute_filtered(block, candidates, conjuncts)
 
     def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
         operator = self.source.apply_conjuncts(conjuncts)

@@ -26,7 +26,7 @@ from riverbend.engine.operators.rows import (
     restrict_rows,
     select_rows,
 )
-from riverbend.engine.operators.searches import bind_conjuncts, list_implied_tests
+from riverbend.engine.operators.searches import bind_conjuncts
 from riverbend.engine.scalars.binder import Binder
 from riverbend.engine.scalars.encodings import BIT
 from riverbend.engine.scalars.operands import (
@@ -50,8 +50,7 @@ class Join(Operator):
     def __init__(self, left: Operator, right: Operator, conjuncts: Sequence[Predicate]) -> None:
         self.inherit_facts(left)
         self.left = left
-        right_conjuncts = [item for item in conjuncts if item.tokens <= right.tokens]
-        self.right = right.add_filter(right_conjuncts + list_implied_tests(left, right, conjuncts))
+        self.right = right.add_filter([item for item in conjuncts if item.tokens <= right.tokens])
         self.conjuncts = [item for item in conjuncts if not item.tokens <= right.tokens]
         self.cost += self.right.cost
         if self.requires_match:
@@ -186,7 +185,7 @@ class AggregateJoin(Join):
         aggregates = ReductionBinder(binder, self.describe_pairs(), may_be_empty=True)
         for aggregate in join.aggregates:
             binder.define_column(aggregate.output, aggregates.bind_aggregate(aggregate))
-        self._reductions = self._filter_right_input(aggregates.reductions)
+        self._reductions: dict[Operand, Reduction] = aggregates.reductions
         self._own_tokens = aggregates.tokens
         self.tokens |= aggregates.tokens
         self._is_patient_level = not self.conjuncts and all(
@@ -194,25 +193,6 @@ class AggregateJoin(Join):
         )
         if self._is_patient_level:
             self.patient_tokens |= aggregates.tokens
-
-    def _filter_right_input(self, reductions: dict[Operand, Reduction]) -> dict[Operand, Reduction]:
-        """Move the tests of right rows that all reductions have to the right input."""
-        conjunct_lists = [item.conjuncts for item in reductions.values()]
-        common = [
-            item
-            for item in next(iter(conjunct_lists), ())
-            if item.tokens <= self.right.tokens and all(item in others for others in conjunct_lists)
-        ]
-        self.cost -= self.right.cost
-        self.right = self.right.add_filter(common)
-        self.cost += self.right.cost
-        return {
-            column: dataclasses.replace(
-                reduction,
-                conjuncts=tuple(item for item in reduction.conjuncts if item not in common),
-            )
-            for column, reduction in reductions.items()
-        }
 
     def _narrow_join(self, reduction: Reduction) -> tuple[Join, Reduction]:
         """Move the conjuncts of reduction that read the left row to a join, for its search."""

@@ -10,7 +10,6 @@ from collections.abc import Sequence
 from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
-from riverbend.engine.operators import kept_pairs
 from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.ranges import Ranges
 from riverbend.engine.operators.reductions import EXISTS, Reducer, Reduction
@@ -19,7 +18,6 @@ from riverbend.engine.operators.rows import (
     Extended,
     Regrouped,
     Rows,
-    Subset,
     filter_rows,
     find_mask,
     restrict_rows,
@@ -191,11 +189,8 @@ class RangeMatches(Matches):
     def __init__(self, search: "RangeSearch", left: Rows, right: Rows) -> None:
         self._search = search
         self._left = left
-        rows = filter_rows(restrict_rows(left, right.groups), search.left_conjuncts)
-        if search.preselection:
-            ranges = search.preselection.find_ranges(rows, right)
-            rows, right = Subset(rows, ranges.nonempty), Subset(right, ranges.mark_right_rows())
-        self._candidate_rows, self._right = rows, right
+        self._right = right
+        self._candidate_rows = filter_rows(restrict_rows(left, right.groups), search.left_conjuncts)
         self._candidates = find_mask(self._candidate_rows, left)
         self.ranges = search.method.find_ranges(self._candidate_rows, right)
 
@@ -222,27 +217,14 @@ class RangeMatches(Matches):
         return Regrouped(self.ranges.list_pairs(self._search.pair_conjuncts), None, self.matched)
 
     def list_kept_pairs(self, seeds: Vector, limit: int) -> tuple[Rows, int] | None:
-        """See kept_pairs.list_kept_pairs. It returns None if each pair has to be tested."""
+        """See Ranges.list_kept_pairs. It returns None if each pair has to be tested."""
         search, excluded = self._search, None
         if search.pair_conjuncts:
             if not search.excludes_subrange:
                 return None
             excluded = self._excluded_ranges
         seeds = kernels.compress_vector(seeds, self._candidate_rows.groups)
-        return kept_pairs.list_kept_pairs(self.ranges, excluded, seeds, limit)
-
-    @cached_property
-    def _rows_in_ranges(self) -> tuple[Rows, Rows]:
-        """Subsets of the left and the right rows, which have all pairs."""
-        left = Subset(self._candidate_rows, self.ranges.nonempty)
-        if self._search.method.sort_keys:
-            return left, restrict_rows(self._right, left.groups)
-        return left, Subset(self._right, self.ranges.mark_right_rows())
-
-    def mark_patients(self, condition: "PairCondition") -> Vector:
-        """Return the patients who have a pair that satisfies condition."""
-        left, right = self._rows_in_ranges
-        return Subset(left, condition.mark_left_rows(self._search, left, right)).groups
+        return self.ranges.list_kept_pairs(excluded, seeds, limit)
 
     def compute_result(self, reduction: Reduction) -> Vector:
         search, ranges = self._search, self.ranges
@@ -267,7 +249,7 @@ class RangeSearch:
 
     def __init__(self, right: Operator, conjuncts: Sequence[Predicate], lists_pairs: bool) -> None:
         """If lists_pairs, the rows of each range stay in row order."""
-        self.right, self.conjuncts, self.lists_pairs = right, conjuncts, lists_pairs
+        self.lists_pairs = lists_pairs
         pair_conjuncts = [item for item in conjuncts if item.tokens & right.tokens]
         tests = {item: test for item in pair_conjuncts if (test := find_test(item, right.tokens))}
         validity = list_conjuncts(item for test in tests.values() for item in test.validity)
@@ -282,11 +264,6 @@ class RangeSearch:
             options += ([item for item in orderings if item.has_key_of(test)] for test in orderings)
         orderings = max(options, key=len)
         self.method = SearchMethod(right, equalities, orderings)
-        # A range of the stored order needs no sort, and leaves fewer rows for that of `method`.
-        self.preselection = None
-        ends = {limit.is_upper for test in orderings for limit in test.limits}
-        if self.method.sort_keys and self.method.keeps_order and len(ends) == 2:
-            self.preselection = SearchMethod(right, (), orderings)
         self.pair_conjuncts = tuple(
             item for item in pair_conjuncts if tests.get(item) not in (*equalities, *orderings)
         )
@@ -304,22 +281,3 @@ class RangeSearch:
     def find_matches(self, left: Rows, right: Rows) -> RangeMatches:
         """Return the matches in one block."""
         return RangeMatches(self, left, filter_rows(right, self._right_conjuncts))
-
-
-class PairCondition:
-    """Further conjuncts for the pairs of a join, which are searched for as in a semi join."""
-
-    def __init__(self, conjuncts: Sequence[Predicate]) -> None:
-        self._conjuncts = conjuncts
-        # By the search of the join.
-        self._searches: dict[RangeSearch, RangeSearch] = {}
-
-    def mark_left_rows(self, search: RangeSearch, left: Rows, right: Rows) -> Vector:
-        """Return the left rows with a pair that satisfies both search and these conjuncts."""
-        right_conjuncts = [item for item in self._conjuncts if item.tokens <= search.right.tokens]
-        if search not in self._searches:
-            others = [item for item in self._conjuncts if item not in right_conjuncts]
-            conjuncts = list_conjuncts([*search.conjuncts, *others])
-            self._searches[search] = RangeSearch(search.right, conjuncts, lists_pairs=False)
-        right = filter_rows(right, right_conjuncts)
-        return self._searches[search].find_matches(left, right).matched

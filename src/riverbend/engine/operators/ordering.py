@@ -13,23 +13,19 @@ from riverbend.engine.operators.base import Operator
 from riverbend.engine.operators.rows import (
     Permuted,
     Rows,
-    Subset,
     select_rows,
 )
 from riverbend.engine.scalars.encodings import MAX_CODE_COUNT
 from riverbend.engine.scalars.operands import Operand, RowSource, get_validity, match_all
 from riverbend.engine.scalars.tables import combine_codes
 from riverbend.engine.vectors import (
-    AND_NOT,
     OR,
     SCAN_MIN,
     SCAN_OR,
     UNSIGNED_TYPES,
-    broadcast_vector,
     convert_vector,
     find_ends,
     from_numpy,
-    invert_bits,
     match_equal,
     scatter_vector,
     widen_vector,
@@ -158,19 +154,6 @@ def select_least_ties(rows: Rows, key: Operand) -> Rows:
 
 def _mark_last_ties(rows: Rows, keys: Sequence[Operand]) -> Vector:
     """Return the first of each span's last rows that are equal in keys."""
-    if len(keys) == 1:
-        return _mark_last_changes(rows, keys)
-    # The last key is usually an identifier, in which few spans end with two equal rows.
-    tails = Subset(rows, kernels.mark_last_rows(rows.starts, 2))
-    is_untied = kernels.compress_vector(
-        mark_key_changes(tails, keys[-1:], tails.starts), tails.ends
-    )
-    tied = Subset(rows, broadcast_vector(invert_bits(is_untied), rows.starts))
-    first_ties = kernels.expand_vector(_mark_last_changes(tied, keys), tied.mask, 0)
-    return kernels.combine_bits(OR, first_ties, kernels.combine_bits(AND_NOT, rows.ends, tied.mask))
-
-
-def _mark_last_changes(rows: Rows, keys: Sequence[Operand]) -> Vector:
     changes = mark_key_changes(rows, keys, rows.starts)
     last_changes = find_ends(kernels.compress_vector(rows.starts, changes))
     return kernels.expand_vector(last_changes, changes, 0)

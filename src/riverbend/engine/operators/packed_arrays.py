@@ -104,16 +104,12 @@ class NarrowArray:
 
     def read_range(self, first: int, length: int, mask: Vector | None) -> Vector:
         differences = kernels.slice_vector(self.differences, first, length, 0)
+        if self.has_outliers(first, length):
+            codes = self._decode_differences(differences, lambda positions: positions + first)
+            return codes if mask is None else kernels.compress_vector(codes, mask)
         if mask is not None:
             differences = kernels.compress_vector(differences, mask)
-        if not self.has_outliers(first, length):
-            return self._add_base(differences)
-
-        def find_indexes(is_marked: Vector) -> Values:
-            rows = is_marked if mask is None else kernels.expand_vector(is_marked, mask, 0)
-            return to_numpy(add_vectors(find_bits(rows), first))
-
-        return self._decode_differences(differences, find_indexes)
+        return self._add_base(differences)
 
     def match_range(
         self, first: int, length: int, low: int, high: int, mask: Vector | int
@@ -132,13 +128,10 @@ class NarrowArray:
 
     def gather_values(self, indexes: Vector) -> Vector:
         differences = kernels.gather_values(self.differences, indexes)
-        return self._decode_differences(
-            differences, lambda is_marked: to_numpy(kernels.compress_vector(indexes, is_marked))
-        )
+        return self._decode_differences(differences, lambda positions: to_numpy(indexes)[positions])
 
     def copy_ranges(self, lows: Vector, highs: Vector) -> Vector:
-        def find_indexes(is_marked: Vector) -> Values:
-            positions = to_numpy(find_bits(is_marked))
+        def find_indexes(positions: Values) -> Values:
             ends = np.cumsum(to_numpy(highs) - to_numpy(lows), dtype=np.int64)
             shifts = (to_numpy(highs) - ends)[ends.searchsorted(positions, "right")]
             return np.asarray(positions + shifts)
@@ -147,16 +140,16 @@ class NarrowArray:
         return self._decode_differences(differences, find_indexes)
 
     def _decode_differences(
-        self, differences: Vector, find_indexes: Callable[[Vector], Values]
+        self, differences: Vector, find_indexes: Callable[[Values], Values]
     ) -> Vector:
-        """Return the codes. find_indexes maps a mask of differences to indexes in the array."""
+        """Return the codes. find_indexes maps positions in differences to indexes in the array."""
         codes, marker = self._add_base(differences), 2**differences.bit_width - 1
         # This test also runs without outliers, or one patient would add it to every block.
         is_marked = match_equal(differences, marker)
         if not kernels.count_bits(is_marked) or not len(self._outlier_indexes):
             return codes
         positions, values = to_numpy(find_bits(is_marked)), to_numpy(codes).copy()
-        indexes = find_indexes(is_marked).astype(np.uint32)
+        indexes = find_indexes(positions).astype(np.uint32)
         ranks = self._outlier_indexes.searchsorted(indexes)
         values[positions] = self._outlier_codes.take(ranks, mode="clip")
         return from_numpy(values)

@@ -1,6 +1,6 @@
 """A range of rows for each of some other rows: a window's frames, or the candidates of a join."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -8,12 +8,7 @@ from riverbend.engine import _kernels as kernels
 from riverbend.engine._kernels import Vector
 from riverbend.engine.lazy import cached_property
 from riverbend.engine.operators.order_statistics import count_distinct_keys
-from riverbend.engine.operators.ordering import (
-    mark_key_changes,
-    pack_keys,
-    select_distinct,
-    sort_rows,
-)
+from riverbend.engine.operators.ordering import pack_keys, select_distinct, sort_rows
 from riverbend.engine.operators.reductions import (
     SCAN_OPERATORS,
     Reduction,
@@ -33,17 +28,14 @@ from riverbend.engine.scalars.arithmetic import add_constant
 from riverbend.engine.scalars.encodings import get_integer_encoding
 from riverbend.engine.scalars.operands import Operand, Predicate, Tokens
 from riverbend.engine.vectors import (
-    SCAN_MAX,
     SCAN_SUM,
     BlockTooLargeError,
     add_vectors,
     compute_offsets,
     concatenate_vectors,
     convert_vector,
-    count_earlier_bits,
     create_ones,
     create_sequence,
-    find_bits,
     from_numpy,
     invert_bits,
     match_equal,
@@ -95,48 +87,31 @@ class Ranges:
     ) -> None:
         self.lows = lows
         self.highs = highs
-        self.left = left
+        self._left = left
         self._right = right
         self._right_tokens = right_tokens
         self._pairs: dict[tuple[Predicate, ...], Rows] = {}
-        self._filtered: tuple[tuple[Predicate, ...], Ranges] | None = None
 
     @cached_property
     def nonempty(self) -> Vector:
         """The left rows whose range has a row."""
         return match_less(self.lows, self.highs)
 
-    def mark_right_rows(self) -> Vector:
-        """Return the right rows that are in any range."""
-        lows, highs = self.nonempty_ends
-        length = self._right.length
-        is_low = kernels.set_bits(lows, 0, length)
-        ends = kernels.reduce_by_index(SCAN_MAX, 32, highs, lows, length)
-        ends = kernels.compress_vector(ends, is_low)
-        only_first = kernels.slice_vector(create_ones(1), 0, ends.length, 0)
-        ends = kernels.scan_spans(SCAN_MAX, ends, only_first)
-        # An end counts unless the next range starts before it.
-        next_lows = kernels.slice_vector(kernels.find_boundaries(is_low), 1, ends.length, 0)
-        ends = kernels.compress_vector(ends, match_less(ends, next_lows))
-        return kernels.scan_bits(is_low, kernels.set_bits(ends, 0, length), False)
-
     @cached_property
-    def lengths(self) -> Vector:
-        """The number of rows in each range."""
+    def _lengths(self) -> Vector:
         return kernels.blend_values(32, self.nonempty, add_vectors(self.highs, self.lows, -1), 0)
 
     @cached_property
     def _is_small(self) -> bool:
-        return self.lows.length == 1 or kernels.sum_values(self.lengths) <= MAX_LISTED_PAIRS
+        return self.lows.length == 1 or kernels.sum_values(self._lengths) <= MAX_LISTED_PAIRS
 
     @cached_property
     def _pair_indexes(self) -> tuple[Vector, Vector]:
-        lows, highs = self.nonempty_ends
+        lows, highs = self._compress_ends()
         return list_ranges(lows, add_vectors(highs, lows, -1), 1)
 
-    def create_pairs(self, groups: Vector, starts: Vector, indexes: Vector) -> Rows:
-        """Return the right rows at indexes, in one span for each left row in groups."""
-        left, right = Repeated(select_rows(self.left, groups), starts), self._right
+    def _create_pairs(self, groups: Vector, starts: Vector, indexes: Vector) -> Rows:
+        left, right = Repeated(select_rows(self._left, groups), starts), self._right
         return Extended(
             Regrouped(left, starts, groups),
             self._right_tokens,
@@ -149,7 +124,7 @@ class Ranges:
             self._pairs[conjuncts] = (
                 filter_rows(self._filter_pairs(()), conjuncts)
                 if conjuncts
-                else self.create_pairs(self.nonempty, *self._pair_indexes)
+                else self._create_pairs(self.nonempty, *self._pair_indexes)
             )
         return self._pairs[conjuncts]
 
@@ -158,11 +133,11 @@ class Ranges:
         if self._is_small:
             yield self
             return
-        totals, first = np.cumsum(to_numpy(self.lengths), dtype=np.int64), 0
+        totals, first = np.cumsum(to_numpy(self._lengths), dtype=np.int64), 0
         while first < len(totals):
             limit = MAX_LISTED_PAIRS + (totals[first - 1] if first else 0)
             end = max(int(totals.searchsorted(limit, "right")), first + 1)
-            left = _Slice(self.left, first, end - first)
+            left = _Slice(self._left, first, end - first)
             lows, highs = map(left.slice_vector, (self.lows, self.highs))
             yield Ranges(left, self._right, self._right_tokens, lows, highs)
             first = end
@@ -171,7 +146,7 @@ class Ranges:
         """Return the pairs that satisfy conjuncts. The spans and groups are the left rows."""
         if self._is_small:
             return self._filter_pairs(conjuncts)
-        if self.left.count_spans() > 1:
+        if self._left.count_spans() > 1:
             raise BlockTooLargeError
         # The plan limits one patient's matching pairs, but not those that are tested.
         parts = []
@@ -181,16 +156,51 @@ class Ranges:
             parts.append(
                 (pairs.groups, pairs.starts, kernels.compress_vector(ranges._pair_indexes[1], mask))
             )
-        return self.create_pairs(*map(concatenate_vectors, zip(*parts, strict=True)))
+        return self._create_pairs(*map(concatenate_vectors, zip(*parts, strict=True)))
+
+    def list_kept_pairs(
+        self, excluded: "Ranges | None", seeds: Vector, limit: int
+    ) -> tuple[Rows, int]:
+        """Return what bound_rows would for the pairs outside `excluded`, without listing them all.
+
+        Each range of `excluded` is within this one's. seeds has an element for each left span.
+        """
+        lengths = to_numpy(self._lengths).astype(np.int64)
+        if excluded:
+            lengths -= to_numpy(excluded._lengths)
+        offsets = np.append(0, lengths.cumsum())
+        boundaries = offsets[to_numpy(self._left.boundaries)]
+        counts = np.diff(boundaries)
+        kept_counts = np.minimum(counts, limit)
+        spans = np.repeat(np.arange(len(counts)), kept_counts)
+        if len(spans) > MAX_LISTED_PAIRS and len(counts) > 1:
+            raise BlockTooLargeError
+        ranks = np.arange(len(spans)) - (kept_counts.cumsum() - kept_counts)[spans]
+        starts = from_numpy(ranks == 0)
+        # The part of a cyclic window that wraps around comes first in row order.
+        first_ranks = to_numpy(seeds) * counts >> 16
+        wrapped_counts = np.maximum(first_ranks + kept_counts - counts, 0)
+        ranks += (ranks >= wrapped_counts[spans]) * (first_ranks - wrapped_counts)[spans]
+        ranks += boundaries[spans]
+        left_indexes = offsets.searchsorted(ranks, "right") - 1
+        indexes = to_numpy(self.lows)[left_indexes] + ranks - offsets[left_indexes]
+        if excluded:
+            is_after = indexes >= to_numpy(excluded.lows)[left_indexes]
+            indexes += is_after * to_numpy(excluded._lengths)[left_indexes]
+        pairs = self._create_pairs(
+            from_numpy(np.bincount(left_indexes, minlength=len(lengths)) > 0),
+            from_numpy(np.diff(left_indexes, prepend=-1) > 0),
+            from_numpy(indexes.astype(np.uint32)),
+        )
+        groups = kernels.expand_vector(from_numpy(counts > 0), self._left.groups, 0)
+        return Regrouped(pairs, starts, groups), int(np.count_nonzero(counts > limit))
 
     def reduce_pairs(self, reduction: Reduction, conjuncts: tuple[Predicate, ...]) -> Vector:
         """Return reduction over each left row's pairs that satisfy conjuncts."""
         parts = (ranges._filter_pairs(conjuncts) for ranges in self._split_ranges())
         return concatenate_vectors([reduce_groups(reduction, pairs) for pairs in parts])
 
-    @cached_property
-    def nonempty_ends(self) -> tuple[Vector, Vector]:
-        """The lows and highs of the nonempty ranges."""
+    def _compress_ends(self) -> tuple[Vector, Vector]:
         mask = self.nonempty
         return kernels.compress_vector(self.lows, mask), kernels.compress_vector(self.highs, mask)
 
@@ -198,7 +208,11 @@ class Ranges:
         """Return reduction over each range. If is_cumulative, each starts where a span does."""
         if not reduction.tokens <= self._right_tokens:
             return self.reduce_pairs(reduction, reduction.conjuncts)
-        ranges = self._filter_right_rows(reduction.conjuncts)
+        ranges, right = self, filter_rows(self._right, reduction.conjuncts)
+        if right is not self._right:
+            counts = compute_offsets(convert_vector(find_mask(right, self._right), 32))
+            lows, highs = (kernels.gather_values(counts, item) for item in (self.lows, self.highs))
+            ranges = Ranges(self._left, right, self._right_tokens, lows, highs)
         if reduction.function == "exists":
             return ranges.nonempty
         if reduction.function == "count":
@@ -207,17 +221,6 @@ class Ranges:
         if values is None:
             return ranges.reduce_pairs(reduction, ())
         return reduction.expand_result(values, ranges.nonempty)
-
-    def _filter_right_rows(self, conjuncts: tuple[Predicate, ...]) -> "Ranges":
-        """Return the same ranges among the right rows that satisfy conjuncts."""
-        # Only the last result is kept. A sum, a count and a test for NULL usually share it.
-        if self._filtered is None or self._filtered[0] != conjuncts:
-            right = filter_rows(self._right, conjuncts)
-            if right is self._right:
-                return self
-            ends = count_earlier_bits(find_mask(right, self._right), [self.lows, self.highs])
-            self._filtered = conjuncts, Ranges(self.left, right, self._right_tokens, *ends)
-        return self._filtered[1]
 
     def subtract_ranges(self, excluded: "Ranges", reduction: Reduction) -> Vector:
         """Return a count, sum or `exists` over each range without the rows of `excluded`."""
@@ -242,7 +245,7 @@ class Ranges:
     def _reduce_ends(self, reduction: Reduction, is_cumulative: bool) -> Vector | None:
         """Return the result for each nonempty range if that needs no pairs."""
         assert reduction.argument is not None
-        function, (lows, highs) = reduction.function, self.nonempty_ends
+        function, (lows, highs) = reduction.function, self._compress_ends()
         if function == "sum":
             width = reduction.encoding.bit_width
             totals = compute_offsets(convert_vector(read_addends(reduction, self._right), width))
@@ -262,10 +265,7 @@ class Ranges:
         if reduction.quantile:
             return reduction.quantile.reduce_ranges(right, lows, highs)
         values = widen_vector(right.get_vector(argument))
-        operands = [key.reversed_operand for key in reduction.sort_keys if key.reversed_operand]
-        if operands and len(operands) == len(reduction.sort_keys):
-            lows = _find_last_ties(right, operands, lows, highs)
-        elif ordered := sort_rows(right, pack_keys(reduction.sort_keys)):
+        if ordered := sort_rows(right, pack_keys(reduction.sort_keys)):
             ranks = kernels.scatter_values(create_sequence(0, right.length), ordered.permutation)
             lows = kernels.gather_values(
                 ordered.permutation, _find_extremes(np.minimum, ranks, lows, highs)
@@ -282,27 +282,14 @@ class Ranges:
         return _find_extremes(np.minimum if function == "min" else np.maximum, values, lows, highs)
 
 
-def _find_last_ties(rows: Rows, keys: Sequence[Operand], lows: Vector, highs: Vector) -> Vector:
-    """Return the first of each nonempty range's last rows that are equal in the sorted keys."""
-    changes = mark_key_changes(rows, keys, rows.starts)
-    first_ties = kernels.broadcast_spans(find_bits(changes), changes)
-    indexes = kernels.gather_values(first_ties, add_vectors(highs, -1))
-    return kernels.blend_values(32, match_less(indexes, lows), lows, indexes)
-
-
 def _find_extremes(choose: np.ufunc, values: Vector, lows: Vector, highs: Vector) -> Vector:
     """Return the extreme of each nonempty range, from two windows of a power-of-two length."""
-    results, width = np.empty(lows.length, to_numpy(values).dtype), 1
-    # The ranges with at least `width` rows. values has the extreme of each window of that length.
-    remaining = [lows, highs, create_sequence(0, lows.length)]
-    while remaining[0].length:
-        is_short = kernels.match_range(32, remaining[1], remaining[0], 0, 2 * width - 1, 0)
-        firsts, ends, indexes = (kernels.compress_vector(item, is_short) for item in remaining)
-        windows = (kernels.gather_values(values, i) for i in (firsts, add_vectors(ends, -width)))
-        results[to_numpy(convert_vector(indexes, 64)).view(np.int64)] = choose(
-            *map(to_numpy, windows)
+    extremes, firsts, ends = to_numpy(values), to_numpy(lows), to_numpy(highs)
+    lengths, results = ends - firsts, np.empty(len(firsts), extremes.dtype)
+    for level in range(int(lengths.max(initial=0)).bit_length()):
+        indexes, width = np.flatnonzero(lengths >> level == 1), 1 << level
+        results[indexes] = choose(
+            extremes.take(firsts[indexes]), extremes.take(ends[indexes] - width)
         )
-        is_long, extremes = invert_bits(is_short), to_numpy(values)
-        remaining = [kernels.compress_vector(item, is_long) for item in remaining]
-        values, width = from_numpy(choose(extremes[:-width], extremes[width:])), 2 * width
+        extremes = choose(extremes[:-width], extremes[width:])
     return from_numpy(results)

@@ -90,13 +90,6 @@ class Reduction:
         return self.function == "first" and not (self.conjuncts or self.sort_keys)
 
     @property
-    def is_nondecreasing(self) -> bool:
-        """Whether a further row never lowers the code of the result."""
-        is_positive_sum = self.function == "sum" and self.encoding.base >= 0
-        is_monotone = is_positive_sum or self.function in ("count", "count_distinct", "max")
-        return is_monotone and not self.encoding.nullable
-
-    @property
     def tokens(self) -> Tokens:
         """The columns that it reads."""
         arguments = [self.argument] if self.argument else []
@@ -123,11 +116,7 @@ def bind_order(binder: Binder, order_by: Sequence[SortKey]) -> list[OrderTerm]:
 class ReductionBinder:
     """Binds the aggregates over the rows of `source`. Each becomes one or more columns."""
 
-    def __init__(
-        self, binder: Binder, source: Operator, may_be_empty: bool, token: object = None
-    ) -> None:
-        """If token is given, all columns have it."""
-        self._token = token
+    def __init__(self, binder: Binder, source: Operator, may_be_empty: bool) -> None:
         self.reductions: dict[Operand, Reduction] = {}
         self._binder = binder
         self._source = source
@@ -212,7 +201,7 @@ class ReductionBinder:
         return column
 
     def _add_column(self, reduction: Reduction) -> Operand:
-        column = create_column(reduction.encoding, reduction.function == "exists", self._token)
+        column = create_column(reduction.encoding, is_bitmap=reduction.function == "exists")
         self.reductions[column] = reduction
         return column
 

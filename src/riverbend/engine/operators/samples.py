@@ -74,18 +74,13 @@ class Sample:
             if total.conjuncts and not aggregation.row_limits
         }
 
-    def evaluate_block(
-        self, block: Block, rows: Rows, tests_values: bool
-    ) -> tuple[list[Addition], list[int]]:
-        """Return the arguments of add_block, given the source's rows in block.
-
-        Without tests_values, the counts of clamping and rounding are 0.
-        """
+    def evaluate_block(self, block: Block, rows: Rows) -> tuple[list[Addition], list[int]]:
+        """Return the arguments of add_block, given the source's rows in block."""
         if self._conjuncts:
             rows = filter_origin(rows, self._conjuncts)
         # The tests come first, so that the passes can use the values that they have read.
         counts = [
-            count_matching_patients(rows, test, sources) if sources and tests_values else 0
+            count_matching_patients(rows, test, sources) if sources else 0
             for test, sources in self._cutoff_tests
         ]
         additions: list[Addition] = []

@@ -3,7 +3,6 @@
 import math
 import weakref
 from collections.abc import Collection, Sequence
-from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -99,9 +98,9 @@ class Scan(Operator):
         self._plan_access(())
 
     def _plan_access(self, conjuncts: Sequence[Predicate]) -> None:
-        self.conditions = sorted(_merge_conjuncts(conjuncts), key=_estimate_cost)
+        self._conjuncts = sorted(_merge_conjuncts(conjuncts), key=_estimate_cost)
         access, self._indexed_conjunct = None, None
-        for conjunct in self.conditions:
+        for conjunct in self._conjuncts:
             if conjunct.tokens <= self._indexed_tokens:
                 if conjunct not in self._accesses:
                     self._accesses[conjunct] = self._find_access(conjunct)
@@ -112,8 +111,8 @@ class Scan(Operator):
         if access:
             self._storage.selected_partitions.update((access.prefix, key) for key in access.keys)
         answered = self._indexed_conjunct if access and access.is_exact else None
-        self._residual = [item for item in self.conditions if item is not answered]
-        self.cost = access.share if access else float(NEVER not in self.conditions)
+        self._residual = [item for item in self._conjuncts if item is not answered]
+        self.cost = access.share if access else float(NEVER not in self._conjuncts)
         self.selectivity = self.cost * _UNKNOWN_SELECTIVITY ** len(self._residual)
 
     def _find_access(self, predicate: Predicate) -> Access | None:
@@ -125,7 +124,7 @@ class Scan(Operator):
 
     def apply_conjuncts(self, conjuncts: list[Predicate]) -> Operator:
         scan = self.clone()
-        scan._plan_access([*self.conditions, *conjuncts])
+        scan._plan_access([*self._conjuncts, *conjuncts])
         return scan
 
     def find_indexed_filter(self, predicates: Sequence[Predicate]) -> Operator | None:
@@ -177,15 +176,13 @@ class Scan(Operator):
     def execute(self, block: Block, candidates: Vector | None) -> Rows:
         block = block.get_table(self._table_index)
         sharing, access, conjuncts = block.sharing, self._access, self._residual
-        if sharing and not (access and access.is_single) and candidates is None:
-            # Runs that select the same merged partitions, or a few codes, copy their rows out once.
+        if sharing and access and not access.is_single and candidates is None:
+            # Runs that select the same merged partitions copy their rows out once.
             shared = [item for item in conjuncts if sharing.is_shared(item.serial_number)]
             unshared = [item for item in conjuncts if item not in shared]
-            min_count, key = 2, (self._indexed_conjunct, *shared)
-            if access and any(block.is_projected(access.prefix, item.source) for item in unshared):
-                min_count = MIN_FILTERING_READER_COUNT
-            is_selective = access or any(map(_lists_few_codes, shared))
-            if is_selective and sharing.count_readers(key) >= min_count:
+            is_projected = any(block.is_projected(access.prefix, item.source) for item in unshared)
+            key = self._indexed_conjunct, *shared
+            if sharing.count_readers(key) >= (MIN_FILTERING_READER_COUNT if is_projected else 2):
                 rows = sharing.reuse_result(
                     key, lambda: Compacted(self._read_rows(block, shared, None))
                 )
@@ -230,28 +227,11 @@ def _merge_conjuncts(conjuncts: Sequence[Predicate]) -> list[Predicate]:
         elif (earlier := merged.get(source)) is None:
             merged[source] = conjunct
         elif earlier.source is source and earlier.truth_table is not None:
-            merged[source] = _intersect_tests(earlier, conjunct)
+            facts = derive_facts("and", [earlier.text_facts, conjunct.text_facts])
+            merged[source] = match_table(source, earlier.truth_table & conjunct.truth_table, facts)
         else:
             merged[conjunct] = conjunct
     return list_conjuncts(merged.values())
-
-
-def _intersect_tests(first: Predicate, second: Predicate) -> Predicate:
-    """Return one table for two tests of a column. Runs that share both tests share the result."""
-    assert first.truth_table is not None and second.truth_table is not None
-    # The newer test belongs to fewer runs, so it holds the result.
-    older, newer = sorted((first, second), key=attrgetter("serial_number"))
-    derived = newer.derived_tests = newer.derived_tests or {}
-    if older not in derived:
-        facts = derive_facts("and", [first.text_facts, second.text_facts])
-        derived[older] = match_table(first.source, first.truth_table & second.truth_table, facts)
-    return derived[older]
-
-
-def _lists_few_codes(predicate: Predicate) -> bool:
-    """Return whether the SQL and the parameters suggest that predicate selects few rows."""
-    prefixes = predicate.text_facts.prefixes
-    return "" not in prefixes and len(prefixes) * _KEY_SHARE <= MAX_MERGED_SHARE
 
 
 def _estimate_cost(predicate: Predicate) -> int:

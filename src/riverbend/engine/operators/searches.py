@@ -1,6 +1,5 @@
 """Turns the comparisons of a join into binary searches among sorted right rows."""
 
-import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -28,7 +27,6 @@ from riverbend.engine.scalars.operands import (
     get_validity,
     list_conjuncts,
 )
-from riverbend.engine.scalars.tables import match_table
 from riverbend.engine.vectors import AND, convert_vector, create_sequence, from_numpy, to_numpy
 from riverbend.model.expressions import Expression, Operation
 
@@ -144,43 +142,6 @@ def bind_conjuncts(binder: Binder, condition: Expression | None) -> list[Predica
             if a.tokens and b.tokens and not (item.tokens <= a.tokens or item.tokens <= b.tokens):
                 item.comparison = condition.operator, a, b
     return conjuncts
-
-
-def list_implied_tests(
-    left: Operator, right: Operator, conjuncts: Sequence[Predicate]
-) -> list[Predicate]:
-    """Return the conditions of left as tests of the right texts that conjuncts equate to theirs."""
-    tests = []
-    for operator, *operands in filter(None, (item.comparison for item in conjuncts)):
-        operands.sort(key=lambda item: item.tokens <= right.tokens)
-        (source, left_length), (target, right_length) = map(_find_prefixed_column, operands)
-        if operator != "equal" or not source or not target or not target.tokens <= right.tokens:
-            continue
-        tests += [
-            _copy_test(item, target)
-            for item in left.conditions
-            if item.source is source and item.truth_table is not None
-            if target.encoding is source.encoding
-            and item.text_facts.decisive_length <= min(left_length, right_length)
-        ]
-    return tests
-
-
-def _copy_test(test: Predicate, column: Operand) -> Predicate:
-    assert test.truth_table is not None
-    copies = test.derived_tests = test.derived_tests or {}
-    if column not in copies:
-        copies[column] = match_table(column, test.truth_table, test.text_facts)
-    return copies[column]
-
-
-def _find_prefixed_column(operand: Operand) -> tuple[Operand | None, float]:
-    """Return the stored text of which operand is the first characters, and their number."""
-    if operand.stored_name and operand.encoding.dictionary is not None:
-        return operand, math.inf
-    if operand.text_facts.is_prefix and operand.lookup and operand.lookup.source.stored_name:
-        return operand.lookup.source, operand.text_facts.decisive_length
-    return None, 0
 
 
 def find_test(predicate: Predicate, right_tokens: Tokens) -> KeyTest | None:

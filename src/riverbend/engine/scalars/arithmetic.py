@@ -196,23 +196,6 @@ def divide_operand(operand: Operand, divisor: int, addend: int = 0) -> Operand |
     return create_strict_operand(encoding, [operand], compute)
 
 
-def compute_remainder(operand: Operand, divisor: int) -> Operand | None:
-    """Return operand % divisor, if divide_operand accepts the two."""
-    quotient = divide_operand(operand, divisor)
-    if quotient is None:
-        return None
-    encoding = get_integer_encoding(0, min(divisor - 1, operand.encoding.maximum), False)
-    width = max(encoding.bit_width, operand.encoding.bit_width)
-    addend = operand.encoding.base % divisor
-
-    def compute(rows: RowSource) -> Vector:
-        codes, quotients = rows.get_vector(operand), rows.get_vector(quotient)
-        remainders = kernels.combine_values(width, codes, 1, quotients, -divisor, addend, 0)
-        return convert_vector(remainders, encoding.bit_width)
-
-    return create_strict_operand(encoding, [operand], compute)
-
-
 def clamp_operand(operand: Operand, minimum: int, maximum: int) -> Operand:
     """Return operand limited to the range from minimum to maximum. NULL stays NULL."""
     if minimum <= operand.encoding.base and operand.encoding.maximum <= maximum:

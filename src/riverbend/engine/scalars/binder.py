@@ -19,14 +19,12 @@ from riverbend.engine.scalars.choices import (
 )
 from riverbend.engine.scalars.doubles import bind_doubles
 from riverbend.engine.scalars.encodings import (
-    ANY_DOUBLE,
     ANY_INTEGER,
     ANY_TEXT,
     MAX_DOMAIN_SIZE,
 )
 from riverbend.engine.scalars.operands import (
     Operand,
-    PartitionToken,
     Predicate,
     get_validity,
     match_all,
@@ -221,7 +219,7 @@ class Binder:
             result = self._tabulate_jointly(function, arguments)
         if result is None and function.type.kind == "text":
             return bind_to_duckdb(function, arguments)
-        return _hoist_term(result or bind_to_numpy(function, arguments))
+        return result or bind_to_numpy(function, arguments)
 
     def combine_logic(self, operator: str, arguments: Sequence[Term]) -> Term:
         """Return the `and` or the `or` of Boolean terms, with one table for each source."""
@@ -330,17 +328,6 @@ def select_portable_entries(cache: StaticCache) -> StaticCache:
     return portable
 
 
-def _hoist_term(term: Term) -> Term:
-    """Return term, or a column if it is a double that a window computes once per partition."""
-    if isinstance(term, Table) or term.encoding is not ANY_DOUBLE:
-        return term
-    if list(map(type, term.tokens)) != [PartitionToken]:
-        return term
-    column = Operand(term.encoding, term.tokens, None)
-    column.partition_form, column.validity = term, term.validity
-    return column
-
-
 def _widen_to_table(term: Term) -> Term:
     if (
         isinstance(term, Operand)
@@ -429,8 +416,6 @@ def _compute_integer(operation: Operation, operands: Sequence[Operand]) -> Opera
             return arithmetic.multiply_operands(first, last)
         case "integer_divide" if last.encoding.size == 1:
             return arithmetic.divide_operand(first, last.encoding.base)
-        case "modulo" if last.encoding.size == 1:
-            return arithmetic.compute_remainder(first, last.encoding.base)
         case "abs" if first.encoding.base >= 0:
             return first
         case "cast":

@@ -7,7 +7,6 @@ import math
 import struct
 from collections.abc import Sequence
 from functools import partial, reduce
-from typing import NamedTuple
 
 import numpy as np
 
@@ -42,20 +41,6 @@ _COMPARISONS = {
     "greater": (("less_equal", 1), ("less", -1)),
     "greater_equal": (("less", 1), ("less_equal", -1)),
 }
-_LIBRARY_OPCODES = frozenset({"log", "log2", "log10", "exp", "pow", "round_product"})
-_BOUNDED_OPCODES = frozenset(
-    {"add", "subtract", "multiply", "divide", "abs", "floor", "ceil", "round"}
-)
-_INTEGER_EXPONENT, _MAX_BOUNDED_EXPONENT = 65, 1000
-# Two roundings change such an integer by at most a quarter.
-_MAX_RESTORED_INTEGER = 2**50
-
-
-class _Bound(NamedTuple):
-    """A formula is NULL unless all of validity hold, and then at most 2**exponent in magnitude."""
-
-    validity: list[Predicate]
-    exponent: int
 
 
 def _tabulate_doubles(array: Array) -> tuple[Vector, tuple[int, int] | None]:
@@ -109,8 +94,6 @@ def bind_doubles(operation: Operation, arguments: Sequence[Term]) -> Operand | N
     formulas = [to_formula(item) for item in arguments]
     if operator in _COMPARISONS:
         return create_boolean(partial(_compare_terms, operator, arguments), True)
-    if operator == "round" and (integer := _find_unscaled_integer(formulas[0])):
-        return _create_double(integer)
     if operator in DOUBLE_FUNCTIONS:
         return _create_double(Formula(DOUBLE_FUNCTIONS[operator], *formulas))
     if operator != "cast":
@@ -133,59 +116,27 @@ def _create_operand(encoding: Encoding, codes: Formula) -> Operand:
 
 def _create_double(formula: Formula) -> Operand:
     operand = _create_operand(ANY_DOUBLE, Formula("encode", formula))
-    # Each program that included a call of the C library would repeat it.
-    operand.formula = None if formula.opcode in _LIBRARY_OPCODES else formula
-    if bound := _find_bound(formula):
-        operand.validity = bound.validity
+    operand.formula = formula
+    operand.validity = _list_validity(formula)
     return operand
 
 
-def _find_bound(formula: Formula) -> _Bound | None:
-    """Return the bound of a formula that cannot overflow, such as a difference of two means."""
-    if "bound" not in formula.derived:
-        formula.derived["bound"] = _compute_bound(formula)
-    bound: _Bound | None = formula.derived["bound"]
-    return bound if bound and bound.exponent <= _MAX_BOUNDED_EXPONENT else None
+def _list_validity(formula: Formula) -> list[Predicate] | None:
+    """Return where an integer or a quotient of integers, such as a mean, is not NULL.
 
-
-def _compute_bound(formula: Formula) -> _Bound | None:
-    if formula.opcode == "constant":
-        number = _get_number(formula)
-        return _Bound([], max(math.frexp(number)[1], 0)) if math.isfinite(number) else None
-    if formula.opcode not in _BOUNDED_OPCODES:
-        source = _get_integer_source(formula)
-        return _Bound(list(get_validity(source)), _INTEGER_EXPONENT) if source else None
-    bounds = [bound for item in formula.arguments if (bound := _find_bound(item))]
-    if len(bounds) < len(formula.arguments):
-        return None
-    validity = list_conjuncts(item for bound in bounds for item in bound.validity)
-    exponents = [bound.exponent for bound in bounds]
-    if formula.opcode != "divide":
-        exponent = sum(exponents) if formula.opcode == "multiply" else max(exponents) + 1
-        return _Bound(validity, exponent)
-    divisor = formula.arguments[1]
-    for factor in divisor.arguments if divisor.opcode == "multiply" else [divisor]:
-        if source := _get_integer_source(factor):
-            validity.append(match_values(source, 0, 0, False))
-        elif factor.opcode != "constant" or _get_number(factor) < 1:
+    Neither can overflow, so their operands decide it. Return None for any other formula.
+    """
+    if formula.opcode == "divide":
+        dividend, divisor = formula.arguments
+        if divisor.opcode == "constant":
+            (number,) = struct.unpack("<d", struct.pack("<Q", *divisor.numbers))
+            return _list_validity(dividend) if 1 <= number < math.inf else None
+        validity, source = _list_validity(dividend), _get_integer_source(divisor)
+        if validity is None or source is None:
             return None
-    return _Bound(list_conjuncts(validity), exponents[0])
-
-
-def _find_unscaled_integer(product: Formula) -> Formula | None:
-    """Return x if product is x / c * c, for an integer x that rounding the product restores."""
-    if product.opcode != "multiply" or product.arguments[0].opcode != "divide":
-        return None
-    (integer, divisor), factor = product.arguments[0].arguments, product.arguments[1]
-    source = _get_integer_source(integer)
-    if not source or max(-source.encoding.base, source.encoding.maximum) > _MAX_RESTORED_INTEGER:
-        return None
-    is_same = divisor.opcode == factor.opcode == "constant" and divisor.numbers == factor.numbers
-    return integer if is_same and 1 <= _get_number(factor) <= _MAX_RESTORED_INTEGER else None
-
-
-def _get_number(constant: Formula) -> float:
-    return float(struct.unpack("<d", struct.pack("<Q", *constant.numbers))[0])
+        return list_conjuncts([*validity, *get_validity(source), match_values(source, 0, 0, False)])
+    source = _get_integer_source(formula)
+    return None if source is None else list(get_validity(source))
 
 
 def _get_integer_source(formula: Formula) -> Operand | None:

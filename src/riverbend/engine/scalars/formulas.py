@@ -38,8 +38,6 @@ class Formula:
         self.source = source
         self.table = table
         self.numbers = numbers
-        # Facts that other modules have computed about it, by name.
-        self.derived: dict[str, Any] = {}
         own_tokens = source.tokens if source else frozenset()
         self.tokens: frozenset[object] = own_tokens.union(*[item.tokens for item in arguments])
 

@@ -22,10 +22,6 @@ NO_TOKENS: Tokens = frozenset()
 draw_serial_number = itertools.count().__next__
 
 
-class PartitionToken:
-    """The token of all columns of one window that are constant within each of its partitions."""
-
-
 class RowSource(Protocol):
     """The rows on which an operand is computed."""
 
@@ -114,8 +110,6 @@ class Operand:
     least_value_tests: "Sequence[Predicate]" = ()
     # For a table over a private dictionary, such as a truth_table: what is public about it.
     text_facts = NO_FACTS
-    # For a column with a PartitionToken: an operand that computes it from the window's other ones.
-    partition_form: "Operand | None" = None
     # Computes the values without encoding them.
     compute_array: Callable[[RowSource], Array] | None = None
     # The predicates on this operand by their truth table, so that each is computed once per block.
@@ -162,17 +156,15 @@ class Predicate(Operand):
     options: Sequence[int] = ()
     # For a conjunct of a join: where neither operand is NULL, it is this comparison of the two.
     comparison: tuple[str, Operand, Operand] | None = None
-    # By another column, the same test of that column; by an older test, the conjunction with it.
-    derived_tests: "dict[Operand, Predicate] | None" = None
 
     def __init__(self, tokens: Tokens, narrow: Callable[[RowSource, Vector | int], Vector]) -> None:
         super().__init__(BIT, tokens, lambda rows: narrow(rows, 0))
         self.narrow = narrow
 
 
-def create_column(encoding: Encoding, is_bitmap: bool = False, token: object = None) -> Operand:
-    """Return a new column, by default with a token of its own."""
-    column = Operand(encoding, frozenset([token or object()]), None)
+def create_column(encoding: Encoding, is_bitmap: bool = False) -> Operand:
+    """Return a new column."""
+    column = Operand(encoding, frozenset([object()]), None)
     column.is_bitmap = is_bitmap
     return column
 

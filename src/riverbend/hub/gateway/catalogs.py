@@ -6,7 +6,7 @@ from riverbend.hub import messages
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.gateway.requests import RequestCache
 from riverbend.hub.gateway.results import ResultReader, build_loss_error, select_closure
-from riverbend.hub.link import CallSender, ReplicaLink, decode_errors
+from riverbend.hub.link import ReplicaLink, decode_errors
 from riverbend.hub.state.run import Run
 from riverbend.node.service import LargeReply
 from riverbend.protocol.catalogs import (
@@ -25,8 +25,7 @@ from riverbend.system.errors import (
     PermissionDeniedError,
     RiverbendError,
 )
-from riverbend.transport.approvals import verify_own_document
-from riverbend.transport.identity import Credentials, Identity
+from riverbend.transport.identity import Identity, Verifier
 
 
 class CatalogApi:
@@ -36,15 +35,13 @@ class CatalogApi:
         self,
         link: ReplicaLink,
         store: BlobStore,
-        credentials: Credentials,
+        verifier: Verifier,
         requests: RequestCache,
         results: ResultReader,
-        send_governance_call: CallSender,
     ) -> None:
-        self._send_governance_call = send_governance_call
         self._link = link
         self._store = store
-        self._credentials = credentials
+        self._verifier = verifier
         self._requests = requests
         self._results = results
 
@@ -71,7 +68,8 @@ class CatalogApi:
 
     async def publish_catalog(self, caller: Identity, call: PublishCatalog) -> None:
         """Answer PublishCatalog."""
-        verify_own_document(self._credentials, caller, "catalog", call.catalog)
+        if self._verifier.verify("catalog", call.catalog) != caller:
+            raise PermissionDeniedError(f"{caller.name} cannot submit another member's catalog")
         catalog = decode(call.catalog.payload, CatalogDocument)
         await self._link.check_caller(caller)
         request = (await self._requests.load_request(caller, catalog.request_id)).limits.request
@@ -82,12 +80,11 @@ class CatalogApi:
         run = await self._load_run(catalog, set())
         if run.admitted_at != catalog.admitted_at or DELIVERED not in run.answers:
             raise InvalidRequestError(f"run {run.id} has no partial, or another admitted_at")
-        await self._send_governance_call(call, caller)
+        await self._link.call(call, caller)
 
     async def get_run(self, caller: Identity, call: GetCatalogRun) -> LargeReply:
         """Answer GetCatalogRun."""
-        listing = ListCatalogs(call.request_id)
-        (row,) = listing.decode_reply(await self._send_governance_call(listing, caller))
+        (row,) = await self._link.call(ListCatalogs(call.request_id), caller)
         catalog = decode(row.catalog.payload, CatalogDocument)
         is_approved = all(row.consents.get(name) == "approved" for name in call.datasets)
         if (catalog.run_id, catalog.generation) != (

@@ -187,7 +187,6 @@ class PullStreams:
                 item for item in inbox.integrations if item[0] > call.integration_sequence
             ],
             missing_run_ids=inbox.missing_run_ids,
-            member_record_sequence=inbox.member_record_sequence,
             network_records=self._find_newer_records(call),
             preferred_address=self._preferred_address,
             previous_sequence=previous_sequence,

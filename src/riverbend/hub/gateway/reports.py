@@ -52,17 +52,24 @@ def move_items(builder: BlobBuilder, logged: _Logged) -> _Logged:
     return replace(logged, partials=partials, receipt=move_item(logged.receipt))
 
 
+def _is_urgent(logged: _Logged) -> bool:
+    """Return whether an owner holds more debits than its escrow window lets it send.
+
+    The owner's throughput is then bound by the time until this report's reply.
+    """
+    budgets = logged.report.budgets if isinstance(logged, LoggedReport) else []
+    return any(item.held > item.policy.get_escrow_window() for item in budgets)
+
+
 class ReportApi:
     """The caller's certificate names the hospital, so no owner can speak for another."""
 
     def __init__(self, link: ReplicaLink, store: BlobStore) -> None:
         self._link = link
         self._store = store
-        # The owners whose last budgets held more debits than their escrow window lets them send.
-        self._window_bound_owners: set[str] = set()
         # One chunk is written at a time, and the commits of earlier ones overlap with it.
         self._reports: Batcher[_Logged, _PendingCommit] = Batcher(
-            self._write_reports, 0, max_concurrent_count=1, has_commit_delay=True
+            self._write_reports, 0, max_concurrent_count=1
         )
         link.handlers[messages.Feed].append(self._handle_feed)
 
@@ -72,16 +79,7 @@ class ReportApi:
 
     async def apply_report(self, caller: Identity, call: Report) -> list[Outcome]:
         """Answer Report."""
-        # Budgets come with the receipt of the debits, and not again with their envelopes.
-        if any(item.held > item.policy.get_escrow_window() for item in call.budgets):
-            self._window_bound_owners.add(caller.group)
-        elif call.budgets:
-            self._window_bound_owners.discard(caller.group)
         return await self.commit_input(split_report(caller.group, call))
-
-    def _is_urgent(self, logged: _Logged) -> bool:
-        """Return whether its owner's throughput is bound by the time until the reply."""
-        return isinstance(logged, LoggedReport) and logged.owner in self._window_bound_owners
 
     async def commit_input(self, logged: _Logged) -> list[Outcome]:
         """Store the contents in logged, and commit the rest."""
@@ -96,7 +94,7 @@ class ReportApi:
 
     async def _attempt_commit(self, logged: _Logged) -> list[Outcome] | RiverbendError:
         commit, index = await self._reports.submit_input(
-            logged, self._is_urgent(logged), len(encode(logged))
+            logged, _is_urgent(logged), len(encode(logged))
         )
         return (await commit)[index]
 
@@ -104,7 +102,7 @@ class ReportApi:
         builder = self._store.create_builder(may_extend=True)
         reports = [move_items(builder, logged) for logged in batch]
         blob = await self._store.write_chunk(builder) if builder.item_count else None
-        is_urgent = any(map(self._is_urgent, batch))
+        is_urgent = any(map(_is_urgent, batch))
         commit = asyncio.create_task(self._commit_group(ReportGroup(blob, reports), is_urgent))
         return [(commit, index) for index in range(len(batch))]
 

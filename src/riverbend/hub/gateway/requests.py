@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import msgspec
 
 from riverbend.hub import messages
-from riverbend.hub.link import CallSender, ReplicaLink
+from riverbend.hub.link import ReplicaLink
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RequestDocument, RunLimits
 from riverbend.protocol.encoding import Signed, decode
@@ -29,8 +29,7 @@ class CachedRequest:
 class RequestCache:
     """The least recently used documents are dropped past MAX_CACHED_BYTES."""
 
-    def __init__(self, link: ReplicaLink, send_call: CallSender) -> None:
-        self._send_call = send_call
+    def __init__(self, link: ReplicaLink) -> None:
         self._link = link
         self._requests = LruCache[str, CachedRequest](MAX_CACHED_BYTES)
         self._fetches: dict[str, asyncio.Future[bytes]] = {}
@@ -54,7 +53,7 @@ class RequestCache:
             await asyncio.wait([fetch])
         if request := self._find_request(caller, request_id):
             return request
-        fetch = self._send_call(hub_calls.GetRequestDocument(request_id), caller)
+        fetch = self._link.send_call(hub_calls.GetRequestDocument(request_id), caller)
         self._fetches[request_id] = fetch
         try:
             encoded = await fetch
@@ -82,7 +81,7 @@ class RequestCache:
         if request and request.is_integrated:
             await self._link.check_caller(caller)
             return "integrated"
-        state = call.decode_reply(await self._send_call(call, caller))
+        state = await self._link.call(call, caller)
         if state == "integrated" and (request := self._requests.find_value(call.request_id)):
             request.is_integrated = True
         return state

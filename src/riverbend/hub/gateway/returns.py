@@ -27,7 +27,6 @@ from riverbend.protocol.documents import (
 )
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.network_records import MembershipDocument, NetworkRecords
-from riverbend.protocol.routing import RoutingDocument
 from riverbend.system.errors import (
     InvalidRequestError,
     PermissionDeniedError,
@@ -166,12 +165,6 @@ class ReturnApi:
             with _skip_invalid_record(caller):
                 signer = self._verify_catalog(signed)
                 command.catalogs.append(commands.StoreCatalog(signed, signer.name))
-        for signed in records.routing:
-            with _skip_invalid_record(caller):
-                if signed not in self._link.network_records.routing:
-                    decode(signed.payload, RoutingDocument)
-                    is_revoked = revocations.is_revoked(verifier.verify("routing", signed))
-                    command.routing.append((signed, is_revoked))
         return await self._link.call(messages.CommitNetworkRecords(command))
 
     async def return_records(self, caller: Identity, call: hub_calls.ReturnRecords) -> None:
@@ -216,8 +209,5 @@ class ReturnApi:
         request = hub_calls.ReturnedRequest(call.request, run.admitted_at)
         addition = verify_request(self._credentials.verifier, request)
         await self._link.check_caller(caller)
-        # This read outlasts a sync window, in which the move of the run's slot can return.
-        with contextlib.suppress(UnavailableError):
-            await self._link.call(messages.FindRuns([]))
         await self._link.call(messages.CommitRequests([addition]))
         await self._reports.commit_input(commands.LoggedReturn("", [returned]))

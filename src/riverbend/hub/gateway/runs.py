@@ -15,7 +15,6 @@ from riverbend.hub.gateway.throttle import SubmissionThrottle
 from riverbend.hub.link import ReplicaLink, decode_errors
 from riverbend.hub.messages import FoundRun
 from riverbend.hub.state.commands import Admission
-from riverbend.hub.state.groups.records import LeaseKey, LeaseNeededError
 from riverbend.hub.state.run import Phase, Run
 from riverbend.node.service import LargeReply
 from riverbend.node.waiters import Waiters
@@ -27,13 +26,10 @@ from riverbend.system.errors import (
     InvalidRequestError,
     PermissionDeniedError,
     RiverbendError,
-    UnavailableError,
 )
 from riverbend.transport.identity import Identity
 
 _REASSESSMENT_SECONDS = 0.1
-# Other groups can recall a lease on a request's last runs before this one has used it.
-_MAX_LEASE_RENEWAL_COUNT = 20
 # The time before admission counts toward a deadline, up to this share. Owners get the rest.
 _MAX_WAITED_SHARE = 0.1
 _MAX_FINAL_RUN_COUNT = 1024
@@ -146,8 +142,6 @@ class RunApi:
                 raise InvalidRequestError(f"parameter {name} must be text")
         if limits.request.release.is_gaussian:
             await self._link.call(messages.RequireZcdp(document.compute_id(), document.datasets))
-        is_library, renewal_count = limits.request.draft.all_researchers, 0
-        lease_key = LeaseKey(document.request_id, caller.name if is_library else "")
         while True:
             waited_milliseconds = min(
                 (self._loop.time() - started_at) * 1000,
@@ -156,21 +150,12 @@ class RunApi:
             admission = Admission.from_document(
                 signed, document, self._get_unix_milliseconds(), int(waited_milliseconds)
             )
-            admission = replace(
-                admission,
-                attempt_id=call.attempt_id,
-                is_key_new=call.is_key_new,
-                is_lease_renewed=renewal_count > 0,
-            )
-            try:
-                byte_count = admission.count_bytes()
-                if found := await self._admissions.submit_input(admission, False, byte_count):
-                    break
-                await asyncio.sleep(_REASSESSMENT_SECONDS)
-            except LeaseNeededError:
-                if (renewal_count := renewal_count + 1) > _MAX_LEASE_RENEWAL_COUNT:
-                    raise UnavailableError("other groups have leased the remaining runs") from None
-                await self._link.call(messages.RenewLease(lease_key))
+            admission = replace(admission, attempt_id=call.attempt_id, is_key_new=call.is_key_new)
+            if found := await self._admissions.submit_input(
+                admission, False, admission.count_bytes()
+            ):
+                break
+            await asyncio.sleep(_REASSESSMENT_SECONDS)
         await self._accept_run(caller, admission.run_id, found)
         resumption = hub_calls.ResumeRun(admission.run_id, True, call.omits_partials)
         return await self._resume_run(caller, resumption, found)
@@ -230,26 +215,24 @@ class RunApi:
         )
 
     async def list_runs(self, caller: Identity, call: hub_calls.ListRuns) -> LargeReply:
-        """Answer ListRuns in a hub of one group."""
-        return LargeReply(messages.RUN_PAGE_BYTES, lambda: self.build_page(caller, call, None))
+        """Answer ListRuns."""
 
-    async def build_page(
-        self, caller: Identity, call: hub_calls.ListRuns, before_key: messages.RunKey | None
-    ) -> hub_calls.RunPage:
-        """Return this group's rows for call. before_key is as in FindOwnRuns."""
-        found = await self._link.call(messages.FindOwnRuns(caller.name, call, before_key))
-        await self._link.check_caller(caller)
-        records = await self._store.read_contents([record for _, record in found])
-        runs = [decode(record, Run) for record in records]
-        rows = [
-            hub_calls.RunRow(
-                run.id, title, run.state, run.admitted_at, decode(run.signed, Signed).payload
-            )
-            for (title, _), run in zip(found, runs, strict=True)
-        ]
-        is_full = sum(map(messages.count_row_bytes, found)) >= messages.RUN_PAGE_BYTES
-        has_more = is_full or len(runs) == call.limit
-        return hub_calls.RunPage(rows, runs[-1].id if has_more else None)
+        async def build_page() -> hub_calls.RunPage:
+            found = await self._link.call(messages.FindOwnRuns(caller.name, call))
+            await self._link.check_caller(caller)
+            records = await self._store.read_contents([record for _, record in found])
+            runs = [decode(record, Run) for record in records]
+            rows = [
+                hub_calls.RunRow(
+                    run.id, title, run.state, run.admitted_at, decode(run.signed, Signed).payload
+                )
+                for (title, _), run in zip(found, runs, strict=True)
+            ]
+            is_full = sum(map(messages.count_row_bytes, found)) >= messages.RUN_PAGE_BYTES
+            has_more = is_full or len(runs) == call.limit
+            return hub_calls.RunPage(rows, runs[-1].id if has_more else None)
+
+        return LargeReply(messages.RUN_PAGE_BYTES, build_page)
 
     async def _read_run(self, caller: Identity, run_id: str) -> FoundRun:
         found = await self._reads.submit_input(run_id)

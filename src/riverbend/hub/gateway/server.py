@@ -20,19 +20,16 @@ from riverbend.hub.gateway.reports import ReportApi
 from riverbend.hub.gateway.requests import RequestCache
 from riverbend.hub.gateway.results import ResultReader
 from riverbend.hub.gateway.returns import ReturnApi, verify_request
-from riverbend.hub.gateway.router import Router, is_group_call
-from riverbend.hub.gateway.run_lists import RunLists
 from riverbend.hub.gateway.runs import RunApi
 from riverbend.hub.gateway.throttle import SubmissionThrottle
-from riverbend.hub.groups.calls import REPLICA_CALL_TYPES
 from riverbend.hub.link import ReplicaLink
 from riverbend.model.catalog_columns import map_catalog_columns
 from riverbend.model.release import validate_release
 from riverbend.model.request_file import validate_draft
 from riverbend.model.statistic import check_count
 from riverbend.node.base import get_unix_milliseconds
-from riverbend.node.service import limit_connection
-from riverbend.protocol import calls, catalogs, hub_calls, member_records, routing_calls
+from riverbend.node.service import Service, limit_connection
+from riverbend.protocol import calls, catalogs, hub_calls
 from riverbend.protocol.documents import (
     MAX_RUN_BYTES,
     RequestDocument,
@@ -40,19 +37,11 @@ from riverbend.protocol.documents import (
     extract_signed_part,
 )
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
-from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
-from riverbend.transport.approvals import verify_own_document
-from riverbend.transport.delegation import get_issuer_name
 from riverbend.transport.identity import ROLES, Credentials, DocumentKind, Identity, check_signature
 from riverbend.transport.rpc import Connection
 
-_LOG_CALL_MODULES = (
-    hub_calls.__name__,
-    catalogs.__name__,
-    routing_calls.__name__,
-    member_records.__name__,
-)
+_LOG_CALL_MODULES = (hub_calls.__name__, catalogs.__name__)
 _PUBLIC_CALL_TYPES = [
     call_type
     for call_type in calls.Call.__subclasses__()
@@ -78,9 +67,7 @@ class _OutstandingCall:
 class Gateway:
     """The calls of the connections that one process has accepted."""
 
-    def __init__(
-        self, config: NodeConfig, credentials: Credentials, link: ReplicaLink, store: BlobStore
-    ) -> None:
+    def __init__(self, credentials: Credentials, link: ReplicaLink, store: BlobStore) -> None:
         self._link = link
         self._credentials = credentials
         self._loop = asyncio.get_running_loop()
@@ -91,31 +78,25 @@ class Gateway:
         self._keepalive_time = 0.0
         self._outage_reason = ""
         self._health_checks = HealthChecks(link, store)
-        self._router = router = Router(config, credentials, link)
-        requests = RequestCache(link, router.send_governance_call)
+        requests = RequestCache(link)
         self._throttle = SubmissionThrottle()
         results = ResultReader(link, store, credentials)
         runs = RunApi(link, store, requests, results, self._throttle, get_unix_milliseconds)
         reports = ReportApi(link, store)
-        # A returned run follows its request into this group, whatever the governance group has.
-        returns = ReturnApi(link, credentials, RequestCache(link, link.send_call), reports)
-        register = router.register_governance_call
+        returns = ReturnApi(link, credentials, requests, reports)
+        self._service = Service(credentials)
+        register = self._service.register
         for call_type in _PUBLIC_CALL_TYPES:
-            needs_log = call_type.__module__ in _LOG_CALL_MODULES
-            (register if needs_log else router.service.register)(
-                call_type, ROLES, self._forward_call
-            )
-        for group_call_type in REPLICA_CALL_TYPES:
-            router.register_group_call(group_call_type, ["hub"], self._forward_call)
-        router.service.register(hub_calls.GetRequestDocument, ROLES, requests.get_document)
-        router.service.register(hub_calls.GetRequestState, ROLES, requests.get_state)
+            register(call_type, ROLES, self._forward_call)
+        register(hub_calls.GetRequestDocument, ROLES, requests.get_document)
+        register(hub_calls.GetRequestState, ROLES, requests.get_state)
         register(hub_calls.SubmitRequest, ["researcher"], self._submit_request)
         register(hub_calls.ReturnRequest, ["data_owner"], self._return_request)
-        router.register_run_call(hub_calls.SubmitRun, ["researcher"], runs.submit_run)
-        router.register_run_call(hub_calls.GetRunStatus, ["researcher"], runs.get_status)
+        register(hub_calls.SubmitRun, ["researcher"], runs.submit_run)
+        register(hub_calls.GetRunStatus, ["researcher"], runs.get_status)
         register(hub_calls.ListRuns, ["researcher"], runs.list_runs)
-        router.register_run_call(hub_calls.ResumeRun, ["researcher"], runs.resume_run)
-        router.register_run_call(hub_calls.ReturnResult, ["researcher"], returns.return_result)
+        register(hub_calls.ResumeRun, ["researcher"], runs.resume_run)
+        register(hub_calls.ReturnResult, ["researcher"], returns.return_result)
         register(hub_calls.SetMembership, ["admin"], self._set_membership)
         register(hub_calls.FetchRunRecords, ["owner"], results.fetch_records)
         register(hub_calls.ReturnRecords, ["owner"], returns.return_records)
@@ -124,15 +105,10 @@ class Gateway:
         register(hub_calls.Report, ["owner"], reports.apply_report)
         register(hub_calls.OpenSession, ["owner"], reports.open_session)
         register(hub_calls.ListReceipts, ["owner"], reports.list_receipts)
-        catalog_api = CatalogApi(
-            link, store, credentials, requests, results, router.send_governance_call
-        )
-        router.register_run_call(
-            catalogs.PublishCatalog, ["researcher"], catalog_api.publish_catalog
-        )
-        router.register_run_call(catalogs.GetCatalogRun, ROLES, catalog_api.get_run)
-        RunLists(link, router, runs).register_calls()
-        store.register_calls(router.service)
+        catalog_api = CatalogApi(link, store, credentials.verifier, requests, results)
+        register(catalogs.PublishCatalog, ["researcher"], catalog_api.publish_catalog)
+        register(catalogs.GetCatalogRun, ROLES, catalog_api.get_run)
+        store.register_calls(self._service)
 
     def accept_connection(self, connection: Connection) -> None:
         """Serve a connection whose peer has been authenticated."""
@@ -148,12 +124,12 @@ class Gateway:
         call = decode_union(body, _PUBLIC_CALL) if caller.role == "researcher" else None
         delay_seconds = _NOTICE_INTERVAL_SECONDS
         if isinstance(call, hub_calls.SubmitRun):
-            _check_run(self._credentials, connection, call.run)
+            _check_run(connection, call.run)
         elif isinstance(call, hub_calls.SubmitRequest):
-            _check_request(self._credentials, connection, call.request)
+            _check_request(connection, call.request)
         elif isinstance(call, hub_calls.GetRunStatus) and call.wait:
             delay_seconds = call.wait_seconds
-        task = self._router.dispatch_call(connection, call_id, body)
+        task = self._service.dispatch(caller, connection, call_id, body)
         now = self._loop.time()
         self._calls[task] = _OutstandingCall(connection, call_id, body, now, now + delay_seconds)
         task.add_done_callback(self._calls.pop)
@@ -214,34 +190,28 @@ class Gateway:
 
 def _needs_log(connection: Connection, body: bytes) -> bool:
     """Return False for the calls of blob stores, and for those that inspect or repair a replica."""
-    if connection.peer.role == "hub" or is_group_call(body):
-        return is_group_call(body)
+    if connection.peer.role == "hub":
+        return False
     return type(decode_union(body, _PUBLIC_CALL)).__module__ in _LOG_CALL_MODULES
 
 
-def _check_signer(
-    credentials: Credentials, connection: Connection, kind: DocumentKind, signed: Signed, name: str
-) -> None:
+def _check_signer(connection: Connection, kind: DocumentKind, signed: Signed, name: str) -> None:
     """The handshake has verified the caller's certificate, so no certificate cache is needed."""
     caller = connection.peer
-    is_own_certificate = signed.certificate == connection.peer_certificate
-    if name != caller.name or not (is_own_certificate or get_issuer_name(caller.name)):
+    if signed.certificate != connection.peer_certificate or name != caller.name:
         raise PermissionDeniedError(f"{caller.name} cannot submit another member's {kind}")
-    if is_own_certificate:
-        check_signature(kind, signed, caller)
-    else:
-        verify_own_document(credentials, caller, kind, signed)
+    check_signature(kind, signed, caller)
 
 
-def _check_run(credentials: Credentials, connection: Connection, run: Signed) -> None:
+def _check_run(connection: Connection, run: Signed) -> None:
     check_count(len(run.payload), "the run's byte count", MAX_RUN_BYTES)
     researcher = decode(run.payload, RunDocument).researcher
-    _check_signer(credentials, connection, "run", extract_signed_part(run), researcher)
+    _check_signer(connection, "run", extract_signed_part(run), researcher)
 
 
-def _check_request(credentials: Credentials, connection: Connection, request: Signed) -> None:
+def _check_request(connection: Connection, request: Signed) -> None:
     document = decode(request.payload, RequestDocument)
-    _check_signer(credentials, connection, "request", request, document.author)
+    _check_signer(connection, "request", request, document.author)
 
 
 def _validate_request(document: RequestDocument, payload: bytes) -> None:

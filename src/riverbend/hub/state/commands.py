@@ -3,15 +3,12 @@
 import msgspec
 
 from riverbend.hub.blobs.format import Extent, Item
-from riverbend.hub.state.groups.records import GovernanceRecords, Lease, LeaseKey, LeaseUsage
 from riverbend.hub.state.run import ClockReading, Run
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Count, Name, Signed, encode
 from riverbend.protocol.fits import is_counted_run
 from riverbend.protocol.hub_calls import Report
-from riverbend.protocol.member_records import MemberRecord
-from riverbend.protocol.routing import Slot
 from riverbend.transport.identity import Identity, RevocationList
 
 
@@ -64,8 +61,6 @@ class Admission(_Record, frozen=True):
     is_key_new: bool = False
     # Whether it counts toward max_runs. See protocol/fits.py.
     is_counted: bool = True
-    # Whether a run group has renewed the request's lease since the submission arrived.
-    is_lease_renewed: bool = False
 
     def count_bytes(self) -> int:
         """Return an upper bound on the encoded size. The other texts also occur in signed."""
@@ -261,8 +256,6 @@ class MergeNetworkRecords(Command, frozen=True):
     unverified_memberships: list[Signed]
     assumes_no_loss: bool = False
     catalogs: list[StoreCatalog] = []
-    # Each RoutingDocument, and whether its signer is revoked.
-    routing: list[tuple[Signed, bool]] = []
 
 
 class ReopenRun(FencedCommand, frozen=True):
@@ -273,148 +266,6 @@ class ReopenRun(FencedCommand, frozen=True):
     clock: ClockReading = ClockReading()
 
 
-class StoreMemberRecord(Command, frozen=True):
-    """Store a new comment, or replace previous_version of signer's subscriptions."""
-
-    record: MemberRecord
-    signer: Identity
-    previous_version: Count = 0
-
-
-class MergeMemberRecords(Command, frozen=True):
-    """Add the records that owner has returned, each with its signer."""
-
-    owner: Name
-    session: Count
-    records: list[tuple[MemberRecord, Identity]]
-
-
-class ConfirmMemberRecords(Command, frozen=True):
-    """Note that owner has committed its copies up to sequence."""
-
-    owner: Name
-    session: Count
-    sequence: Count
-
-
-class RecordDelivery(Command, frozen=True):
-    """Dequeue a subscription's events up to last_number, or store the error of an attempt."""
-
-    queue_id: Count
-    last_number: Count = 0
-    # Unix milliseconds, if the message has completed a digest.
-    digest_sent_at: Count | None = None
-    error: str = ""
-
-
-class ExtendSubscriptions(Command, frozen=True):
-    """Record that members have called with certificates that expire later than any before."""
-
-    members: list[Identity]
-
-
-MemberCommand = (
-    StoreMemberRecord
-    | MergeMemberRecords
-    | ConfirmMemberRecords
-    | RecordDelivery
-    | ExtendSubscriptions
-)
-
-
-class MergeRouting(Command, frozen=True):
-    """Add signed RoutingDocuments. is_new is False for those that another group has sent."""
-
-    documents: list[Signed]
-    is_new: bool = False
-    # True if the group lists the run ids of some slots next.
-    is_handover: bool = False
-
-
-class StoreRunLocations(FencedCommand, frozen=True):
-    """Note that another group has some runs of the slots that this one is acquiring."""
-
-    group: Name
-    run_ids: list[Name]
-    # Generations.may_lack_refusals of that group.
-    may_lack_refusals: bool = False
-
-
-class AcquireSlots(FencedCommand, frozen=True):
-    """Serve slots whose earlier groups have all handed over their run ids."""
-
-    # (slot, the length of its history when the first id was requested)
-    history_lengths: list[tuple[Slot, Count]]
-    # The union of Handover.awaited_owners. A later command for the same slots replaces it.
-    awaited_owners: list[Name] = []
-
-
-class GrantLease(FencedCommand, frozen=True):
-    """In the governance group: return a new Lease for group."""
-
-    group: Name
-    usage: LeaseUsage
-    needed_count: Count
-
-
-class StoreLease(FencedCommand, frozen=True):
-    """In a run group: store the result of a GrantLease."""
-
-    lease: Lease
-
-
-class EndLease(FencedCommand, frozen=True):
-    """In a run group: end the leases of key up to number, and return the LeaseUsage."""
-
-    key: LeaseKey
-    generation: Count
-    number: Count
-
-
-class ReleaseLease(FencedCommand, frozen=True):
-    """In the governance group: store the result of an EndLease."""
-
-    group: Name
-    usage: LeaseUsage
-    number: Count
-
-
-class RecordUsages(FencedCommand, frozen=True):
-    """In the governance group: store these fields of a SyncWithGovernance."""
-
-    group: Name
-    usages: list[LeaseUsage]
-    complete_generation: Count
-    misrouted_run_ids: list[Name] = []
-    absent_owners: list[Name] = []
-
-
-class EndUsageWindow(FencedCommand, frozen=True):
-    """In the governance group: stop waiting for the run groups' usages."""
-
-
-class CopyGovernance(FencedCommand, frozen=True):
-    """In a run group: store records, unless another copy has applied since they were requested."""
-
-    # The proposer's NodeConfig.run_group. The first one names the group for good.
-    group: Name
-    previous_number: Count
-    records: GovernanceRecords
-    reported_usages: list[LeaseUsage]
-
-
-GroupCommand = (
-    MergeRouting
-    | StoreRunLocations
-    | AcquireSlots
-    | GrantLease
-    | StoreLease
-    | EndLease
-    | ReleaseLease
-    | RecordUsages
-    | EndUsageWindow
-    | CopyGovernance
-)
 RecoveryCommand = EndSyncWindow | MergeNetworkRecords | ReopenRun | DropBlob
 HubCommand = (
     ApplyBatch
@@ -429,7 +280,5 @@ HubCommand = (
     | StoreMembership
     | StoreCatalog
     | StoreRevocations
-    | MemberCommand
     | RecoveryCommand
-    | GroupCommand
 )

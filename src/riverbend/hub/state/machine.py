@@ -9,10 +9,6 @@ import apsw
 from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.state import commands
 from riverbend.hub.state.blobs import BlobTable
-from riverbend.hub.state.data_owners import DataOwnerTable
-from riverbend.hub.state.groups.rules import GroupRules
-from riverbend.hub.state.member_records import MemberRecordTable
-from riverbend.hub.state.notifications import NotificationTable
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.receipts import ReceiptTable
 from riverbend.hub.state.recovery.generations import Generations
@@ -34,7 +30,6 @@ from riverbend.protocol.hub_calls import (
     Session,
 )
 from riverbend.protocol.network_records import MembershipDocument
-from riverbend.system.configuration import GOVERNANCE_GROUP
 from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
@@ -75,8 +70,7 @@ class HubState:
 
     store: Store
 
-    def __init__(self, group_name: str = GOVERNANCE_GROUP) -> None:
-        self._group_name = group_name
+    def __init__(self) -> None:
         # Called when an attempt at a run enters a phase.
         self.on_run_change: Callable[[Run], None] = lambda _: None
         # Called with the id of a request that may have changed.
@@ -107,17 +101,8 @@ class HubState:
         self.results = ResultRecovery(
             store, self.blobs, self.requests, self.votes, self.runs, self.verdicts, notify_owner
         )
-        is_governance = self._group_name == GOVERNANCE_GROUP
         self.generations = Generations(
-            store, self.owners, self.votes, self.verdicts, self.results, notify_owner, is_governance
-        )
-        self.groups = GroupRules(
-            self._group_name, store, self.owners, self.requests, self.verdicts, self.generations
-        )
-        self.data_owners = data_owners = DataOwnerTable(store, self.owners)
-        self.notifications = NotificationTable(store, data_owners)
-        self.member_records = MemberRecordTable(
-            store, self.owners, data_owners, self.notifications, self._add_request, notify_owner
+            store, self.owners, self.votes, self.verdicts, self.results, notify_owner
         )
 
     def observe_membership(self, index: int) -> None:
@@ -130,7 +115,6 @@ class HubState:
         is_history_lost is True if that is known. The epoch may otherwise follow a mere power loss.
         """
         self.blobs.close_stores()
-        self.groups.end_generation(self.runs.last_sequence)
         self.generations.end_generation(is_history_lost)
         self._save_changes()
         self.on_epoch()
@@ -162,7 +146,6 @@ class HubState:
                     self.verdicts.finalize_run(run_id, closure)
                 for request_id in command.request_ids:
                     self.votes.confirm_outcome(request_id)
-                    self.notifications.record_outcome(request_id)
             case commands.StartSession():
                 return self._open_session(index, command)
             case commands.AddRequest():
@@ -185,10 +168,6 @@ class HubState:
             case StoreRevocations():
                 self._store_revocations(command.revocations)
                 self.store.set_setting("is_list_republished", True)
-            case _ if isinstance(command, commands.MemberCommand):
-                self.member_records.apply_command(command)
-            case _ if isinstance(command, commands.GroupCommand):
-                return self.groups.apply_command(command)
             case _:
                 return self._apply_recovery_command(command)
         return None
@@ -199,15 +178,9 @@ class HubState:
                 self.generations.end_sync_window()
             case commands.MergeNetworkRecords():
                 self.generations.merge_network_records(command)
-                self.groups.store_name(GOVERNANCE_GROUP)
                 self._store_revocations(command.revocations)
                 for item in command.catalogs:
                     _catch_refusal(self.owners.merge_catalog, item.catalog, item.signer)
-                # A revoked key may have been stolen, so its documents can only fill a gap.
-                is_lost = self.owners.records[command.owner].copy_state == "lost"
-                self.groups.merge_routing(
-                    [signed for signed, is_revoked in command.routing if is_lost or not is_revoked]
-                )
                 return self.owners.get_network_records()
             case commands.ReopenRun():
                 if error := self.generations.find_access_error():
@@ -242,23 +215,16 @@ class HubState:
                     "parameters, datasets or epsilon"
                 )
             return entry
-        if route_error := self.groups.find_route_error(admission.run_id):
-            raise route_error
-        if not self.groups.is_governance:
-            self.groups.held_leases.check_request(admission)
         request_id, generations = admission.request_id, self.generations
         if request_id not in quotas:
             quotas[request_id] = self.requests.load_quota(request_id)
         quota = quotas[request_id]
         is_pending = quota.state == "pending"
         error = generations.find_outcome_error(request_id) if is_pending else None
-        error = error or generations.find_key_error(admission)
-        if error := error or self.groups.find_key_error(admission):
+        if error := error or generations.find_key_error(admission):
             raise error
         if admission.attempt_id:
-            fields = (admission.run_id, admission.attempt_id, quota.state)
-            self.requests.check_attempt(*fields, generations.may_lack_refusals)
-        self.groups.check_lease(admission, quota)
+            self.requests.check_attempt(admission.attempt_id, quota.state)
         run = self.verdicts.open_run(admission, quota, generations.current, clock)
         return RunEntry(run.researcher, admission.fingerprint, [], run)
 
@@ -270,18 +236,13 @@ class HubState:
             if not command.is_returned and (name := self.requests.find_unknown_dataset(request)):
                 error = self.generations.find_omission_error([get_owner(name)])
                 raise error or InvalidRequestError(f"unknown dataset {name!r}")
-            if command.is_returned and self.groups.is_governance:
+            if command.is_returned:
                 self.generations.expect_owners(map(get_owner, request.draft.datasets))
             self.requests.add_request(command.request, request, command.submitted_at)
-            self.groups.granted_leases.count_reported_runs(request_id)
             # The votes on a request that the hub has lost can arrive before it.
             self.votes.update_decisions(request_id, request.draft.datasets)
-            if not command.is_returned:
-                self.notifications.record_submission(request_id, request.author)
         if approvals:
             self.votes.adopt_integration(request_id, approvals)
-            if self.groups.is_governance:
-                self.notifications.record_outcome(request_id)
 
     def _withdraw_request(self, request_id: str) -> None:
         # A veto would outrank a rejection that the hub has shown and lost.
@@ -303,13 +264,7 @@ class HubState:
             if owner in run.owners and run.get_answer(owner) == PENDING
         )
         generation = self.generations.current
-        return Session(
-            record.session,
-            generation,
-            record.copy_state,
-            open_run_ids=run_ids,
-            checkpoint=record.checkpoint,
-        )
+        return Session(record.session, generation, record.copy_state, open_run_ids=run_ids)
 
     def _store_membership(self, command: commands.StoreMembership) -> None:
         number = decode(command.membership.payload, MembershipDocument).number
@@ -349,7 +304,7 @@ class HubState:
     ) -> list[Outcome]:
         """Append the items that the state now references to adopted_items."""
         if isinstance(logged, commands.LoggedReturn):
-            self._merge_records(logged, adopted_items)
+            self.results.merge_records(logged, adopted_items)
             return []
         owner, report = logged.owner, logged.report
         record = self.owners.get_session(owner, report.session)
@@ -361,8 +316,6 @@ class HubState:
             self._apply_ledger_changes(logged)
             adopted_items.append(logged.receipt)
             record.report_number = report.number
-            if self.owners.is_synced(owner):
-                record.checkpoint = report.checkpoint
             self.owner_loads[owner] = report.load
             self.on_report(owner)
             if record.has_returned_records:
@@ -378,23 +331,6 @@ class HubState:
                 adopted_items.append(partial)
         self.answer_counts[owner] += open_run_count - len(inbox)
         return outcomes
-
-    def _merge_records(
-        self, logged: commands.LoggedReturn, adopted_items: list[Item | None]
-    ) -> None:
-        # A hospital knows the group of each run, but a researcher's call follows the slot.
-        for item in () if logged.holder else logged.runs:
-            error = self.groups.find_route_error(item.run.id)
-            if error and not self.runs.find_entry(item.run.id):
-                raise error
-        last_sequence = self.runs.last_sequence
-        self.results.merge_records(logged, adopted_items)
-        self.groups.record_returned_runs(logged.holder, last_sequence)
-        if self.runs.last_sequence > last_sequence and not self.groups.is_governance:
-            self.generations.record_returned_run(logged.holder)
-            for item in logged.runs:
-                quota = self.requests.load_quota(item.request_id)
-                self.groups.held_leases.mark_unreported(item.request_id, quota, item.run.researcher)
 
     def _apply_ledger_changes(self, logged: commands.LoggedReport) -> None:
         owner, report = logged.owner, logged.report
@@ -416,11 +352,7 @@ class HubState:
             self.owners.set_budget(owner, budget.dataset, budget)
         owner_record = self.owners.records[owner]
         owner_record.loss_position = report.loss_position
-        if report.data_owners is not None:
-            self.data_owners.replace_data_owners(owner, report.data_owners)
         for record in records:
-            if owner_record.copy_state != "lost":
-                self.notifications.record_decision(record)
             self.votes.add_record(record)
             if record.kind == "approval" and 0 < report.loss_position < record.position:
                 self.votes.add_renewal(record)

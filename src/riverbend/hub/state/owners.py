@@ -4,7 +4,6 @@ import zlib
 
 import msgspec
 
-from riverbend.hub.state.groups.slots import load_routing_documents
 from riverbend.node.store import Store
 from riverbend.protocol.catalogs import CatalogDocument
 from riverbend.protocol.documents import get_owner
@@ -46,8 +45,6 @@ class OwnerRecord(msgspec.Struct, array_like=True):
     loss_position: int = 0
     # The ledger_origin and lost_origins of the last Report with is_complete.
     acknowledged_origins: list[bytes] = []
-    # The last Report.checkpoint since it synced.
-    checkpoint: tuple[int, bytes] = (0, b"")
 
 
 def rank_membership(membership: MembershipDocument) -> tuple[int, bool]:
@@ -156,17 +153,9 @@ class OwnerTable:
     def delete_membership(self, owner: str) -> None:
         """Treat owner as if it had never been removed or admitted."""
         self._store.execute("DELETE FROM memberships WHERE owner = ?", (owner,))
-        self.set_removed(owner, False)
+        self._store.execute("DELETE FROM removed_owners WHERE name = ?", (owner,))
+        self.removed_names.discard(owner)
         self.advance_records_version()
-
-    def set_removed(self, owner: str, is_removed: bool) -> None:
-        """Add owner to removed_names, or take it out."""
-        if is_removed:
-            self.removed_names.add(owner)
-            self._store.execute("INSERT OR IGNORE INTO removed_owners VALUES (?)", (owner,))
-        else:
-            self.removed_names.discard(owner)
-            self._store.execute("DELETE FROM removed_owners WHERE name = ?", (owner,))
 
     def merge_membership(self, signed: Signed) -> MembershipDocument:
         """Put a MembershipDocument in force unless a higher one is, and return the one in force."""
@@ -177,7 +166,12 @@ class OwnerTable:
             if rank_membership(previous) >= rank_membership(membership):
                 return previous
         execute("INSERT OR REPLACE INTO memberships VALUES (?, ?)", (owner, encode(signed)))
-        self.set_removed(owner, membership.is_removed)
+        if membership.is_removed:
+            self.removed_names.add(owner)
+            execute("INSERT OR IGNORE INTO removed_owners VALUES (?)", (owner,))
+        else:
+            self.removed_names.discard(owner)
+            execute("DELETE FROM removed_owners WHERE name = ?", (owner,))
         if membership.number > self._store.get_setting("last_change_number"):
             self._store.set_setting("last_change_number", membership.number)
         self.advance_records_version()
@@ -212,7 +206,6 @@ class OwnerTable:
                 memberships=[decode(document, Signed) for (document,) in rows],
                 roster={name: item.origins for name, item in records if item.copy_state != "new"},
                 catalogs=[decode(document, Signed) for (document,) in self._store.execute(query)],
-                routing=load_routing_documents(self._store),
             )
         return self._network_records
 

@@ -5,10 +5,8 @@ from dataclasses import dataclass
 from riverbend.node.store import Store
 from riverbend.protocol.documents import RequestDocument, compute_request_id, get_owner
 from riverbend.protocol.encoding import Signed, encode
-from riverbend.protocol.hub_calls import MAX_RUNS_MESSAGE, STALE_ATTEMPT_MESSAGE, RequestState
+from riverbend.protocol.hub_calls import MAX_RUNS_MESSAGE, RequestState
 from riverbend.system.errors import ConflictError, NotFoundError
-
-ATTEMPT_SEPARATOR = "/"
 
 
 @dataclass(slots=True)
@@ -28,17 +26,11 @@ class RunQuota:
         counts = self.library_run_counts
         return self.run_count if counts is None else counts[self.sequence, researcher]
 
-    def add_run(self, researcher: str, run_count: int = 1) -> None:
-        """Count run_count runs, even past max_runs."""
-        self.run_count += run_count
+    def add_run(self, researcher: str) -> None:
+        """Count a run, even past max_runs."""
+        self.run_count += 1
         if self.library_run_counts is not None:
-            self.library_run_counts[self.sequence, researcher] += run_count
-
-    def check_run_count(self, researcher: str, other_run_count: int = 0) -> None:
-        """Raise ConflictError if these runs and those of other groups have reached max_runs."""
-        if self.get_run_count(researcher) + other_run_count >= self.max_runs:
-            scope = "" if self.library_run_counts is None else f", for {researcher}"
-            raise ConflictError(f"{MAX_RUNS_MESSAGE}, {self.max_runs}{scope}")
+            self.library_run_counts[self.sequence, researcher] += 1
 
     def count_run(self, researcher: str, is_counted: bool) -> None:
         """Count a new run against max_runs if is_counted, or raise ConflictError."""
@@ -48,7 +40,9 @@ class RunQuota:
             )
         if not is_counted:
             return
-        self.check_run_count(researcher)
+        if self.get_run_count(researcher) >= self.max_runs:
+            scope = "" if self.library_run_counts is None else f", for {researcher}"
+            raise ConflictError(f"{MAX_RUNS_MESSAGE}, {self.max_runs}{scope}")
         self.add_run(researcher)
 
 
@@ -76,18 +70,11 @@ class RequestTable:
         draft, request_id = request.draft, compute_request_id(signed.payload)
         row = (request_id, draft.title, request.author, draft.epsilon, draft.max_runs)
         flags = (bool(draft.all_researchers), bool(draft.catalog))
-        labels = (draft.study or "", draft.ethics_reference or "", str(draft.expires_on or ""))
+        labels = (draft.study or "", draft.ethics_reference or "")
         ((sequence,),) = self._execute(
             "INSERT INTO requests VALUES"
-            " (NULL, ?, ?, ?, 'pending', ?, ?, 0, ?, ?, NULL, ?, ?, ?, ?, ?, ?) RETURNING sequence",
-            (
-                *row,
-                len(draft.datasets),
-                submitted_at,
-                *flags,
-                *labels,
-                request.compute_code_digest(),
-            ),
+            " (NULL, ?, ?, ?, 'pending', ?, ?, 0, ?, ?, NULL, ?, ?, ?, ?) RETURNING sequence",
+            (*row, len(draft.datasets), submitted_at, *flags, *labels),
         ).fetchall()
         self._execute("INSERT INTO request_documents VALUES (?, ?)", (sequence, encode(signed)))
         self._store.execute_many(
@@ -99,28 +86,13 @@ class RequestTable:
             [(sequence, get_owner(dataset), dataset) for dataset in draft.datasets],
         )
 
-    def copy_outcome(self, request_id: str, state: RequestState, revoked_owners: list[str]) -> None:
-        """In a run group, store what the governance group knows of a request."""
-        query = "UPDATE requests SET state = ? WHERE id = ? AND state = 'pending'"
-        self._execute(query, (state, request_id))
-        self._store.execute_many(
-            "UPDATE decisions SET state = 'revoked'"
-            " WHERE request = (SELECT sequence FROM requests WHERE id = ?) AND owner = ?",
-            [(request_id, owner) for owner in revoked_owners],
-        )
-
-    def check_attempt(self, run_id: str, attempt_id: bytes, state: str, is_lost: bool) -> None:
-        """Refuse a call with attempt_id if any call for run_id may have found its request pending.
-
-        is_lost is True if refused_attempts may lack rows. A live client then sends the run again.
-        """
-        # The key sorts into the run's slot. A row from before state format 4 is an attempt_id.
-        key = run_id + ATTEMPT_SEPARATOR
-        query = "SELECT 1 FROM refused_attempts WHERE id IN (?, ?)"
+    def check_attempt(self, attempt_id: bytes, state: str) -> None:
+        """Refuse every copy of a submission that has once found its request pending."""
+        query = "SELECT 1 FROM refused_attempts WHERE id = ?"
         if state == "pending":
-            self._execute("INSERT OR IGNORE INTO refused_attempts VALUES (?)", (key,))
-        elif state == "integrated" and (is_lost or self._store.fetch_value(query, key, attempt_id)):
-            raise ConflictError(STALE_ATTEMPT_MESSAGE)
+            self._execute("INSERT OR IGNORE INTO refused_attempts VALUES (?)", (attempt_id,))
+        elif self._execute(query, (attempt_id,)).fetchone():
+            raise ConflictError("the request was pending, and only an integrated request can run")
 
     def load_quota(self, request_id: str) -> RunQuota:
         """Return the quota of a request. save_quota stores the runs that it has counted."""

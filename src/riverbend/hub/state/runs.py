@@ -65,7 +65,7 @@ class RunTable:
         self._open_entries: dict[str, RunEntry] = {}
         self._unsaved_runs: dict[int, Run] = {}
         self._unsaved_answers: list[_RecordedAnswer] = []
-        self.last_sequence: int = max(
+        self._last_sequence: int = max(
             store.fetch_value(f"SELECT MAX(attempt) FROM {table}") or 0
             for table in ("run_records", "closures")
         )
@@ -134,13 +134,13 @@ class RunTable:
         """Store the first attempt at a run whose id is new."""
         self.add_attempt(run)
         self._store.execute(
-            "INSERT INTO runs VALUES (?1, ?2, ?3, ?4, ?5, ?1, ?6)",
-            (run.sequence, run.id, run.researcher, request_sequence, fingerprint, run.admitted_at),
+            "INSERT INTO runs VALUES (?1, ?2, ?3, ?4, ?5, ?1)",
+            (run.sequence, run.id, run.researcher, request_sequence, fingerprint),
         )
 
     def add_attempt(self, run: Run) -> None:
         """Give run the next sequence, and store it."""
-        run.sequence = self.last_sequence = self.last_sequence + 1
+        run.sequence = self._last_sequence = self._last_sequence + 1
         self._enter_phase(run)
 
     def show_attempt(self, run: Run, fingerprint: bytes | None = None) -> None:

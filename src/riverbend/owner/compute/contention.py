@@ -8,9 +8,6 @@ import statistics
 _MIN_WAIT_SHARE, _MIN_EXCESS_SECONDS = 0.25, 0.03
 # The time constant with which earlier jobs lose weight, and the age at which they are ignored.
 _DECAY_SECONDS, _MAX_AGE_SECONDS = 0.2, 1.0
-# A job's wait is divided by its padded time, or by this if that is shorter, since one wait for a
-# core can take that long. The highest such ratio counts, up to a limit, and decays.
-_MIN_WAIT_DIVISOR_SECONDS, _MAX_WAIT_RATIO, _WAIT_RATIO_DECAY_SECONDS = 0.1, 16.0, 8.0
 
 
 class ContentionDetector:
@@ -22,13 +19,6 @@ class ContentionDetector:
         self.expiry_time = -math.inf
         # By replica: the time of its last job, and a decaying sum of the jobs' excess waits.
         self._samples: dict[str, tuple[float, float]] = {}
-        # The highest recent ratio of a job's wait to its padded time, and the time of that job.
-        self._wait_ratio, self._wait_ratio_time = 0.0, 0.0
-
-    def estimate_wait_seconds(self, padded_seconds: float, now: float) -> float:
-        """Return the longest wait for cores that recent jobs suggest for padded_seconds."""
-        weight = math.exp((self._wait_ratio_time - now) / _WAIT_RATIO_DECAY_SECONDS)
-        return padded_seconds * self._wait_ratio * min(weight, 1)
 
     def record_job(
         self, replica: str, wait_seconds: float, padded_seconds: float, now: float
@@ -37,9 +27,6 @@ class ContentionDetector:
         time, seconds = self._samples.get(replica, (now, 0.0))
         seconds *= math.exp((time - now) / _DECAY_SECONDS)
         self._samples[replica] = now, seconds + wait_seconds - _MIN_WAIT_SHARE * padded_seconds
-        ratio = min(wait_seconds / max(padded_seconds, _MIN_WAIT_DIVISOR_SECONDS), _MAX_WAIT_RATIO)
-        if ratio > self.estimate_wait_seconds(1, now):
-            self._wait_ratio, self._wait_ratio_time = ratio, now
         samples = self._samples.values()
         recent = [seconds for time, seconds in samples if now < time + _MAX_AGE_SECONDS]
         self.is_contended = statistics.median_low(recent) > _MIN_EXCESS_SECONDS

@@ -370,7 +370,6 @@ class ComputeDriver:
             scan_seconds=scan_seconds,
             setup_seconds=read_value(key.code_digest + _SETUP_KEY_SUFFIX)[0],
             is_measured=scan_seconds > 0,
-            has_large_result=limits.has_large_result,
             min_memory_bytes=limits.min_memory_bytes,
             # A replaced snapshot gets no placement, so its jobs load one segment each.
             min_part_count=max(limits.segment_count, 1),

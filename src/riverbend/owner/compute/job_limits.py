@@ -1,7 +1,6 @@
 """Keeps long jobs, compilations and scans on contended cores from delaying shorter work."""
 
 import math
-from collections import Counter
 
 from riverbend.owner.compute import deadlines
 from riverbend.owner.compute.jobs import PART_SECONDS, Batch, Work
@@ -18,8 +17,6 @@ _LONG_JOB_DELAY_SECONDS = 0.25
 # On contended cores, a hospital runs one scan, and one more per this much of its backlog. Other
 # programs may never yield the cores, so it also adds one per this much of its oldest run's wait.
 _BACKLOG_SECONDS_PER_JOB, _AGE_SECONDS_PER_JOB = 0.6, 1.0
-# Batches with large results start only on this share of the workers. See journal/fair-holds.md.
-_LARGE_RESULT_SHARE, _CONTENDED_LARGE_RESULT_SHARE = 2 / 3, 1 / 3
 
 
 class JobLimits:
@@ -34,17 +31,14 @@ class JobLimits:
         if not schedule.is_contended() or not schedule.queue[0].statistic:
             return False
         scan_count = sum(
-            0 < job.batch.single_job_seconds <= LONG_JOB_SECONDS
-            for job in schedule.jobs
-            if not job.has_large_result()
+            0 < job.batch.single_job_seconds <= LONG_JOB_SECONDS for job in schedule.jobs
         )
-        allowed_count = schedule.get_queue_age_seconds(schedule.now) / _AGE_SECONDS_PER_JOB
-        for statistic, count in Counter([batch.statistic for batch in schedule.queue]).items():
-            if scan_count <= allowed_count:
-                break
-            if statistic and (seconds := statistic.get_padded_duration(1, 1)) <= LONG_JOB_SECONDS:
-                allowed_count += count * seconds / _BACKLOG_SECONDS_PER_JOB
-        return scan_count > allowed_count
+        statistics = [batch.statistic for batch in schedule.queue if batch.statistic]
+        durations = {item: item.get_padded_duration(1, 1) for item in set(statistics)}
+        queued = map(durations.__getitem__, statistics)
+        backlog_seconds = sum(seconds for seconds in queued if seconds <= LONG_JOB_SECONDS)
+        age_count = schedule.get_queue_age_seconds(schedule.now) / _AGE_SECONDS_PER_JOB
+        return scan_count > backlog_seconds / _BACKLOG_SECONDS_PER_JOB + age_count
 
     def may_compile(self, work: Work) -> bool:
         """Tell whether work may take another worker for a compilation, whose duration is unknown.
@@ -79,8 +73,7 @@ class JobLimits:
         if self._awaits_estimate(batch, needs_first_run):
             return True
         if seconds <= LONG_JOB_SECONDS:
-            is_limited = statistic.has_large_result and not batch.started_part_count
-            return is_limited and not self._may_start_large_result()
+            return False
         if schedule.is_draining and not batch.started_part_count:
             jobs = (job for job in schedule.jobs if job.attempts and job.batch.is_needed())
             times = (job.attempts[0].start_time + job.batch.get_expected_seconds() for job in jobs)
@@ -94,13 +87,6 @@ class JobLimits:
         start_time = min(schedule.contention.expiry_time, work.deadline - 2 * seconds)
         start_time = max(work.arrival_time + _LONG_JOB_DELAY_SECONDS, start_time)
         return not schedule.has_passed(min(start_time, work.arrival_time + seconds))
-
-    def _may_start_large_result(self) -> bool:
-        """Noise and sealing take most of such a job's time, and no estimate includes them."""
-        schedule = self._schedule
-        share = _CONTENDED_LARGE_RESULT_SHARE if schedule.is_contended() else _LARGE_RESULT_SHARE
-        job_count = sum(job.has_large_result() for job in schedule.jobs)
-        return job_count < schedule.count_workers(share)
 
     def estimate_run_seconds(self, statistic: PaddedStatistic) -> float:
         """Return how long one run takes on the usual share of an idle hospital's workers."""

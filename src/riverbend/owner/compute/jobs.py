@@ -103,10 +103,6 @@ class Batch:
             return None
         return placement.find_replica(part_index, self.part_count)
 
-    def awaits_placement(self) -> bool:
-        """Tell whether it scans a divided snapshot, and has no part for each replica yet."""
-        return bool(self.statistic and self.statistic.placement) and self.find_replica(0) is None
-
     def is_needed(self) -> bool:
         """Tell whether any caller still waits for the batch."""
         return not all(work.has_ended for work in self.works)
@@ -135,11 +131,6 @@ class Job:
     hedge_time: float = math.inf
     # Whether it is complete, with a reply that counts.
     has_result: bool = False
-
-    def has_large_result(self) -> bool:
-        """Tell whether it scans for a statistic with a large result, or adds that scan's parts."""
-        statistic = self.works[0].statistic
-        return bool(statistic and statistic.has_large_result)
 
 
 @dataclass(slots=True, eq=False)

@@ -29,7 +29,6 @@ from riverbend.system.errors import InvalidRequestError, NeedsImportError, Needs
 _MAX_PLAN_COUNT = 512
 # Bounds the size of a batch's reply, and the time that its noise takes.
 _MAX_BATCH_VALUE_COUNT = 100_000
-_LARGE_RESULT_VALUE_COUNT = 5_000
 # Planning has no memory share, so a plan that may need more than this is first bound by a run.
 _MAX_PREBOUND_PATIENT_BYTES = 128 << 20
 
@@ -109,8 +108,7 @@ class PlanCache:
         reads_order = not self.snapshot.manifest.importer_version and reads_identifier_order(plan)
         groups = select_plan_groups(plan, self.snapshot.schema)
         arrays = tuple(groups.items()), len(self.snapshot.segments)
-        fields = plan.patient_seconds, run_count, min_bytes, reads_order, *arrays
-        limits = tasks.PlanLimits(*fields, plan.release.value_count >= _LARGE_RESULT_VALUE_COUNT)
+        limits = tasks.PlanLimits(plan.patient_seconds, run_count, min_bytes, reads_order, *arrays)
         prepared = prepare_statistic(plan, self.snapshot)
         if plan.patient_bytes <= _MAX_PREBOUND_PATIENT_BYTES:
             domains = code.statistic.parameters

@@ -17,8 +17,6 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 # A job is hedged when it is overdue by this long plus this many times the mean delay of jobs.
 _HEDGE_SECONDS, _HEDGE_FACTOR, _DELAY_SMOOTHING = 0.06, 4, 0.2
 _LATE_HEDGE_SECONDS, _MAX_ATTEMPT_COUNT = 1.0, 3
-# Waits for cores delay a hedge by at most this share of the time to the deadline.
-_MAX_WAIT_SHARE = 1 / 3
 # On contended cores, a part stays on the replica that holds its segments this much longer. A load
 # elsewhere takes many times the scan's CPU time, which would make further jobs late.
 _CONTENDED_LOAD_SECONDS = 3.0
@@ -49,17 +47,10 @@ class Retries:
         seconds += padding.get_mean_overrun_seconds() if padding else 0.0
         if padding and padding.statistic.min_part_count > 1:
             seconds += padding.statistic.load_seconds / padding.part_count
-        lacks_estimate = job.has_large_result() or (padding and not padding.statistic.is_measured)
-        schedule, now = self._schedule, self._schedule.now
-        if schedule.is_contended() or lacks_estimate:
+        if self._schedule.is_contended() or (padding and not padding.statistic.is_measured):
             # The job is likely to be late on any worker.
-            delay_seconds = _HEDGE_FACTOR * min(seconds, LONG_JOB_SECONDS)
-            if schedule.is_contended():
-                wait_seconds = schedule.contention.estimate_wait_seconds(seconds, now)
-                max_seconds = _MAX_WAIT_SHARE * (min(work.deadline for work in job.works) - now)
-                delay_seconds = max(delay_seconds, min(wait_seconds, max_seconds))
-            seconds += _LATE_HEDGE_SECONDS + delay_seconds
-        return now + seconds + len(job.attempts) * self.hedge_seconds
+            seconds += _LATE_HEDGE_SECONDS + _HEDGE_FACTOR * min(seconds, LONG_JOB_SECONDS)
+        return self._schedule.now + seconds + len(job.attempts) * self.hedge_seconds
 
     def choose_worker(self, job: Job) -> WorkerId | None:
         """Return a worker for another attempt of job, if possible on another replica."""

@@ -37,12 +37,6 @@ class Schedule:
         self.compiling_workers: dict[WorkerId, float] = {}
         self.contention = ContentionDetector()
         self.slowness = SlowReplicaDetector()
-        # The results of list_workers since start_round.
-        self._worker_lists: dict[object, list[WorkerId]] = {}
-
-    def start_round(self, now: float) -> None:
-        """Set now. The attributes workers and memory_shares change only between rounds."""
-        self.now, self.wake_time, self._worker_lists = now, math.inf, {}
 
     def has_passed(self, time: float) -> bool:
         """Tell whether time has come, and otherwise lower wake_time to it."""
@@ -88,19 +82,15 @@ class Schedule:
         """Return how many workers make up share of all, but at least one."""
         return max(1, int(share * len(self.workers)))
 
-    def list_workers(self, work: Work) -> Sequence[WorkerId]:
+    def list_workers(self, work: Work) -> list[WorkerId]:
         """Return the workers that have the snapshot and the memory for work."""
-        statistic = work.statistic
-        key = work.snapshot_id, work.required_worker, statistic and statistic.min_memory_bytes
-        if key not in self._worker_lists:
-            self._worker_lists[key] = [
-                worker
-                for worker, snapshot_ids in self.workers.items()
-                if (work.snapshot_id in snapshot_ids or not work.snapshot_id)
-                and work.required_worker in (None, worker)
-                and (not statistic or self.has_memory(worker, statistic))
-            ]
-        return self._worker_lists[key]
+        return [
+            worker
+            for worker, snapshot_ids in self.workers.items()
+            if (work.snapshot_id in snapshot_ids or not work.snapshot_id)
+            and work.required_worker in (None, worker)
+            and (not work.statistic or self.has_memory(worker, work.statistic))
+        ]
 
     def list_idle_workers(self, work: Work) -> list[WorkerId]:
         """Return those of list_workers that can start a job now."""
@@ -122,6 +112,8 @@ class Schedule:
         work, started_parts = batch.works[0], batch.started_parts
         parts = [index for index in range(batch.part_count) if index not in started_parts]
         if batch.find_replica(0) is None:
+            if batch.statistic and batch.statistic.placement and self._is_replica_behind():
+                return {}
             return dict.fromkeys(self.list_preferred_workers(work), parts[0])
         replicas, first_parts = self._list_responsive_replicas(work), {}
         for index in reversed(parts):
@@ -136,7 +128,7 @@ class Schedule:
         workers = self.list_workers(work)
         return {item.replica for item in workers if item in active or item not in self.idle_times}
 
-    def is_replica_behind(self) -> bool:
+    def _is_replica_behind(self) -> bool:
         """Tell whether so many batches await one replica that the others should start no more.
 
         Batches that they started early would miss later runs, and each would reserve evidence.

@@ -63,7 +63,7 @@ class Scheduler:
     def advance(self, now: float) -> list[Effect]:
         """Return what has to be done now, in order, and set schedule.wake_time."""
         schedule = self.schedule
-        schedule.start_round(now)
+        schedule.now, schedule.wake_time = now, math.inf
         if not self._has_pending_work:
             self._progress_time = now
         for attempt, outcome in self._padder.pop_ended_attempts(now):
@@ -107,12 +107,9 @@ class Scheduler:
         if schedule.workers.keys() <= schedule.idle_times.keys() or self._limits.must_yield_cores():
             return None
         batch, start_time, blocked_statistics = None, math.inf, set()
-        is_replica_behind = schedule.is_replica_behind()
         for item in schedule.queue:
             if item.works[0].arrival_time >= start_time:
                 break
-            if is_replica_behind and item.awaits_placement():
-                continue
             time = self._shares.get_virtual_start_time(item)
             if time < start_time and (item.padding or item.statistic not in blocked_statistics):
                 if schedule.assign_parts(item) and not self._limits.must_wait(item):

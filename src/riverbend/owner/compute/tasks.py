@@ -69,8 +69,6 @@ class PlanLimits(msgspec.Struct, frozen=True, array_like=True):
     reads_earlier_order: bool = False
     numbered_groups: tuple[tuple[int, ArrayGroup], ...] = ()
     segment_count: int = 0
-    # Whether a partial has so many values that its noise takes milliseconds.
-    has_large_result: bool = False
 
     @property
     def array_groups(self) -> dict[int, ArrayGroup]:

@@ -235,7 +235,7 @@ class _Worker:
         candidates = []
         inputs = task.noise_secret, plans.snapshot.row_digest, engine_version
         for run, values in zip(runs, exact_values, strict=True):
-            epsilon = run.document.get_epsilon(self._credentials.identity.group)
+            epsilon = run.document.epsilon
             if task.draw_epsilons:
                 epsilon = task.draw_epsilons.get(run.document.compute_id(), epsilon)
             key, salt = derive_randomness(*inputs, run.payload, release.mechanism, epsilon)

@@ -9,7 +9,6 @@ import collections
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import NamedTuple
 
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import commit_command, get_unix_milliseconds
@@ -24,7 +23,6 @@ from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import encode
-from riverbend.system.configuration import GOVERNANCE_GROUP
 from riverbend.system.errors import RiverbendError
 from riverbend.system.futures import discard_outcome
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
@@ -44,13 +42,6 @@ class _QueuedHold:
     result: "asyncio.Future[str]"
 
 
-class DeliveryRoute(NamedTuple):
-    """What the session with one group of the hub knows of its link. By default, none is open."""
-
-    is_fresh: Callable[[], bool] = lambda: False
-    is_deliverable: Callable[[Debit], bool] = lambda _: False
-
-
 class DebitQueue:
     """One per process: a verdict outlives its session, and a deposed leader still answers."""
 
@@ -60,14 +51,12 @@ class DebitQueue:
         self.sender = sender
         # Set by the session. Holds are proposed only when a report can follow.
         self.can_report: Callable[[], bool] = lambda: False
-        # Set by the sessions, by group. Only deliverable debits fill the escrow window, so no hold
-        # is proposed for a group that does not answer.
-        self.routes = collections.defaultdict[str, DeliveryRoute](DeliveryRoute)
-        self.routes[GOVERNANCE_GROUP] = DeliveryRoute(lambda: True, lambda _: True)
+        # Set by the session. Only the debits that can still be delivered fill the escrow window.
+        self.is_deliverable: Callable[[Debit], bool] = lambda _: True
         self.estimator = LinkEstimator()
         self._commit_seconds = 0.0
-        # The runs that the sessions serve, and that have no result yet.
-        self.open_run_count = 0
+        # Set by the session while a run has no result.
+        self.expects_holds = False
         # Set when there may be something to report.
         self.needs_report = asyncio.Event()
         # As in Settle: the verdicts that are queued or being committed, and the queued records.
@@ -94,19 +83,6 @@ class DebitQueue:
         # While a run waits for another's verdict: an event that the next commit sets.
         self._settlement: asyncio.Event | None = None
         self._timer = Timer(self._is_due.set)
-        # Each is set once a batch that started after its creation has ended.
-        self._flushes: list[asyncio.Event] = []
-
-    @property
-    def expects_holds(self) -> bool:
-        """Whether a run has no result yet."""
-        return self.open_run_count > 0
-
-    async def flush_commands(self) -> None:
-        """Return once the proposed holds and the queued verdicts and records have their outcome."""
-        self._flushes.append(flush := asyncio.Event())
-        self._schedule_settlement(is_urgent=True)
-        await flush.wait()
 
     def submit_hold(
         self, hold: Hold | Resume, submitted_at: float, deadline: float
@@ -202,20 +178,17 @@ class DebitQueue:
             self._is_due.clear()
             self._timer.cancel()
             holds, early_holds = [], []
-            flushes, self._flushes = self._flushes, []
             if self._has_holds() and self.can_report():
                 added_charges, self._held_charges = collections.Counter[str](), None
                 holds = self._take_holds(added_charges)
                 early_holds = self._take_early_holds(added_charges)
             is_settlement_due = self._get_time() + TIMER_RESOLUTION_SECONDS >= self._settlement_time
-            if holds or early_holds or is_settlement_due or flushes:
+            if holds or early_holds or is_settlement_due:
                 self._propose_deferred_commands()
                 started_at = self._get_time()
                 await self._commit_batch(self._take_verdicts(), holds, early_holds)
                 self._commit_seconds = self._get_time() - started_at
                 self.resume_work()
-            for flush in flushes:
-                flush.set()
             self._timer.schedule_at(self._settlement_time)
 
     def _take_holds(self, added_charges: collections.Counter[str]) -> list[_QueuedHold]:
@@ -294,12 +267,9 @@ class DebitQueue:
         """Under overload the oldest runs would all be late, so those that may be come last."""
         now, timely, late = self._get_time(), [], []
         held_byte_count = sum(len(debit.partial) for debit in self._state.debits.outbox.values())
-        stale_groups = {group for group, route in self.routes.items() if not route.is_fresh()}
         for queued in self._holds.list_items():
             if now >= queued.deadline or queued.result.done():
                 del self._holds.demands[queued]
-                continue
-            if queued.hold.terms.run_group in stale_groups:
                 continue
             candidate = queued.hold.candidate
             byte_count = held_byte_count + (len(candidate.partial) if candidate else 0)
@@ -314,10 +284,11 @@ class DebitQueue:
         """Return what fills each dataset's escrow window after the verdicts of the next batch."""
         held_charges = collections.Counter[str]()
         for position, debit in self._state.debits.outbox.items():
-            if debit.state != "held" or position in self.verdicts:
-                continue
-            route = self.routes[debit.entry.options.run_group]
-            if position in self.window.sent_entries or route.is_deliverable(debit):
+            if (
+                debit.state == "held"
+                and position not in self.verdicts
+                and self.is_deliverable(debit)
+            ):
                 held_charges[debit.entry.dataset] += debit.entry.charge
         return held_charges
 

@@ -5,12 +5,9 @@ a restore can also reserve the debits whose envelope has not left. Each kind may
 """
 
 import collections
-from collections.abc import Iterable
 
-from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.privacy.charges import compute_window
-from riverbend.protocol.ledger import DebitEntry
 
 
 class EscrowWindow:
@@ -18,28 +15,8 @@ class EscrowWindow:
 
     def __init__(self, state: OwnerState) -> None:
         self._state = state
-        # The debits whose envelope has left and has no verdict, by position. One that was lost
-        # counts too: it is repeated while its run is open, so the next fault can still reserve it.
-        self.sent_entries: dict[int, DebitEntry] = {}
-        # Their charges, by dataset.
+        # The charges of the first envelopes in outstanding reports, by dataset.
         self.sent_charges = collections.Counter[str]()
-
-    def add_envelope(self, debit: Debit) -> None:
-        """Count an envelope that is about to leave."""
-        if debit.position not in self.sent_entries:
-            self.sent_entries[debit.position] = debit.entry
-            self.sent_charges[debit.entry.dataset] += debit.entry.charge
-
-    def release_envelopes(self, positions: Iterable[int]) -> None:
-        """Undo add_envelope for those of positions that are counted."""
-        for position in positions:
-            if entry := self.sent_entries.pop(position, None):
-                self.sent_charges[entry.dataset] -= entry.charge
-
-    def list_positions(self, run_group: str) -> list[int]:
-        """Return the positions of the counted envelopes that went to run_group."""
-        items = self.sent_entries.items()
-        return [position for position, entry in items if entry.options.run_group == run_group]
 
     def compute_size(self, dataset: str) -> int:
         """Return the most charges that may be in flight, which also bounds the unsent ones."""

@@ -9,8 +9,6 @@ from riverbend.owner.leader.link_estimator import LinkEstimator
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.routing import GroupCall
-from riverbend.system.configuration import GOVERNANCE_GROUP
 from riverbend.system.retries import retry_while_unavailable
 from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, GroupClient
 
@@ -46,10 +44,8 @@ def split_into_batches(items: Iterable[_Item]) -> Iterator[list[_Item]]:
 class HubLink:
     """All times are on the event loop's clock."""
 
-    def __init__(self, client: GroupClient, run_group: str = GOVERNANCE_GROUP) -> None:
+    def __init__(self, client: GroupClient) -> None:
         self.client = client
-        self.run_group = run_group
-        self.is_governance = run_group == GOVERNANCE_GROUP
         self.estimator = LinkEstimator()
         self.get_time = asyncio.get_running_loop().time
         # The session ends when one of these fails.
@@ -78,7 +74,6 @@ class HubLink:
     ) -> Reply:
         """Call the hub. timeout_seconds and hedge_seconds grow with expected_seconds."""
         timeout_seconds = min(timeout_seconds + 2 * expected_seconds, max_timeout_seconds)
-        call = call if self.is_governance else GroupCall(self.run_group, call)
         return await self.client.call(call, timeout_seconds, hedge_seconds + expected_seconds)
 
     def is_narrow(self) -> bool:

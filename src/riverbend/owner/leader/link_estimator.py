@@ -62,9 +62,6 @@ class LinkEstimator:
     def __init__(self) -> None:
         # Of the envelopes and the padding in outstanding reports.
         self.outstanding_byte_count = 0
-        # Finite while runs wait for a narrow link. A pull queues behind the envelopes, so larger
-        # reports would leave the link's two directions idle in turn.
-        self.max_report_bytes = math.inf
         # The (arrival time, byte count) of the latest replies with runs or records.
         self._downloads = collections.deque[tuple[float, int]](maxlen=_MAX_OVERLAPPING_REPLY_COUNT)
         # That of the idle link.
@@ -126,11 +123,6 @@ class LinkEstimator:
         else:
             self._commit_seconds = min(self._commit_seconds, seconds)
             self._upload_seconds_per_byte = (seconds - self._commit_seconds) / byte_count
-
-    def limit_report_bytes(self, byte_count: float) -> float:
-        """Return how much of byte_count the envelopes of the next report may have."""
-        free_byte_count = 2 * self.max_report_bytes - self.outstanding_byte_count
-        return min(byte_count, self.max_report_bytes, free_byte_count)
 
     def estimate_delivery_seconds(self, byte_count: int) -> float:
         """Return the time that a report needs if byte_count bytes must be transferred first."""

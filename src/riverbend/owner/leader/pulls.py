@@ -88,12 +88,8 @@ class PullStream:
         )
         now = link.get_time()
         answered_at = min(sent_at + work.waited_seconds, now)
-        byte_count = 0
         if work.runs or (work.closures and work.closures.items):
-            byte_count = len(encode(work))
-            estimator.record_download(byte_count, answered_at, now)
-        has_backlog = byte_count >= pull.max_byte_count and link.is_narrow()
-        estimator.max_report_bytes = window_bytes if has_backlog else math.inf
+            estimator.record_download(len(encode(work)), answered_at, now)
         estimator.record_pull(sent_at, answered_at, now, link.is_narrow())
         return work, answered_at
 

@@ -9,7 +9,7 @@ from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import ledger
 from riverbend.protocol.documents import EndorsementDocument
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.hub_calls import Cancellation, ListedDataOwner, Report
+from riverbend.protocol.hub_calls import Cancellation, Report
 from riverbend.transport.identity import DocumentKind
 
 NO_POSITION_LIMIT = 2**62
@@ -26,36 +26,6 @@ def _is_background(entry: ledger.LedgerEntry) -> bool:
 
 
 @dataclass
-class ReceiptFollower:
-    """Stands in for a ReceiptBuilder toward a run group, which stores no receipts."""
-
-    _state: OwnerState
-    _get_receipted_position: Callable[[], int]
-    max_position = NO_POSITION_LIMIT
-    is_awaited = False
-    _is_window_bound = False
-
-    @property
-    def position(self) -> int:
-        """The last record whose receipt the governance group has committed."""
-        return self._get_receipted_position()
-
-    def is_behind(self) -> bool:
-        """Return False, since no record waits for this stream."""
-        return False
-
-    def build_report(self, session: int, number: int, may_defer: bool = False) -> Report:
-        """Return a checkpoint, and a budget if that changes whether reports are urgent."""
-        budgets = []
-        if debit := next(reversed(self._state.debits.outbox.values()), None):
-            budget = self._state.budgets.get_budget(debit.entry.dataset, debit.entry.year)
-            if (budget.held > budget.policy.get_escrow_window()) != self._is_window_bound:
-                budgets, self._is_window_bound = [budget], not self._is_window_bound
-        checkpoint = (self.position, self._state.ledger.find_record_hash(self.position))
-        return Report(session, number, budgets=budgets, checkpoint=checkpoint)
-
-
-@dataclass
 class ReceiptBuilder:
     """Reads applied, and therefore committed, state. Each receipt continues the previous one."""
 
@@ -68,7 +38,6 @@ class ReceiptBuilder:
     # What the hub has been told, by dataset.
     _publication_ids: dict[str, str] = field(default_factory=dict)
     _budget_summaries: dict[str, object] = field(default_factory=dict)
-    _data_owners: list[ListedDataOwner] | None = None
     # Whether a user's call may wait for the hub to confirm a record of the last receipt.
     is_awaited = False
 
@@ -82,12 +51,10 @@ class ReceiptBuilder:
         report, self.is_awaited = Report(session, number, loss_position=loss_position), False
         if self._state.budgets.year:
             self._add_dataset_changes(report)
-        if not self.is_behind():
-            return report
         chain = self._state.ledger
         first_position = max(self.position + 1, chain.start_position)
         max_count = min(self.max_position + 1 - first_position, _MAX_RECORDS)
-        if max_count <= 0:
+        if max_count <= 0 or not self.is_behind():
             return report
         records = chain.list_records(self.position, max_count, _MAX_RECORD_BYTES)
         entries = {
@@ -113,19 +80,7 @@ class ReceiptBuilder:
             records=records,
         )
         receipt = self._sign("receipt", encode(document))
-        if self.is_awaited:
-            report = replace(report, data_owners=self._list_changed_data_owners())
         return replace(report, receipt=receipt, first_position=first_position)
-
-    def _list_changed_data_owners(self) -> list[ListedDataOwner] | None:
-        """Return all data owners, or None if the last list still holds."""
-        governance, previous = self._state.governance, self._data_owners
-        self._data_owners = [
-            ListedDataOwner(entry.name, entry.public_key, entry.datasets)
-            for entry in governance.list_data_owners()
-            if not governance.needs_new_listing(entry.name)
-        ]
-        return None if self._data_owners == previous else self._data_owners
 
     def _add_vote(self, report: Report, position: int, entry: ledger.LedgerEntry) -> None:
         """Add what the hub must know of entry, since it does not read receipts."""

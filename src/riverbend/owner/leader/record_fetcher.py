@@ -1,13 +1,12 @@
 """Fetching the records that a hospital keeps for the hub: closures, partials and requests.
 
 The closure of a run that this session has answered comes with a later pull. Any other closure is
-polled for, and so is one that is overdue. One that may have been in a lost reply is fetched once.
+polled for, and so is one that is overdue or that may have been in a lost reply.
 """
 
 import asyncio
 import contextlib
 import heapq
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -40,7 +39,6 @@ _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 2**13, 2**21
 # Pulls and reports share the connection, and a reply delays them by about this long.
 _MAX_DELAY_SECONDS = 0.1
 _REQUEST_TIMEOUT_SECONDS = 10.0
-_NO_PAGE_NUMBER = -1
 
 
 def compute_retry_seconds(age_seconds: float, deadline_seconds: float) -> float:
@@ -66,24 +64,21 @@ class RecordFetcher:
     # Whether the hub has been asked for each run that was incomplete when the session started.
     has_caught_up = False
     # The number that continues the last ClosurePage, and the runs pulled since its last gap.
-    _closure_number = _NO_PAGE_NUMBER
+    _closure_number = -1
     _pulled_runs: dict[int, Signed] = field(default_factory=dict)
-    # The ids of the runs whose end may have been in that gap. Each gap creates a new set.
+    # The ids of the runs pulled before that gap.
     _unannounced_ids: set[str] = field(default_factory=set)
     # The incomplete runs whose end a pull will announce, and the ends that precede their verdict.
     _awaited_ids: set[str] = field(default_factory=set)
     _ended_runs: dict[str, RunRecord | None] = field(default_factory=dict)
-    _has_pulled: asyncio.Event = field(default_factory=asyncio.Event)
 
     def receive_closures(self, work: hub_calls.Work) -> None:
         """Store the closures in work. Call it for each reply, before its runs are served."""
-        self._has_pulled.set()
         page = work.closures
         if page is None or page.first_number != self._closure_number:
             self._unannounced_ids = set(self._link.expiry_times)
             self._pulled_runs.clear()
         if page is None:
-            self._closure_number = _NO_PAGE_NUMBER
             return
         self._closure_number = page.first_number + len(page.items)
         self._pulled_runs.update((item.sequence, item.run) for item in work.runs)
@@ -91,7 +86,6 @@ class RecordFetcher:
             run = self._pulled_runs.pop(item.sequence, None)
             record = RunRecord(run, item.closure) if run and item.closure else None
             self._ended_runs[item.run_id] = record
-            self._unannounced_ids.discard(item.run_id)
         if page.items:
             self._resolve_awaited_runs()
 
@@ -118,34 +112,25 @@ class RecordFetcher:
             heapq.heappush(self._schedule, (now, now, run_id))
 
     async def fetch_records(self) -> None:
-        """Store whatever is missing of the runs of the link's group, until cancelled."""
+        """Store whatever is missing, until cancelled."""
+        session_id = self._state.session_id
+        request_fetch = self._link.tasks.create_task(self._fetch_missing_requests())
         while True:
             # An adopted debit can be held. Its record is fetched only after its verdict.
             awaits_verdict = not self.has_caught_up and not all(
                 debit.partial or debit.sender == NO_SENDER
                 for debit in self._state.debits.outbox.values()
-                if debit.entry.options.run_group == self._link.run_group
             )
             await self._fetch_due_runs()
             self.has_caught_up |= not awaits_verdict
+            if self.has_caught_up and request_fetch.done() and self._state.recovery.needs_fetch():
+                await commit_command(self._replica, FinishFetch(session_id))
             await asyncio.sleep(_POLL_SECONDS)
 
-    async def finish_recovery(self, have_run_groups_caught_up: Callable[[], bool]) -> None:
-        """Fetch the missing requests, and commit FinishFetch once no session lacks a record."""
-        session_id = self._state.session_id
+    async def _fetch_missing_requests(self) -> None:
         request_ids = self._state.kept_requests.list_missing_ids()
         while request_ids := await self.fetch_requests(request_ids):
             await asyncio.sleep(_POLL_SECONDS)
-        while self._state.recovery.needs_fetch():
-            if self.has_caught_up and have_run_groups_caught_up():
-                await commit_command(self._replica, FinishFetch(session_id))
-            has_runs = self._link.expiry_times or self._schedule or self._awaited_ids
-            if has_runs or not self.has_caught_up or self._state.recovery.needs_fetch():
-                await asyncio.sleep(_POLL_SECONDS)
-            else:
-                # An idle session needs no timer, since it wakes for each pull anyway.
-                self._has_pulled.clear()
-                await self._has_pulled.wait()
 
     async def fetch_requests(self, request_ids: list[str]) -> list[str]:
         """Store those of the requests that the hub has, and return those without an answer."""
@@ -168,8 +153,7 @@ class RecordFetcher:
     async def _fetch_due_runs(self) -> None:
         state, schedule = self._state, self._schedule
         if state.ledger.position > self._position:
-            run_records, run_group = state.debits.run_records, self._link.run_group
-            self._awaited_ids.update(run_records.list_incomplete_ids(self._position, run_group))
+            self._awaited_ids.update(state.debits.run_records.list_incomplete_ids(self._position))
             self._position = state.ledger.position
         self._resolve_awaited_runs()
         # A declined run never gets a verdict.
@@ -181,25 +165,13 @@ class RecordFetcher:
             while schedule and schedule[0][0] <= now and len(first_times) < _MAX_CLOSURE_COUNT:
                 _, first_time, run_id = heapq.heappop(schedule)
                 first_times[run_id] = first_time
-            for run_id in await self._poll_runs(list(first_times)):
+            for run_id in first_times.keys() - await self._fetch_runs(list(first_times)):
                 age_seconds = self._link.get_time() - first_times[run_id]
                 delay_seconds = compute_retry_seconds(age_seconds, 0)
                 if delay_seconds > _MAX_OPEN_RETRY_SECONDS:
                     deadline_seconds = self._get_deadline_seconds(run_id)
                     delay_seconds = compute_retry_seconds(age_seconds, deadline_seconds)
                 heapq.heappush(schedule, (now + delay_seconds, first_times[run_id], run_id))
-
-    async def _poll_runs(self, run_ids: list[str]) -> set[str]:
-        """Store the hub's records of the runs, and return those that must be polled again."""
-        unannounced_ids, has_pages = self._unannounced_ids, self._closure_number != _NO_PAGE_NUMBER
-        open_ids = set(run_ids) - await self._fetch_runs(run_ids)
-        if not has_pages or unannounced_ids is not self._unannounced_ids:
-            return open_ids
-        # These were still open after the last gap, so a pull will announce their end.
-        awaited_ids = open_ids & unannounced_ids
-        unannounced_ids -= awaited_ids
-        self._awaited_ids |= awaited_ids
-        return open_ids - awaited_ids
 
     async def _fetch_runs(self, run_ids: list[str], is_awaited: bool = False) -> set[str]:
         """Store the hub's records of the runs, and return those that have a closure."""

@@ -8,7 +8,7 @@ import logging
 import operator
 import os
 import time
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
 
 from riverbend.consensus.replica import Replica
@@ -22,15 +22,8 @@ from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.ledger import (
-    DebitEntry,
-    LedgerRecord,
-    LossEntry,
-    ReceiptDocument,
-    compute_record_hash,
-)
+from riverbend.protocol.ledger import LedgerRecord, LossEntry, ReceiptDocument, compute_record_hash
 from riverbend.protocol.network_records import NetworkRecords
-from riverbend.system.configuration import GOVERNANCE_GROUP
 from riverbend.system.errors import PermissionDeniedError
 from riverbend.transport.identity import Credentials
 
@@ -42,24 +35,6 @@ def read_receipt(credentials: Credentials, signed: Signed) -> ReceiptDocument:
     if credentials.verifier.verify("receipt", signed).group != credentials.identity.group:
         raise PermissionDeniedError("the hub sent another hospital's receipt")
     return decode(signed.payload, ReceiptDocument)
-
-
-def iterate_changed_runs(
-    state: OwnerState, ledger_position: int, run_group: str
-) -> Iterator[tuple[int, DebitEntry, RunRecord]]:
-    """Yield each run of run_group that changed from ledger_position on, with its last change."""
-    debits = state.debits
-    for change_position, position in debits.run_records.list_changes(ledger_position, run_group):
-        if record := state.release.build_run_record(debit := debits.read_debit(position)):
-            yield change_position, debit.entry, record
-
-
-def build_return(items: Sequence[object]) -> hub_calls.ReturnRecords:
-    """Return the call with items, each of which is a ReturnedRequest or a RunRecord."""
-    return hub_calls.ReturnRecords(
-        [item for item in items if isinstance(item, hub_calls.ReturnedRequest)],
-        [item for item in items if isinstance(item, RunRecord)],
-    )
 
 
 @dataclass
@@ -187,11 +162,17 @@ class LedgerSync:
             requests = self._state.kept_requests.iterate_changes(position)
             items = heapq.merge(requests, self._iterate_runs(position), key=operator.itemgetter(0))
             for batch in split_into_batches(items):
-                await self._link.call_hub(build_return([item for _, item in batch]))
+                call = hub_calls.ReturnRecords(
+                    [item for _, item in batch if isinstance(item, hub_calls.ReturnedRequest)],
+                    [item for _, item in batch if isinstance(item, RunRecord)],
+                )
+                await self._link.call_hub(call)
                 # The last record waits, since its receipt ends the sync.
                 allow_receipts(min(batch[-1][0], self._state.ledger.position - 1))
         allow_receipts(NO_POSITION_LIMIT)
 
     def _iterate_runs(self, ledger_position: int) -> Iterator[tuple[int, RunRecord]]:
-        runs = iterate_changed_runs(self._state, ledger_position, GOVERNANCE_GROUP)
-        return ((change_position, record) for change_position, _, record in runs)
+        debits = self._state.debits
+        for change_position, position in debits.run_records.list_changes(ledger_position):
+            if record := self._state.release.build_run_record(debits.read_debit(position)):
+                yield change_position, record

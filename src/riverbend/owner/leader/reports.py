@@ -1,6 +1,7 @@
 """A session's stream of reports. The hub applies them in the order of their numbers."""
 
 import asyncio
+import collections
 import contextlib
 import math
 from collections.abc import Callable
@@ -9,21 +10,13 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from riverbend.node.base import get_unix_milliseconds
-from riverbend.owner.leader.debit_queue import DebitQueue, DeliveryRoute
+from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.fair_queue import Demand, FairQueue
 from riverbend.owner.leader.hub_link import CALL_TIMEOUT_SECONDS, HubLink
-from riverbend.owner.leader.receipts import ReceiptBuilder, ReceiptFollower
+from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
-from riverbend.protocol.hub_calls import (
-    OWNER_SILENCE_SECONDS,
-    REPORT_INTERVAL_SECONDS,
-    Answer,
-    Outcome,
-    OwnerLoad,
-    Report,
-    Work,
-)
+from riverbend.protocol.hub_calls import REPORT_INTERVAL_SECONDS, Answer, Outcome, OwnerLoad, Report
 from riverbend.system.errors import UnavailableError
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 
@@ -36,8 +29,6 @@ _ENVELOPE_TIMEOUT_SECONDS = 2.0
 # A report also waits for the hub's disks, so its window is about twice that of pulls. A reply that
 # takes longer than this shows an overloaded hub, for which fewer and larger reports are cheaper.
 _OVERLOAD_SECONDS = 0.15
-# Envelopes and receipts each need two reports, since a small one often leaves first.
-_MIN_PIPELINED_WINDOW_SIZE = 4
 _RETRY_SECONDS = 0.05
 _LOAD_INTERVAL_SECONDS = 0.1
 # Settlements wait this long for a receipt that has other records too.
@@ -48,13 +39,13 @@ _RESUMPTION_GRACE_SECONDS = 10.0
 
 @dataclass
 class ReportStream:
-    """It has the debits of its link's group. Claims are keyed by the position of their debit."""
+    """Claims are keyed by the position of their debit."""
 
     _state: OwnerState
     _link: HubLink
     _session: int
     _queue: DebitQueue
-    _receipts: ReceiptBuilder | ReceiptFollower
+    _receipts: ReceiptBuilder
     # That of the committed NetworkRecords, and the last that a report has carried.
     records_version: int = 0
     # Returns the first two fields of OwnerLoad, the second in seconds.
@@ -79,7 +70,6 @@ class ReportStream:
     _has_sent_ledger = False
     # When the last report started, and whether the next one is due even if it is empty.
     _report_time, _is_heartbeat_due = -math.inf, False
-    _pull_time = math.inf
     _load, _load_time = OwnerLoad(), -math.inf
     # Set once the hub has confirmed a report that left no record untold.
     is_complete: asyncio.Event = field(default_factory=asyncio.Event)
@@ -87,13 +77,8 @@ class ReportStream:
     def __post_init__(self) -> None:
         self._estimator = self._link.estimator
         self._heartbeat_timer = Timer(self._check_heartbeat)
-        self._acknowledged_position = self._receipts.position
-        self._window = self._queue.window
-
-    @property
-    def receipted_position(self) -> int:
-        """The position up to which the governance group has every record."""
-        return self._acknowledged_position if self._link.is_governance else self._receipts.position
+        # The hub has every record up to this position.
+        self.receipted_position = self._receipts.position
 
     def allow_receipts(self, position: int) -> None:
         """Let receipts carry the records up to position."""
@@ -104,14 +89,6 @@ class ReportStream:
         """Tell the hub in the next report that a run gets no partial."""
         self._declines.append(Answer(run_id, reason))
         self._queue.needs_report.set()
-
-    def record_pull(self, work: Work, answered_at: float) -> None:
-        """Schedule the heartbeats that the reply to a pull calls for."""
-        if answered_at - self._pull_time > OWNER_SILENCE_SECONDS:
-            self.request_heartbeat()
-        self._pull_time = answered_at
-        if work.runs:
-            self.start_heartbeats()
 
     def request_heartbeat(self) -> None:
         """Send a report soon, which shows the hub that this hospital is not silent."""
@@ -145,42 +122,18 @@ class ReportStream:
     async def send_reports(self) -> None:
         """Send whatever is new, until cancelled."""
         self._receipt_timer = Timer(self._queue.needs_report.set)
-        route = DeliveryRoute(self._link.is_hub_fresh, self._is_deliverable)
-        self._queue.routes[self._link.run_group] = route
-        if self._link.is_governance:
-            self._queue.can_report = lambda: self._has_capacity() and self._link.is_hub_fresh()
-            self._queue.estimator = self._estimator
-        self._count_earlier_envelopes()
-        try:
-            while True:
-                self._queue.needs_report.clear()
-                if not (self._has_capacity() and self._start_report()):
-                    await self._queue.needs_report.wait()
-        finally:
-            self._release_envelopes()
-
-    def _count_earlier_envelopes(self) -> None:
-        """Add those to the window that this process has sent in an earlier session."""
-        sender = self._queue.sender
-        for debit in self._state.debits.outbox.values():
-            is_own = (debit.sender, debit.entry.options.run_group) == (
-                sender.id,
-                self._link.run_group,
-            )
-            if is_own and debit.state == "held" and sender.may_have_left(debit):
-                self._window.add_envelope(debit)
-
-    def _release_envelopes(self) -> None:
-        """The window bounds one fault, and this group's outage must not stop the others."""
-        self._window.release_envelopes(self._window.list_positions(self._link.run_group))
+        self._queue.can_report = lambda: self._has_capacity() and self._link.is_hub_fresh()
+        self._queue.is_deliverable, self._queue.estimator = self._is_deliverable, self._estimator
+        while True:
+            self._queue.needs_report.clear()
+            if not (self._has_capacity() and self._start_report()):
+                await self._queue.needs_report.wait()
 
     def _has_capacity(self) -> bool:
         window_size = self._link.window_size + self._extra_window_size
-        is_sliced = self._estimator.max_report_bytes < math.inf
-        is_slow = self._estimator.report_seconds > _OVERLOAD_SECONDS
-        if is_slow and (is_sliced or self._window.is_half_full()):
+        if self._estimator.report_seconds > _OVERLOAD_SECONDS and self._queue.window.is_half_full():
             # The receipts of the next envelopes must not wait for the verdicts on these.
-            window_size = max(window_size, _MIN_PIPELINED_WINDOW_SIZE)
+            window_size = max(window_size, 2)
         # The hub would refuse a new report that overtakes a repeated one.
         return len(self._has_failed) < window_size and not any(self._has_failed.values())
 
@@ -202,7 +155,7 @@ class ReportStream:
                     ledger_origin=self._state.ledger.find_origin(),
                     lost_origins=self._state.ledger.list_recorded_origins(),
                 )
-        claims = self._build_claims()
+        claims, charges = self._build_claims()
         report = replace(report, answers=self._declines, records_version=self.records_version)
         contents = (report.receipt, report.schemas, report.budgets, report.answers, claims)
         if (
@@ -216,20 +169,15 @@ class ReportStream:
         self._number, self._has_failed[report.number] = report.number, False
         is_awaited = receipts.is_awaited or report.number == 1
         self._add_padding(claims)
-        delivery = self._deliver_report(report, receipts.position, claims, is_awaited)
+        delivery = self._deliver_report(report, receipts.position, claims, charges, is_awaited)
         self._link.tasks.create_task(delivery)
         return True
 
-    def _build_claims(self) -> dict[int, Answer]:
-        """Return the claims of the next report, and add their envelopes to the escrow window."""
+    def _build_claims(self) -> tuple[dict[int, Answer], collections.Counter[str]]:
+        """Return the claims of the next report, and what they add to the escrow window."""
         claims: dict[int, Answer] = {}
         outbox, now = self._state.debits.outbox, self._link.get_time()
         demands = self._envelopes.demands
-        # A closure can resolve a debit between two of its queries.
-        sent_positions = set(self._window.list_positions(self._link.run_group))
-        self._window.release_envelopes(
-            (sent_positions - self._claimed_positions).difference(outbox)
-        )
         positions = outbox.keys() - self._claimed_positions - self._queue.verdicts.keys()
         for position in demands.keys() - positions:
             del demands[position]
@@ -242,10 +190,8 @@ class ReportStream:
         for position in sorted(positions):
             if position > self._receipts.position or len(claims) >= _MAX_CLAIM_COUNT:
                 break
-            if (debit := outbox[position]).entry.options.run_group != self._link.run_group:
-                continue
             # A hub that accepts an envelope then also has the record of its commitment.
-            if debit.commitment_position > self._receipts.position:
+            if (debit := outbox[position]).commitment_position > self._receipts.position:
                 continue
             claim = self._build_claim(debit)
             if claim.partial:
@@ -253,24 +199,23 @@ class ReportStream:
                 demands[position] = Demand(*fields)
             elif now >= self._query_times.get(position, now):
                 claims[position] = claim
-        if demands:
-            self._add_envelopes(claims)
+        charges = self._add_envelopes(claims) if demands else collections.Counter()
         for position in claims:
             self._query_times.pop(position, None)
         self._claimed_positions.update(claims)
-        return claims
+        return claims, charges
 
     def _build_claim(self, debit: Debit) -> Answer:
         sender_id = self._queue.sender.id
         claim = self._state.release.build_claim(debit, self.receipted_position, sender_id)
         return Answer(claim.run_id) if claim.partial and not self._may_send(debit) else claim
 
-    def _add_envelopes(self, claims: dict[int, Answer]) -> None:
-        """Move the envelopes that may leave now into claims."""
+    def _add_envelopes(self, claims: dict[int, Answer]) -> collections.Counter[str]:
+        """Move the envelopes that may leave now into claims, and return their charges."""
+        window, charges = self._queue.window, collections.Counter[str]()
         full_datasets, byte_count = set[str](), 0
         unix_time = get_unix_milliseconds() / 1000
         max_byte_count = self._envelopes.choose_batch_bytes(unix_time, _MAX_PARTIAL_BYTES)
-        max_byte_count = int(self._estimator.limit_report_bytes(max_byte_count))
         for position in self._envelopes.list_items():
             if byte_count >= max_byte_count or len(claims) >= _MAX_CLAIM_COUNT:
                 break
@@ -284,14 +229,16 @@ class ReportStream:
                 if not self._is_deliverable(debit, earlier_byte_count):
                     continue
                 # Later, smaller charges would keep the window from ever having room for this one.
-                if not self._window.may_send(dataset, charge):
+                if not window.may_send(dataset, charge):
                     full_datasets.add(dataset)
                     continue
-                self._window.add_envelope(debit)
+                window.sent_charges[dataset] += charge
+                charges[dataset] += charge
             claims[position] = claim
             self._envelopes.serve_item(position)
             byte_count += len(claim.partial)
         self._estimator.outstanding_byte_count += byte_count
+        return charges
 
     def _risks_reserve(self, debit: Debit) -> bool:
         """Tell whether sending the envelope is what would make a refusal reserve its charge."""
@@ -317,21 +264,26 @@ class ReportStream:
                 return
 
     async def _deliver_report(
-        self, report: Report, last_position: int, claims: dict[int, Answer], is_urgent: bool
+        self,
+        report: Report,
+        last_position: int,
+        claims: dict[int, Answer],
+        charges: collections.Counter[str],
+        is_urgent: bool,
     ) -> None:
         """Repeat a report until the hub answers, and queue its verdicts for their commit."""
+        window = self._queue.window
         outcomes = await self._measure_report(report, claims)
         del self._has_failed[report.number], self._retry_events[report.number]
         self._allow_retry(report.number + 1)
+        window.sent_charges -= charges
         if report.is_complete:
             self.is_complete.set()
-        self._acknowledged_position = max(self._acknowledged_position, last_position)
+        self.receipted_position = max(self.receipted_position, last_position)
         self._claimed_positions.difference_update(claims)
         verdicts: dict[int, bool] = {}
         for (position, claim), outcome in zip(claims.items(), outcomes, strict=False):
             debit = self._state.debits.outbox.get(position)
-            if not (debit and outcome == Outcome.OPEN and self._queue.sender.may_have_left(debit)):
-                self._window.release_envelopes([position])
             if debit and self._is_verdict(debit, outcome):
                 verdicts[position] = outcome == Outcome.ACCEPTED
                 is_urgent |= not (verdicts[position] and claim.partial)
@@ -365,8 +317,6 @@ class ReportStream:
             with contextlib.suppress(UnavailableError):
                 return await self._send_report(report, claims)
             self._has_failed[report.number] = True
-            if not (self._link.is_governance or self._link.is_hub_fresh()):
-                self._release_envelopes()
             claims |= {key: replace(claim, padding=b"") for key, claim in claims.items()}
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_RETRY_SECONDS):

@@ -56,7 +56,6 @@ NEEDS_IMPORT = "needs_import"
 RUN_RESULTS = (
     release.HELD,
     release.NOT_INTEGRATED,
-    release.NEEDS_EXCLUSION_LIST,
     *("budget_unconfirmed", "expired", "library_cap", "needs_approval", "pace_limit"),
     NEEDS_IMPORT,
     *("needs_zcdp", AFFORDABLE),
@@ -92,11 +91,13 @@ class RunServer:
     _compute: ComputeDriver
     _integrator: Integrator
     _queue: DebitQueue
-    _reuser: DrawReuser
     # Called with a run's id and one of RUN_RESULTS, or a reason such as "needs_deadline_45s".
     _on_result: Callable[[str, str], None]
     # The runs that have no result yet.
     _run_ids: set[str] = field(default_factory=set)
+
+    def __post_init__(self) -> None:
+        self._reuser = DrawReuser(self._credentials, self._state, self._queue)
 
     def add_run(self, open_run: OpenRun, answered_at: float) -> None:
         """Start serving a run of a reply that the hub wrote no earlier than answered_at."""
@@ -113,22 +114,17 @@ class RunServer:
         datasets = [dataset for dataset in run.datasets if get_owner(dataset) == hospital]
         if len(datasets) == 1 and run_id not in self._run_ids and deadline > self._link.get_time():
             self._run_ids.add(run_id)
+            self._queue.expects_holds = True
             terms = RunTerms(
                 run_id,
                 run.request_id,
                 datasets[0],
                 run.researcher,
-                run.get_epsilon(hospital),
+                run.epsilon,
                 previous_run_id=run.compute_previous_id(),
-                run_group=self._link.run_group,
             )
             offer = _Offer(open_run.run, run, terms, deadline, expiry_time)
-            task = self._link.tasks.create_task(self._serve_run(offer))
-            self._queue.open_run_count += 1
-            task.add_done_callback(self._count_ended_run)
-
-    def _count_ended_run(self, _task: "asyncio.Task[None]") -> None:
-        self._queue.open_run_count -= 1
+            self._link.tasks.create_task(self._serve_run(offer))
 
     async def _serve_run(self, offer: _Offer) -> None:
         terms = offer.terms
@@ -152,6 +148,7 @@ class RunServer:
             # An early debit that gets no partial must not fill the escrow window.
             self._link.expiry_times.pop(terms.run_id, None)
         self._run_ids.remove(terms.run_id)
+        self._queue.expects_holds = bool(self._run_ids)
         self._on_result(terms.run_id, result)
 
     async def _try_run(self, offer: _Offer) -> str:
@@ -244,8 +241,6 @@ class RunServer:
         link, compute, terms = self._link, self._compute, offer.terms
         return (
             self._is_latency_bound()
-            # A run group gets an envelope only after the receipt of its commitment.
-            and link.is_governance
             and not terms.plan
             # A run that has waited this long may be late, or find an equal run's draw.
             and offer.deadline - link.get_time() > offer.run.deadline_milliseconds / 2000

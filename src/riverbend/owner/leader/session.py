@@ -2,11 +2,9 @@
 
 import asyncio
 import contextlib
-import functools
 import logging
 import os
-from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import commit_command, get_unix_milliseconds, record_command
@@ -14,14 +12,11 @@ from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.integrations import Integrator
-from riverbend.owner.leader.member_records import MemberRecordSync
 from riverbend.owner.leader.pulls import PullStream
 from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.leader.record_fetcher import RecordFetcher
 from riverbend.owner.leader.recovery import LedgerSync
 from riverbend.owner.leader.reports import ReportStream
-from riverbend.owner.leader.reuse import DrawReuser
-from riverbend.owner.leader.run_groups import GovernanceSession, RunGroupSession
 from riverbend.owner.leader.runs import RunServer
 from riverbend.owner.leader.years import UptimeClock, choose_day, choose_next_year
 from riverbend.owner.peers import Peers
@@ -31,7 +26,6 @@ from riverbend.owner.state.release import HELD
 from riverbend.protocol import hub_calls
 from riverbend.protocol.ledger import VetoEntry
 from riverbend.protocol.network_records import NetworkRecords
-from riverbend.protocol.routing import RoutingTable
 from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError
 from riverbend.transport.identity import Credentials
 
@@ -64,22 +58,11 @@ class HubSession:
     # None until the hub has opened the session.
     _session: hub_calls.Session | None = None
     _is_synced = False
-    _run_groups: dict[str, RunGroupSession] = field(default_factory=dict)
-
-    def list_warnings(self) -> list[str]:
-        """Name each run group whose runs this hospital cannot serve, or has yet to fetch."""
-        return [
-            f"the leader has not caught up with the hub's run group {name}"
-            for name, session in self._run_groups.items()
-            if not session.has_caught_up()
-        ]
 
     def list_problems(self) -> list[str]:
         """Return why a restore of the hub or of this hospital could now lose data."""
         if self._session is None:
             return ["the leader has no session with the hub"]
-        if self._is_synced and self._member_records.is_catching_up:
-            return ["comments and subscriptions are being fetched from the hub"]
         if self._is_synced:
             problem = "closures and partials are being fetched from the hub"
             return [] if self._fetcher.has_caught_up else [problem]
@@ -109,17 +92,14 @@ class HubSession:
         self._opened_at, self._records_lock = link.get_time(), asyncio.Lock()
         self._fetcher = RecordFetcher(state, self._replica, link, credentials, queue)
         self._integrator = Integrator(state, self._replica, link, self._compute)
-        self._reuser = DrawReuser(credentials, state, queue)
+        self._runs = RunServer(
+            credentials, state, link, self._compute, self._integrator, queue, self._finish_run
+        )
         receipts = ReceiptBuilder(state, credentials.sign, position, max_position=position)
         version = state.read_network_records().version
         self._reports = ReportStream(
             state, link, session.number, queue, receipts, version, self._compute.measure_queue
         )
-        self._member_records = MemberRecordSync(
-            state, self._replica, link, session.number, self._session_id
-        )
-        await self._member_records.return_records()
-        self._runs = self._create_run_server(link, self._reports)
         PullStream(link, session.number, version, self._handle_work).start_pulls()
         link.tasks.create_task(self._reports.send_reports())
         await self._sync.return_records(self._reports.allow_receipts)
@@ -129,45 +109,29 @@ class HubSession:
             await commit_command(self._replica, command)
         self._is_synced = True
         link.tasks.create_task(self._compute.plan_statistics())
-        self._start_run_group_sessions()
-        link.tasks.create_task(self._fetcher.finish_recovery(self._have_run_groups_caught_up))
         await self._fetcher.fetch_records()
-
-    def _create_run_server(self, link: HubLink, reports: ReportStream) -> RunServer:
-        parts = (self._compute, self._integrator, self._queue, self._reuser)
-        on_result = functools.partial(self._finish_run, link, reports)
-        return RunServer(self._credentials, self._state, link, *parts, on_result)
-
-    def _start_run_group_sessions(self) -> None:
-        for name in RoutingTable(self._state.read_network_records().routing).addresses:
-            if name not in self._run_groups:
-                parts = (self._state, self._replica, self._credentials, self._queue)
-                callbacks = (self._create_run_server, self._serve_runs)
-                shared = GovernanceSession(
-                    self._session_id, *parts, self._link.client, self._reports, *callbacks
-                )
-                session = self._run_groups[name] = RunGroupSession(shared, name)
-                self._link.tasks.create_task(session.serve_sessions())
-
-    def _have_run_groups_caught_up(self) -> bool:
-        return all(session.has_caught_up() for session in self._run_groups.values())
 
     async def _handle_work(self, work: hub_calls.Work, answered_at: float) -> None:
         self._state.check_session(self._session_id)
         self._fetcher.receive_closures(work)
-        self._reports.record_pull(work, answered_at)
+        if answered_at - self.answered_at > hub_calls.OWNER_SILENCE_SECONDS:
+            self._reports.request_heartbeat()
+        if work.runs:
+            self._reports.start_heartbeats()
         self.answered_at = max(self.answered_at, answered_at)
         self._link.client.prefer_address(work.preferred_address)
         if work.network_records:
             await self._store_network_records(work.network_records)
-        self._serve_runs(self._link, self._runs, work, answered_at)
+        if self._start_year_if_due(work.clock) and work.runs:
+            self._link.tasks.create_task(self._add_runs_in_new_year(work, answered_at))
+        else:
+            self._add_runs(work, answered_at)
         if request_ids := [request_id for _, request_id in work.integrations]:
             self._link.tasks.create_task(self._integrator.prefetch_integrations(request_ids))
         if work.cancellations and self._is_synced and not self._is_vetoing:
             self._is_vetoing = True
             self._link.tasks.create_task(self._veto_requests(work.cancellations))
         self._fetcher.return_partials(work.missing_run_ids)
-        self._member_records.start_fetch(work.member_record_sequence)
         self._queue.resume_work()
 
     async def _store_network_records(self, records: NetworkRecords) -> None:
@@ -177,8 +141,6 @@ class HubSession:
         if self._sync.list_lost_origins():
             raise ConflictError("the roster shows that this hospital had another ledger")
         self._reports.records_version = self._state.read_network_records().version
-        if self._is_synced:
-            self._start_run_group_sessions()
 
     async def _veto_requests(self, cancellations: list[hub_calls.Cancellation]) -> None:
         """The documents come first, so that a hub which loses the outcomes gets both back."""
@@ -187,26 +149,16 @@ class HubSession:
         await record_command(self._replica, commands.Veto, entries)
         self._is_vetoing = False
 
-    def _serve_runs(
-        self, link: HubLink, runs: RunServer, work: hub_calls.Work, answered_at: float
-    ) -> None:
-        def add_runs() -> None:
-            for open_run in work.runs:
-                runs.add_run(open_run, answered_at)
+    def _add_runs(self, work: hub_calls.Work, answered_at: float) -> None:
+        for open_run in work.runs:
+            self._runs.add_run(open_run, answered_at)
 
-        if self._start_year_if_due(work.clock) and work.runs:
-            link.tasks.create_task(self._add_runs_in_new_year(work, add_runs))
-        else:
-            add_runs()
-
-    async def _add_runs_in_new_year(
-        self, work: hub_calls.Work, add_runs: Callable[[], None]
-    ) -> None:
+    async def _add_runs_in_new_year(self, work: hub_calls.Work, answered_at: float) -> None:
         """A year or a day that has ended must neither admit the runs nor decline them."""
         expiry_time = self._link.get_time() + _YEAR_TIMEOUT_SECONDS
         while self._start_year_if_due(work.clock) and self._link.get_time() < expiry_time:
             await asyncio.sleep(_YEAR_POLL_SECONDS)
-        add_runs()
+        self._add_runs(work, answered_at)
 
     def _start_year_if_due(self, hub_clock: float) -> bool:
         """Return whether a year or day begins, or may once more peers have sent their clocks."""
@@ -244,12 +196,12 @@ class HubSession:
             self._is_recording_time = True
             self._link.tasks.create_task(record_time())
 
-    def _finish_run(self, link: HubLink, reports: ReportStream, run_id: str, result: str) -> None:
+    def _finish_run(self, run_id: str, result: str) -> None:
         self._run_results["deadline" if result.startswith("needs_deadline") else result] += 1
         # At the deadline the hub excludes this owner by itself, unless a last hold still arrives.
         if result not in (HELD, "deadline"):
-            link.tasks.create_task(self._decline_run(reports, run_id, result))
+            self._link.tasks.create_task(self._decline_run(run_id, result))
 
-    async def _decline_run(self, reports: ReportStream, run_id: str, reason: str) -> None:
+    async def _decline_run(self, run_id: str, reason: str) -> None:
         await self._queue.commit_deferred_commands()
-        reports.add_decline(run_id, reason)
+        self._reports.add_decline(run_id, reason)

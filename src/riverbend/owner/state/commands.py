@@ -14,10 +14,8 @@ from riverbend.protocol import ledger
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.hub_calls import ReturnedRequest
-from riverbend.protocol.member_records import RecordPage
 from riverbend.protocol.network_records import NetworkRecords
 from riverbend.protocol.owner_calls import Nonce, PolicyChanges
-from riverbend.system.configuration import GOVERNANCE_GROUP
 from riverbend.transport.identity import Identity
 
 NoiseSecret = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
@@ -42,13 +40,6 @@ class StoreNetworkRecords(Command, frozen=True):
     """Replace the copy that this hospital keeps for the hub."""
 
     records: NetworkRecords
-
-
-class KeepMemberRecords(Command, frozen=True):
-    """Add to the copies of comments and subscriptions that this hospital keeps for the hub."""
-
-    session_id: bytes
-    page: RecordPage
 
 
 class CallCommand(RecordedCommand, frozen=True):
@@ -151,8 +142,6 @@ class RunTerms(msgspec.Struct, frozen=True, array_like=True):
     plan: ReusePlan | None = None
     # For a later round of a fit, the run of the round before it. See protocol/fits.py.
     previous_run_id: str = ""
-    # As in DebitOptions.
-    run_group: Name = GOVERNANCE_GROUP
 
     def get_new_epsilon(self) -> int:
         """Return the epsilon of the noise that has to be drawn, or 0 if the run needs no scan."""
@@ -279,7 +268,5 @@ Change = SetDataOwner | PublishDataset | SetPolicy | ConfirmBudget | OpenYearMan
 RecoveryCommand = AdoptRecords | DiscardRecords | RepeatRecords | ConfirmLedger | FinishFetch
 _GovernanceCommand = Change | Decide | Veto | Integrate | OpenYear | AdvanceClock | SetDay
 _RunCommand = Hold | Resume | Settle | DebitBatch | RaiseSlot
-_SessionCommand = (
-    StartSession | StoreRevocations | StoreNetworkRecords | KeepRequest | KeepMemberRecords
-)
+_SessionCommand = StartSession | StoreRevocations | StoreNetworkRecords | KeepRequest
 OwnerCommand = _GovernanceCommand | _RunCommand | _SessionCommand | RecoveryCommand

@@ -106,9 +106,8 @@ class Debits:
         match entry := record.entry:
             case DebitEntry():
                 row = (entry.run_id, entry.dataset, entry.request_id, entry.researcher)
-                query = "INSERT INTO debits VALUES (?, ?, ?, ?, ?, 'held', 0, 0, 0, ?, 0, ?)"
-                run_group = entry.options.run_group
-                self._store.execute(query, (record.position, *row, entry.commitment, run_group))
+                query = "INSERT INTO debits VALUES (?, ?, ?, ?, ?, 'held', 0, 0, 0, ?, 0)"
+                self._store.execute(query, (record.position, *row, entry.commitment))
                 debit = Debit(record.position, record.recorded_at, entry, "held")
                 self.outbox[record.position] = self.outbox_by_run_id[entry.run_id] = debit
                 self._governance.count_debit(entry)

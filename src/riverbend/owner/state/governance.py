@@ -1,17 +1,17 @@
 """A hospital's data owners and datasets, its decisions on requests, and their integration."""
 
 import datetime
+import hashlib
 from typing import Any, NamedTuple
 
 from riverbend.node.store import Store
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.ledger import Ledger
-from riverbend.owner.state.patient_exclusions import PatientExclusions
 from riverbend.owner.state.publications import Publication, decrypt_publication
 from riverbend.protocol import ledger as entries
 from riverbend.protocol.budgets import Policy
 from riverbend.protocol.documents import DecisionDocument, RequestDocument, compute_request_id
-from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.fits import is_counted_run
 from riverbend.protocol.ledger import DataOwnerEntry, DecisionEntry, IntegrationEntry
 from riverbend.protocol.owner_calls import RecordedDecisions
@@ -52,7 +52,7 @@ def _read_terms(request: RequestDocument) -> dict[str, object]:
         "is_library": bool(draft.all_researchers),
         "is_shared": bool(draft.shared),
         "is_gaussian": request.release.is_gaussian,
-        "code_digest": request.compute_code_digest(),
+        "code_digest": hashlib.sha256(encode((draft.statistic, request.release))).digest(),
     }
 
 
@@ -73,7 +73,6 @@ class Governance:
         self.requests = store.open_table("requests", RequestRecord, is_lazy=True)
         # By request id, dataset and researcher, for the requests with is_library.
         self._library_debit_counts = store.open_table("library_debit_counts", int, is_lazy=True)
-        self.exclusions = PatientExclusions(ledger)
         # The current import of each dataset.
         self.publications = store.open_table("publications", entries.PublicationEntry)
         # Those of publications whose snapshot id the noise secret decrypts.
@@ -96,8 +95,6 @@ class Governance:
                 self.publications[entry.dataset] = entry
                 self._ledger.values[_get_publication_key(entry)] = record.position
                 self._load_dataset(entry)
-                publication = self.datasets.get(entry.dataset)
-                self.exclusions.apply_publication(record.position, entry, publication)
             case DecisionEntry():
                 decision = decode(entry.decision.payload, DecisionDocument)
                 column = "approval_position" if decision.kind == "approve" else "block_position"
@@ -167,15 +164,11 @@ class Governance:
             raise PermissionDeniedError(f"{name} is not a data owner of {dataset}")
         return entry
 
-    def needs_new_listing(self, name: str) -> bool:
-        """Tell whether lost records may have removed a data owner since she was listed."""
-        values = self._ledger.values
-        return values.get(f"listed_at/{name}", 0) < values.get("loss_position", 0)
-
     def check_grantor(self, name: str, public_key: bytes, dataset: str | None) -> None:
         """Do as check_data_owner, for a grant. Lost records may have removed her."""
         self.check_data_owner(name, public_key, dataset)
-        if self.needs_new_listing(name):
+        values = self._ledger.values
+        if values.get(f"listed_at/{name}", 0) < values.get("loss_position", 0):
             raise PermissionDeniedError(
                 f"the hospital and the hub may both have lost the removal of {name}; an operator "
                 "must first repeat `riverbend data-owner add` for her"

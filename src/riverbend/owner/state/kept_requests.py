@@ -48,12 +48,8 @@ class KeptRequests:
             if request_id:
                 query = "SELECT request FROM decided_requests WHERE id = ?"
                 yield position, decode(self._store.fetch_value(query, request_id), ReturnedRequest)
-            else:
-                yield position, self.read_integration(position)
-
-    def read_integration(self, position: int) -> ReturnedRequest:
-        """Return the request of the IntegrationEntry at position."""
-        record = self._ledger.read_record(position)
-        entry = record.entry
-        assert isinstance(entry, IntegrationEntry)
-        return ReturnedRequest(entry.request, record.recorded_at, entry.endorsements)
+                continue
+            record = self._ledger.read_record(position)
+            entry = record.entry
+            assert isinstance(entry, IntegrationEntry)
+            yield position, ReturnedRequest(entry.request, record.recorded_at, entry.endorsements)

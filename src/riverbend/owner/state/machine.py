@@ -11,7 +11,6 @@ from riverbend.owner.state.debits import Debits
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.kept_requests import KeptRequests
 from riverbend.owner.state.ledger import Ledger
-from riverbend.owner.state.member_records import MemberRecordCopies
 from riverbend.owner.state.recovery import UNCONFIRMED_MESSAGE, Recovery
 from riverbend.owner.state.release import ReleaseRule
 from riverbend.owner.state.slots import Slots
@@ -58,7 +57,6 @@ class OwnerState:
         self.debits = Debits(store, *parts)
         self.changes = Changes(store, *parts)
         self.kept_requests = KeptRequests(store, self.ledger)
-        self.member_records = MemberRecordCopies(store)
         self.release = ReleaseRule(*parts, self.debits)
         self.recovery = Recovery(store, *parts, self.debits, self.changes, self._load_parts)
         self.noise_secret = self.governance.read_noise_secret()
@@ -146,9 +144,6 @@ class OwnerState:
                 self.store.set_setting("network_records", encode(command.records))
             case commands.KeepRequest():
                 self.kept_requests.add_request(command.request)
-            case commands.KeepMemberRecords():
-                self.check_session(command.session_id)
-                self.member_records.add_page(command.page)
             case commands.AdoptRecords() | commands.DiscardRecords():
                 self.recovery.apply_command(command)
             case commands.RepeatRecords() | commands.ConfirmLedger() | commands.FinishFetch():

@@ -43,17 +43,11 @@ HELD = "held"
 NOT_READY = "not_ready"
 NOT_INTEGRATED = "not_integrated"
 ANSWERED = "already_answered"
-NEEDS_EXCLUSION_LIST = "needs_exclusion_list"
 
 
 def is_debited_run(debit: DebitEntry, run: Signed) -> bool:
     """After a loss at the hub, a researcher can sign another question with the same run id."""
     return debit.run_digest == hashlib.sha256(run.payload).digest()
-
-
-def is_debited_group(debit: DebitEntry, run: RunTerms) -> bool:
-    """After a loss of its routing table, the hub can admit a run in a second group."""
-    return debit.options.run_group == run.run_group
 
 
 def find_closure_event(debit: DebitEntry, run: Signed, closure: Signed) -> Event | None:
@@ -138,9 +132,6 @@ class ReleaseRule:
         request = self._governance.requests[run.request_id, run.dataset]
         if self._governance.needs_import(run.dataset):
             return RESTORED_REASON
-        # Lost records may have replaced the current snapshot with one that omits more patients.
-        if self._governance.exclusions.may_be_incomplete(run.dataset):
-            return NEEDS_EXCLUSION_LIST
         if not request.integration_position:
             return NOT_INTEGRATED
         if request.expiry_day is not None and self._budgets.day >= request.expiry_day:
@@ -229,7 +220,7 @@ class ReleaseRule:
         run, candidate = hold.terms, hold.candidate
         budget = self._budgets.get_budget(run.dataset)
         charge = self.compute_charge(budget, run)
-        options = DebitOptions(is_paced=self.is_paced(budget, run), run_group=run.run_group)
+        options = DebitOptions(is_paced=self.is_paced(budget, run))
         sender = hold.sender
         if not candidate.commitment:
             options, sender = replace(options, inputs_id=self.compute_inputs_id(hold)), NO_SENDER
@@ -314,8 +305,6 @@ class ReleaseRule:
     def _attach_partial(self, debit: Debit, command: Hold | Resume) -> str:
         if obstacle := self.find_resumption_obstacle(debit, command.run):
             return obstacle
-        if not is_debited_group(debit.entry, command.terms):
-            return ANSWERED
         if self.needs_recomputation(debit):
             entry, candidate = debit.entry, command.candidate
             if not (candidate and candidate.commitment and self.is_debited_value(debit, command)):

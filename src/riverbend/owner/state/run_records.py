@@ -145,13 +145,13 @@ class RunRecords:
         fields = (closure, partials, debit.publication_id, debit.charge)
         return RunRecord(decode(run, Signed), *fields) if run else None
 
-    def list_changes(self, ledger_position: int, run_group: str) -> list[tuple[int, int]]:
+    def list_changes(self, ledger_position: int) -> list[tuple[int, int]]:
         """Return, in order, the last change and the position of each debit that changed since."""
         rows = self._store.execute(
             "SELECT max(debits.position, verdict_position, ifnull(closures.position, 0))"
             " AS changed, debits.position FROM debits LEFT JOIN closures USING (run_id)"
-            " WHERE changed >= ? AND run_group = ? ORDER BY 1, 2",
-            (ledger_position, run_group),
+            " WHERE changed >= ? ORDER BY 1, 2",
+            (ledger_position,),
         )
         return list(rows)
 
@@ -165,10 +165,7 @@ class RunRecords:
         query = "DELETE FROM incomplete_runs WHERE run_id IN (SELECT value FROM json_each(?))"
         self._store.execute(query, (json.dumps(run_ids),))
 
-    def list_incomplete_ids(self, after_position: int, run_group: str) -> list[str]:
-        """Return the incomplete runs of run_group whose verdict follows a position."""
-        query = (
-            "SELECT run_id FROM incomplete_runs CROSS JOIN debits USING (run_id)"
-            " WHERE incomplete_runs.verdict_position > ? AND run_group = ?"
-        )
-        return [run_id for (run_id,) in self._store.execute(query, (after_position, run_group))]
+    def list_incomplete_ids(self, after_position: int) -> list[str]:
+        """Return the incomplete runs whose verdict follows a position."""
+        query = "SELECT run_id FROM incomplete_runs WHERE verdict_position > ?"
+        return [run_id for (run_id,) in self._store.execute(query, (after_position,))]

@@ -114,18 +114,14 @@ class CardinalityAnalysis:
         """Return a bound on the rows of `relation`."""
         return self.get_cardinality(relation).row_count
 
-    def count_held_rows(
-        self, relation: Relation, stored_row_count: int = limits.MAX_PATIENT_ROW_COUNT
-    ) -> int:
+    def count_held_rows(self, relation: Relation) -> int:
         """Return the most rows of `relation` for a patient who is not left out, as a number."""
-        row_count = evaluate_bound(self.count_rows(relation), stored_row_count)
+        row_count = evaluate_bound(self.count_rows(relation), limits.MAX_PATIENT_ROW_COUNT)
         return min(row_count, limits.MAX_PATIENT_RELATION_ROWS)
 
-    def count_terms(
-        self, operator: Relation, stored_row_count: int = limits.MAX_PATIENT_ROW_COUNT
-    ) -> int:
+    def count_terms(self, operator: Relation) -> int:
         """Return the most rows that enter one aggregate of a group, a window or a join."""
-        return self.count_held_rows(get_inputs(operator)[-1], stored_row_count)
+        return self.count_held_rows(get_inputs(operator)[-1])
 
     def _list_varying_keys(
         self, relation: Relation, keys: Iterable[Expression]

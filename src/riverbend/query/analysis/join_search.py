@@ -16,7 +16,6 @@ from riverbend.model.expressions import (
 )
 from riverbend.model.relations import Join, get_output_names
 from riverbend.query.builders import make_and, split_connective
-from riverbend.query.plan import Aggregation
 from riverbend.query.rewriting import list_expressions
 
 _COMPARISONS = ("equal", "not_equal", "less", "less_equal", "greater", "greater_equal")
@@ -64,18 +63,6 @@ def has_ranked_pairs(join: Join, is_sorted: Callable[[Expression], bool]) -> boo
             if key not in part.arguments:
                 return False
     return excluded_count <= 1
-
-
-def list_cutoff_searches(aggregation: Aggregation) -> list[Join]:
-    """Return the bounded join as a semi join for each search condition of a cut-off test."""
-    if not (join := aggregation.find_bounded_join()):
-        return []
-    return [
-        Join("semi", join.left, join.right, make_and(join.condition, condition))
-        for sample in aggregation.samples
-        for test in sample.cutoff_tests
-        for condition in test.search_conditions
-    ]
 
 
 def _is_answered(condition: Expression | None, names: set[str], function: str) -> bool:

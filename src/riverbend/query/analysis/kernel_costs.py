@@ -55,11 +55,6 @@ def estimate_aggregate_time(join: Join) -> int:
     )
 
 
-def estimate_cutoff_search_time() -> int:
-    """Return the time of the extreme that a search for a pair outside its bounds may need."""
-    return _RANGE_EXTREME_TIME
-
-
 def list_filter_conditions(join: Join) -> list[Expression | None]:
     """Return the whole condition of each FILTER that reads a left row, and so needs a search."""
     names = get_output_names(join.right)

@@ -11,7 +11,6 @@ from riverbend.model.expressions import (
     TEXT,
     Call,
     Column,
-    Constant,
     Expression,
     Operation,
     get_column_names,
@@ -30,7 +29,7 @@ from riverbend.query import limits
 from riverbend.query.analysis.cardinality import CardinalityAnalysis, evaluate_bound
 from riverbend.query.analysis.constant_matches import count_constant_matches
 from riverbend.query.analysis.inference import DomainInference
-from riverbend.query.analysis.join_search import is_searched, list_cutoff_searches
+from riverbend.query.analysis.join_search import is_searched
 from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.analysis.text_lengths import TextLengthCheck
 from riverbend.query.analysis.text_tables import discards_text_tables
@@ -134,18 +133,13 @@ class KernelMemory:
         relations = [
             item for item in walk_relation(aggregation.input) if not isinstance(item, Values)
         ]
-        relations += list_cutoff_searches(aggregation)
         steps, text_calls = [(parts[0][1], _CLIPPING_BYTES)] if aggregation.max_norm else [], []
         vector_bytes = sum(count * size for count, size in steps)
         for part, row_count in (
             *parts,
             *((item, self._count_held_rows(item)) for item in relations),
         ):
-            nodes = {
-                node
-                for node in list_distinct_nodes(*list_expressions(part))
-                if type(node) is not Constant
-            }
+            nodes = {node for item in list_expressions(part) for node in list_distinct_nodes(item)}
             vectors = [node for node in nodes if get_column_names(node)]
             byte_count = sum(_VALUE_BYTES.get(node.type.kind, 8) for node in vectors)
             byte_count += _OPERATOR_BYTES * (not isinstance(part, Filter | Project))

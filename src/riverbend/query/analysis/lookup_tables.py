@@ -41,8 +41,7 @@ class LookupTables:
         if expression not in self._sources:
             if not isinstance(expression, Column):
                 arguments = expression.arguments if isinstance(expression, Operation | Call) else ()
-                variables = [item for item in arguments if type(item) is not Constant]
-                sources = frozenset[Column]().union(*map(self.find_sources, variables))
+                sources = frozenset[Column]().union(*map(self.find_sources, arguments))
             elif isinstance(origin := self._origins[expression], Project):
                 definitions = {item.output: item.expression for item in origin.definitions}
                 sources = self.find_sources(definitions[expression])

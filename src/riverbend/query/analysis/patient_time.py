@@ -42,12 +42,7 @@ from riverbend.query.analysis.cardinality import ROW_COUNT, CardinalityAnalysis,
 from riverbend.query.analysis.constant_matches import count_constant_matches
 from riverbend.query.analysis.costs import sorts_rows
 from riverbend.query.analysis.inference import DomainInference
-from riverbend.query.analysis.join_search import (
-    has_ranked_pairs,
-    is_searched,
-    list_cutoff_searches,
-    list_search_keys,
-)
+from riverbend.query.analysis.join_search import has_ranked_pairs, is_searched, list_search_keys
 from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.analysis.pattern_checks import estimate_compilation_time, measure_regexp
 from riverbend.query.analysis.sort_costs import MERGE_TIME, SortCosts, find_first_row_markers
@@ -75,8 +70,6 @@ _READ_SECONDS, _DUCKDB_READ_SECONDS = 0.0004, 0.02
 _METHOD_SECONDS, _OPERATOR_METHOD_SECONDS = 0.00009, 0.00002
 # The binary searches of a join, for each of its left rows. A union's merge takes half of this.
 _SEARCH_SECONDS = 16e-9
-# A join that sorts first searches the stored order, and selects the rows of both sides that remain.
-_PRESELECTION_SECONDS = 16e-9
 # A FILTER that reads the left row sorts and searches again, by the join's keys and by its own.
 _FILTER_SEARCH_FACTOR = 2
 # The search for each pair that the bound on rows keeps.
@@ -277,8 +270,6 @@ class _PatientTime:
                 case Window():
                     time = kernel_costs.estimate_window_time(node)
                     seconds += self._count_rows(node) * time / 1e9
-        searches = list_cutoff_searches(self._aggregation)
-        seconds += sum(map(self._estimate_cutoff_search_seconds, searches))
         return seconds + sum(map(self._estimate_arithmetic_seconds, (self._aggregation, *nodes)))
 
     def _estimate_join_seconds(self, join: Join) -> float:
@@ -291,10 +282,7 @@ class _PatientTime:
         def estimate_search_seconds(condition: Expression | None) -> float:
             keys = list_search_keys(replace(join, condition=condition))
             sort_time = self._sorts.estimate_search_time(keys, join.right)
-            seconds = left_count * _SEARCH_SECONDS + _weigh_rows(right_count) * sort_time / 1e9
-            if sort_time and any(self._sorts.is_sorted(key, join.right) for key in keys):
-                seconds += max(left_count, right_count) * _PRESELECTION_SECONDS
-            return seconds
+            return left_count * _SEARCH_SECONDS + _weigh_rows(right_count) * sort_time / 1e9
 
         seconds = estimate_search_seconds(join.condition)
         if is_searched(join):
@@ -306,14 +294,6 @@ class _PatientTime:
             pair_count = min(self._aggregation.max_rows, self._count_pairs(join))
             seconds += pair_count * _RANKED_PAIR_SECONDS
         return seconds
-
-    def _estimate_cutoff_search_seconds(self, join: Join) -> float:
-        """Return the time of one of the semi joins of list_cutoff_searches."""
-        row_count = max(map(self._count_rows, get_inputs(join)))
-        time = self._estimate_operator_time(join)
-        time += row_count * kernel_costs.estimate_cutoff_search_time()
-        seconds = self._estimate_join_seconds(join) + self._estimate_arithmetic_seconds(join)
-        return seconds + _OPERATOR_METHOD_SECONDS + time / 1e9
 
     def _estimate_arithmetic_seconds(self, part: Aggregation | Relation) -> float:
         is_bound = isinstance(part, Join) and _binds_constant_rows(part)

@@ -23,7 +23,7 @@ from riverbend.model.relations import Aggregate, SortKey, WindowFunction
 from riverbend.query import builders as build
 from riverbend.query.analysis.domains import Domain
 from riverbend.query.binder.aggregate_calls import AggregateCall
-from riverbend.query.binder.covariances import FixedPoint, lower_comoment, split_divisor
+from riverbend.query.binder.covariances import FixedPoint, lower_comoment
 from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.double_sums import sum_doubles
 from riverbend.query.refusals import RefusalError
@@ -384,17 +384,12 @@ class AggregateLowering:
         block, values = self._block, (first, second)
         count = self._count_values(first, condition)
         degrees = count if name.endswith("pop") else build.make_subtract(count, build.ONE)
-        unit = 1.0
-        if block.level == "patient":
-            # Moments of exact values, such as days in place of years, take a tenth of the time.
-            (first, first_unit), (second, second_unit) = map(split_divisor, values)
-            unit = first_unit * second_unit
         # Limbs take 3 to 13 times as long for doubles, so a group shifts those instead.
         is_shifted = self._keys is not None and DOUBLE in (first.type, second.type)
         if (
             block.level != "patient"
             or is_shifted
-            or all(self._is_small(item, condition) for item in (first, second))
+            or all(self._is_small(item, condition) for item in values)
         ):
             numerator, scale = self._lower_plain_comoment(first, second, count, condition)
         else:
@@ -402,8 +397,6 @@ class AggregateLowering:
         if first == second:
             # Rounding can make it negative.
             numerator = build.make_operation("abs", DOUBLE, numerator)
-        if unit != 1:
-            numerator = build.make_divide(numerator, build.make_constant(unit))
         divisor = build.make_multiply(count, degrees)
         result = build.make_divide(
             numerator, build.make_multiply(divisor, scale) if scale else divisor

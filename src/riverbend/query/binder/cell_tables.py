@@ -41,7 +41,6 @@ from riverbend.query import builders as build
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.binder.aggregate_calls import AggregateCall
 from riverbend.query.binder.aggregates import mark_first_rows
-from riverbend.query.binder.declarations import DOUBLE_KEY_DIGITS, DeclaredKey
 from riverbend.query.binder.scopes import Compilation, QueryBlock
 from riverbend.query.plan import Aggregation, Contribution, CutoffTest, Sample
 from riverbend.query.refusals import RefusalError, format_node, locate_refusals
@@ -50,6 +49,8 @@ from riverbend.system.text import quote_value
 
 # A double has this many decimal places, or as many significant digits if its range is below 1.
 _DOUBLE_SCALE, _MAX_DOUBLE_SCALE = 6, 18
+# A double key matches a declared value in this many significant digits of the largest one.
+_DOUBLE_KEY_DIGITS = 12
 # Near zero, the bins of a double are 0.001 wide, or 2**-16 of its range if that is less.
 _DOUBLE_BIN_WIDTH, _DOUBLE_BIN_SHIFT = 1024, 16
 # A histogram with many cells gets no more bins than equal ones would take.
@@ -64,8 +65,7 @@ _SCALAR_TYPES: dict[str, ScalarType] = {
 }
 _ONE_PATIENT_ADVICE = (
     "across patients it would reveal one patient's value; use a quantile such as "
-    "quantile_cont(x, 0.99), count with FILTER, or compute it per patient with GROUP BY {unit}. "
-    "MIN and MAX of a number or a date are accepted if [keys] lists its values"
+    "quantile_cont(x, 0.99), count with FILTER, or compute it per patient with GROUP BY {unit}"
 )
 
 
@@ -75,8 +75,6 @@ class GroupKey(NamedTuple):
     expression: Expression
     node: exp.Expr
     column_names: Sequence[str]
-    # The output columns of its SELECT that have no aggregate.
-    output_names: Sequence[str] = ()
 
 
 class _ClampedValue(NamedTuple):
@@ -146,18 +144,13 @@ class CellTableBuilder:
                 "an identifier cannot be a key of the result; count it instead, or add "
                 f"{self._compilation.schema.privacy_unit} to GROUP BY in a CTE"
             )
-        declared = self._compilation.declarations.keys.find_entry(
-            key.column_names, key.node, key.output_names, lambda item: self._covers_key(item, key)
-        )
+        declared = self._compilation.declarations.keys.find_entry(key.column_names, key.node)
         declared = declared or KeyDomain()
         listed = expand_key_domain(declared, f"keys.{name}")
         has_null = declared.includes_null
         if listed is not None:
-            values = [convert_key_value(value, value_type, f"keys.{name}") for value in listed]
+            values = [_convert_key_value(value, value_type, f"keys.{name}") for value in listed]
             domain = self._infer_domain(key.expression, None)
-            self._compilation.declared_keys.append(
-                DeclaredKey(name, key.expression, self._block.relation, declared, values, domain)
-            )
             possible = domain.list_values(value_type)
             is_covered = possible is not None and set(possible) <= set(values)
             self._may_lack_cells |= not is_covered or (domain.is_nullable and not has_null)
@@ -181,19 +174,6 @@ class CellTableBuilder:
         distinct_values = tuple(dict.fromkeys([*values, *([None] if has_null else [])]))
         self._keys.append(Key(self._create_name(name), value_type, distinct_values))
         self.key_columns.append(self._compilation.create_column(name, value_type))
-
-    def _covers_key(self, declared: KeyDomain, key: GroupKey) -> bool:
-        """Return whether `declared` has every value that `key` can have."""
-        value_type, domain = key.expression.type, self._infer_domain(key.expression, None)
-        if (listed := expand_key_domain(declared, "keys")) is None:
-            return True
-        try:
-            values = {convert_key_value(value, value_type, "keys") for value in listed}
-        except InvalidRequestError:
-            return False
-        possible = domain.list_values(value_type)
-        lacks_null = domain.is_nullable and not declared.includes_null
-        return possible is not None and values.issuperset(possible) and not lacks_null
 
     def _infer_domain(self, expression: Expression, condition: Expression | None) -> Domain:
         return self._compilation.inference.infer_domain(expression, self._block.relation, condition)
@@ -291,8 +271,7 @@ class CellTableBuilder:
                 self._block.require_per_patient(
                     values,
                     "across patients, DISTINCT applies only to {unit} or to a row such as "
-                    "({unit}, x); count the distinct values per patient in a CTE, then SUM them, "
-                    "or list the values under [keys]",
+                    "({unit}, x); count the distinct values per patient in a CTE, then SUM them",
                 )
             condition = mark_first_rows(self._block, self._key_expressions, values, condition)
         component = Component("count", label, self._max_rows)
@@ -315,10 +294,7 @@ class CellTableBuilder:
         domain = self._infer_domain(argument, call.condition)
         is_double = argument.type == DOUBLE and not domain.is_integral
         scale = full_scale = _DOUBLE_SCALE if is_double else argument.type.scale
-        # An argument without a range has no other source of one than an entry of its name.
-        bounds = self._compilation.declarations.bounds.find_entry(
-            column_names, node, can_share=lambda _: not domain.is_bounded
-        )
+        bounds = self._compilation.declarations.bounds.find_entry(column_names, node)
         if bounds is not None:
             low, high = Fraction(bounds.low), Fraction(bounds.high)
             scale = max(scale, count_decimal_places(bounds.low), count_decimal_places(bounds.high))
@@ -514,13 +490,12 @@ def _label_argument(call: AggregateCall, node: exp.Expr) -> str:
 
 def check_constant_key(block: QueryBlock, key: GroupKey) -> None:
     """Refuse declared values that omit that of `key`, which reads no column and so has one cell."""
-    section = block.compilation.declarations.keys
-    declared = section.find_entry(key.column_names, key.node, key.output_names)
+    declared = block.compilation.declarations.keys.find_entry(key.column_names, key.node)
     if declared is None:
         return
     value_type, label = key.expression.type, f"keys.{[*key.column_names, format_node(key.node)][0]}"
     listed = {
-        convert_key_value(item, value_type, label)
+        _convert_key_value(item, value_type, label)
         for item in expand_key_domain(declared, label) or ()
     }
     possible = block.compilation.inference.infer_domain(key.expression, None).list_values(
@@ -533,7 +508,7 @@ def check_constant_key(block: QueryBlock, key: GroupKey) -> None:
         )
 
 
-def convert_key_value(value: Scalar, value_type: ValueType, label: str) -> Value:
+def _convert_key_value(value: Scalar, value_type: ValueType, label: str) -> Value:
     if value_type.kind == "text" and not isinstance(value, str):
         raise InvalidRequestError(f"{label} is a text key; list its values in quotes")
     converted = parse_scalar(_SCALAR_TYPES[value_type.kind], value, label)
@@ -559,7 +534,7 @@ def _is_truncated(domain: Domain, values: Sequence[Value], value_type: ValueType
 def _round_key(key: Expression, values: Sequence[Value]) -> Expression:
     """Return a double `key` without its rounding error: 17 * 0.2 is not the declared value 3.4."""
     numbers = [Decimal(repr(value)) for value in values]
-    places = DOUBLE_KEY_DIGITS - 1 - max(map(abs, numbers)).adjusted()
+    places = _DOUBLE_KEY_DIGITS - 1 - max(map(abs, numbers)).adjusted()
     return build.make_rounded_double(key, max(places, *map(count_decimal_places, numbers)))
 
 

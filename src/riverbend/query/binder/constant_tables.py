@@ -14,7 +14,6 @@ from riverbend.model.expressions import (
     Column,
     Constant,
     Expression,
-    Operation,
     Parameter,
     Value,
     decode_value,
@@ -55,12 +54,10 @@ class ConstantRow(NamedTuple):
 
 
 def is_list(block: QueryBlock, node: exp.Expr) -> bool:
-    """Return whether `node` is a list literal, a list parameter or a code list."""
+    """Return whether `node` is a list literal or a list parameter."""
     node = unwrap_parentheses(node)
     if isinstance(node, exp.Placeholder):
-        declarations = block.compilation.declarations
-        is_code_list = node.name.lower() in declarations.code_lists
-        return is_code_list or declarations.get_parameter(node.name).is_list
+        return block.compilation.declarations.get_parameter(node.name).is_list
     return isinstance(node, exp.Array) or get_function_name(node) == "list_value"
 
 
@@ -72,9 +69,7 @@ def bind_list(block: QueryBlock, node: exp.Expr) -> list[Expression]:
     if not is_list(block, node) and not isinstance(node, exp.Tuple):
         raise RefusalError("a list is expected: ('a', 'b'), ['a', 'b'] or a list parameter", node)
     if isinstance(node, exp.Placeholder):
-        declarations = block.compilation.declarations
-        codes = declarations.code_lists.get(node.name.lower())
-        return list(codes) if codes else [declarations.get_parameter(node.name)]
+        return [block.compilation.declarations.get_parameter(node.name)]
     return [block.bind(item) for item in node.expressions]
 
 
@@ -186,16 +181,6 @@ def bind_constant_table(block: QueryBlock, node: exp.Expr) -> BoundQuery:
     return _make_table(block.compilation, [name], [[item] for item in items], conditions)
 
 
-def get_code_column_name(codes: Sequence[Constant]) -> str:
-    """Return the name of the only column of a code list."""
-    return "concept_id" if codes[0].type == INTEGER else "code"
-
-
-def bind_code_table(compilation: Compilation, codes: Sequence[Constant]) -> BoundQuery:
-    """Return the table of a code list."""
-    return _make_table(compilation, [get_code_column_name(codes)], [[code] for code in codes], [])
-
-
 def _make_table(
     compilation: Compilation,
     names: Sequence[str],
@@ -229,7 +214,7 @@ def _check_row_count(row_count: int) -> None:
     if row_count > limits.MAX_CONSTANT_ROWS:
         raise RefusalError(
             f"a constant table may have at most {limits.MAX_CONSTANT_ROWS} rows; use a larger "
-            "step, or test a code list with IN"
+            "step, or match codes by prefix"
         )
 
 
@@ -251,9 +236,6 @@ def list_constant_rows(compilation: Compilation, relation: Relation) -> list[Con
             rows = [
                 ConstantRow(dict(zip(relation.columns, row, strict=True))) for row in relation.rows
             ]
-        case Filter(Join(kind="inner") as join):
-            condition = build.make_condition(join.condition, relation.condition)
-            rows = list_constant_rows(compilation, Join("inner", join.left, join.right, condition))
         case Filter():
             inputs = list_constant_rows(compilation, relation.input)
             rows = [filter_row(row, relation.condition) for row in inputs]
@@ -274,7 +256,8 @@ def list_constant_rows(compilation: Compilation, relation: Relation) -> list[Con
             sides = [
                 list_constant_rows(compilation, side) for side in (relation.left, relation.right)
             ]
-            for left, right in _pair_constant_rows(relation.condition, *sides):
+            _check_row_count(len(sides[0]) * len(sides[1]))
+            for left, right in itertools.product(*sides):
                 condition = build.make_and(left.condition, right.condition)
                 pair = ConstantRow(left.values | right.values, condition)
                 rows.append(filter_row(pair, relation.condition))
@@ -290,29 +273,6 @@ _UNSUPPORTED_CONSTANT_TABLE = (
     "a constant table that is joined with patients' rows cannot use aggregates, windows, outer "
     "joins, or DISTINCT over computed values; list its rows with VALUES"
 )
-
-
-def _pair_constant_rows(
-    condition: Expression | None, left: list[ConstantRow], right: list[ConstantRow]
-) -> list[tuple[ConstantRow, ConstantRow]]:
-    """Return the pairs of rows, without those that an equality of integers in `condition` fails."""
-
-    def has_integers(rows: list[ConstantRow], column: Expression) -> bool:
-        return column.type == INTEGER and all(type(r.values.get(column)) is Constant for r in rows)
-
-    keys = [
-        (first, second)
-        for test in build.split_connective("and", condition)
-        if isinstance(test, Operation) and test.operator == "equal"
-        for first, second in itertools.permutations(test.arguments)
-        if has_integers(left, first) and has_integers(right, second)
-    ]
-    groups: dict[tuple[Expression, ...], list[ConstantRow]] = {}
-    for row in right:
-        groups.setdefault(tuple(row.values[key] for _, key in keys), []).append(row)
-    matches = [groups.get(tuple(row.values[key] for key, _ in keys), []) for row in left]
-    _check_row_count(sum(map(len, matches)))
-    return [(row, other) for row, others in zip(left, matches, strict=True) for other in others]
 
 
 def _list_distinct_rows(group: Group, rows: list[ConstantRow]) -> list[ConstantRow]:

@@ -11,14 +11,12 @@ import itertools
 from collections.abc import Callable, Sequence
 from typing import Literal, NamedTuple
 
-from riverbend.model.expressions import DOUBLE, Constant, Expression, Operation
+from riverbend.model.expressions import DOUBLE, Expression
 from riverbend.query import builders as build
 
 # Each row adds to a coefficient at most 4 products of two differences of limbs: 16 squares of the
 # base.
 _PRODUCT_BITS = 4
-# A constant within this factor of 1 makes no 64-bit integer overflow or underflow as a double.
-_MAX_FACTOR = 1e30
 
 AddAggregate = Callable[[Literal["sum", "min"], Expression], Expression]
 
@@ -29,27 +27,6 @@ class FixedPoint(NamedTuple):
     integer: Expression
     divisor: Expression
     bit_count: int
-
-
-def split_divisor(value: Expression) -> tuple[Expression, float]:
-    """Return an integer or a decimal, and the constant by which `value` divides it.
-
-    Return `value` and 1 if it is no such multiple.
-    """
-    term, divisor = value, 1.0
-    while 1 / _MAX_FACTOR <= abs(divisor) <= _MAX_FACTOR:
-        match term:
-            case Operation("cast", (exact,)) if term.type == DOUBLE:
-                return exact, divisor
-            case Operation("divide", (inner, Constant(float(number)))):
-                term, divisor = inner, divisor * number
-            case Operation(
-                "multiply", (inner, Constant(float(number))) | (Constant(float(number)), inner)
-            ) if number:
-                term, divisor = inner, divisor / number
-            case _:
-                break
-    return value, 1.0
 
 
 def lower_comoment(

@@ -30,7 +30,7 @@ from riverbend.query import limits
 from riverbend.query.analysis.cardinality import CardinalityAnalysis
 from riverbend.query.analysis.expression_checks import ExpressionChecks
 from riverbend.query.analysis.inference import DomainInference
-from riverbend.query.binder.declarations import Declarations, DeclaredKey
+from riverbend.query.binder.declarations import Declarations
 from riverbend.query.binder.links import PatientLinks
 from riverbend.query.builders import (
     make_and,
@@ -128,7 +128,6 @@ class Compilation:
         # In a query of a catalog, the schema's table holds released cells, which this scans.
         self.scan_cells: Callable[[Compilation], BoundQuery] | None = None
         self.noised_names: set[str] = set()
-        self.declared_keys: list[DeclaredKey] = []
         # The items of ReleaseSpec.row_count_indexes, with the keys of `aggregations`.
         self.row_count_indexes: dict[int, int | None] = {}
         # The columns of the sums that can have no value in a cell that plain SQL has.

@@ -11,7 +11,7 @@ from riverbend.query import builders as build
 from riverbend.query.binder.aggregate_calls import make_sort_key
 from riverbend.query.binder.aggregates import add_row_number
 from riverbend.query.binder.grouping import SelectItem, apply_grouping, find_item, replace_rows
-from riverbend.query.binder.joins import CELLS_WITH_ROWS, bind_rows
+from riverbend.query.binder.joins import bind_rows
 from riverbend.query.binder.scopes import BoundQuery, Environment, Field, QueryBlock
 from riverbend.query.binder.windows import require_public_count
 from riverbend.query.refusals import RefusalError, locate_refusals
@@ -28,14 +28,7 @@ def bind_select(select: exp.Expr, environment: Environment) -> BoundQuery:
     apply_grouping(block, select, items)
     block.add_filter(bind_having(block, select))
     block.allows_windows = True
-    try:
-        fields = bind_fields(block, items)
-    except RefusalError as error:
-        # A later item may rank all patients' rows, whose rewriting also makes this item valid.
-        for item in items if error.reason == CELLS_WITH_ROWS else ():
-            if item.node.find(exp.Window) and block.allows_windows:
-                block.bind(item.node)
-        raise
+    fields = bind_fields(block, items)
     qualify = select.args.get("qualify")
     is_qualified = block.bind_final(qualify.this) if qualify else build.TRUE
     block.order_by = bind_order_by(block, select, items, fields) or block.order_by

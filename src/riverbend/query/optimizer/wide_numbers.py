@@ -41,7 +41,6 @@ from riverbend.query.analysis.cardinality import CardinalityAnalysis
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.overflow import EXACT_KINDS, OverflowCheck, grows_with_rows
 from riverbend.query.double_sums import sum_doubles
-from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 from riverbend.query.optimizer.match_aggregates import get_read_names
 from riverbend.query.optimizer.passes import prune_columns
 from riverbend.query.plan import Aggregation
@@ -84,13 +83,9 @@ class WideNumberRewriter:
         cardinalities: CardinalityAnalysis,
         inference: DomainInference,
         bounded_sums: set[Column],
-        stored_row_count: int = MAX_PATIENT_ROW_COUNT,
     ) -> None:
-        """No patient has more than `stored_row_count` rows in a table."""
-        self._count_terms = functools.partial(
-            cardinalities.count_terms, stored_row_count=stored_row_count
-        )
-        self._magnitudes = OverflowCheck(inference, self._count_terms)
+        self._count_terms = cardinalities.count_terms
+        self._magnitudes = OverflowCheck(inference, cardinalities.count_terms)
         self._magnitudes.bounded_sums = bounded_sums
         # Those sums, and the exact expressions that derive from them.
         self._bounded: set[Expression] = set(bounded_sums)

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable
 
 from riverbend.hub.state.commands import Admission, MergeNetworkRecords
-from riverbend.hub.state.owners import OwnerRecord, OwnerTable
+from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.recovery.memberships import MembershipRecovery
 from riverbend.hub.state.recovery.results import ResultRecovery
 from riverbend.hub.state.verdicts import VerdictRule
@@ -16,16 +16,6 @@ from riverbend.transport.identity import Identity, RevocationList
 
 # Far above any time in Unix milliseconds, and far below the largest Count.
 _MAX_UNVERIFIED_NUMBER = 2**53
-GOVERNANCE_AWAITED_MESSAGE = "the run group has yet to copy the governance group's records"
-LOSS_DESCRIPTION = "the hub lost part of its history"
-
-
-def build_key_error(absence: str) -> UnavailableError:
-    """Return the refusal of an unknown idempotency key. absence names the hospital and cause."""
-    return UnavailableError(
-        f"{absence}, and may hold a result for this idempotency_key; if the run is new, submit it "
-        "without a key"
-    )
 
 
 class Generations:
@@ -39,9 +29,7 @@ class Generations:
         verdicts: VerdictRule,
         results: ResultRecovery,
         on_owner_change: Callable[[str], None],
-        is_governance: bool,
     ) -> None:
-        self._is_governance = is_governance
         self._store = store
         self._owners = owners
         self._memberships = MembershipRecovery(owners)
@@ -52,41 +40,6 @@ class Generations:
         # 0 from an epoch until the first store opens.
         self.current = store.get_setting("generation")
         self.is_sync_window_open = bool(store.get_setting("is_sync_window_open"))
-
-    @property
-    def awaits_governance(self) -> bool:
-        """Whether this is a run group that may lack a revocation, a removal or a slot move."""
-        return not (self._is_governance or self._store.get_setting("has_governance_records"))
-
-    @property
-    def may_lack_refusals(self) -> bool:
-        """Whether this group, or one whose slots it has acquired, has ever had a known loss."""
-        return bool(self._store.get_setting("may_lack_refusals"))
-
-    def record_lost_refusals(self) -> None:
-        """Set may_lack_refusals. No hospital or client returns a refusal, so it stays set."""
-        self._store.set_setting("may_lack_refusals", True)
-
-    def adopt_members(self, names: list[str], may_have_runs: bool) -> None:
-        """In a run group, end a complete copy of the governance group's records."""
-        owners = self._owners
-        # Only a lost history of this group can have known a hospital that has no record.
-        is_lost = self.awaits_governance and may_have_runs
-        # A removed hospital may hold a lost run too.
-        for name in sorted(owners.removed_names.union(names) - owners.records.keys()):
-            is_removed = name in owners.removed_names
-            owners.records[name] = OwnerRecord(is_removed_since_sync=is_removed and not is_lost)
-            owners.unsaved_names.add(name)
-            if is_lost:
-                self.lose_copy(name)
-        self._store.set_setting("has_governance_records", True)
-        self._store.set_setting("is_list_republished", True)
-
-    def record_returned_run(self, holder: str) -> None:
-        """A run group has no receipts, so a record that it lacked is its proof of a rollback."""
-        record = self._owners.records.get(holder)
-        if record and record.copy_state == "rebooted":
-            self._record_loss(holder)
 
     def start_generation(self, generation: int) -> None:
         """Start a generation with a random id, unless one has started in this epoch."""
@@ -113,7 +66,6 @@ class Generations:
         self._set_generation(0)
         self._set_sync_window(True)
         self._store.set_setting("is_list_republished", False)
-        self._store.set_setting("has_governance_records", False)
         self._votes.tentative_outcomes.clear()
         self._results.interrupt_runs()
         is_in_doubt = bool(self.find_absence_error(self._owners.records)) and not is_history_lost
@@ -151,7 +103,6 @@ class Generations:
     def lose_copy(self, owner: str, keeps_session: bool = False) -> None:
         """Note that the hub's copy of owner's ledger may lack records that it has acknowledged."""
         self._owners.set_copy_state(owner, "lost")
-        self.record_lost_refusals()
         if not keeps_session:
             # The owner has chosen how to sync by the state that its session showed.
             self._owners.end_session(owner)
@@ -219,22 +170,16 @@ class Generations:
 
     def _describe_absence(self, owner: str) -> str:
         is_lost = self._owners.records[owner].copy_state == "lost"
-        event = LOSS_DESCRIPTION if is_lost else "the whole hub restarted"
+        event = "the hub lost part of its history" if is_lost else "the whole hub restarted"
         return f"{owner} has not connected since {event}"
-
-    def list_absent_members(self) -> list[str]:
-        """Return the members that have not synced in this generation."""
-        return sorted(self._owners.unsynced_names - self._owners.removed_names)
 
     def list_lost_members(self) -> list[str]:
         """Return the members that have not synced since a known loss."""
-        records = self._owners.records
-        return [name for name in self.list_absent_members() if records[name].copy_state == "lost"]
+        names = self._owners.unsynced_names - self._owners.removed_names
+        return sorted(name for name in names if self._owners.records[name].copy_state == "lost")
 
     def find_window_error(self) -> UnavailableError | None:
         """Return an error while the hospitals have time to show that the hub was rolled back."""
-        if self.awaits_governance:
-            return UnavailableError(GOVERNANCE_AWAITED_MESSAGE)
         names = self._owners.unsynced_names if self.is_sync_window_open else ()
         return self.find_absence_error(names)
 
@@ -265,8 +210,7 @@ class Generations:
 
     def find_access_error(self) -> UnavailableError | None:
         """Return the refusal of every user but the admin."""
-        is_synced = not self._owners.unsynced_names and self._owners.get_network_records().roster
-        if is_synced and not self.awaits_governance:
+        if not self._owners.unsynced_names and self._owners.get_network_records().roster:
             return None
         return self.find_window_error() or self.find_revocation_error()
 
@@ -277,7 +221,10 @@ class Generations:
         # A removal does not end this refusal, since the hospital may have charged that result.
         for name in sorted(self._owners.unsynced_names.intersection(admission.owners)):
             if not self._owners.records[name].is_removed_since_sync:
-                return build_key_error(self._describe_absence(name))
+                return UnavailableError(
+                    f"{self._describe_absence(name)}, and may hold a result for this "
+                    "idempotency_key; if the run is new, submit it without a key"
+                )
         return None
 
     def find_outcome_error(self, request_id: str) -> UnavailableError | None:

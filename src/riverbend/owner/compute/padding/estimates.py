@@ -54,8 +54,6 @@ class PaddedStatistic:
     overrun_count: int = 0
     # False until a scan has finished within its CPU limit.
     is_measured: bool = False
-    # See PlanLimits.
-    has_large_result: bool = False
     # Counts the scans that may have been interrupted, by their padded time. Every worker then
     # rebuilds its lookup tables, so that a rebuild does not reveal an interrupt.
     plan_generation: int = 0

@@ -1,1 +1,0 @@
-"""Code lists, ATLAS cohort definitions and the OMOP vocabulary, expanded on the client."""

@@ -1,1 +1,0 @@
-"""The delivery of queued events by email and webhook."""

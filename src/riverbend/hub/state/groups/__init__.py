@@ -1,1 +1,0 @@
-"""The state that the hub has only with several consensus groups: slots, leases and copies."""

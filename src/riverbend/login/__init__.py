@@ -1,1 +1,0 @@
-"""Single sign-on for researchers: the login, and the online issuer that answers it."""
