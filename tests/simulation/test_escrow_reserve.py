@@ -131,6 +131,17 @@ def test_a_slow_hub_gets_no_envelope_that_it_would_refuse(scenario):
     assert scenario.get_budget().reserved == 0
 
 
+def test_debits_near_their_deadline_fill_the_window_like_any_other(scenario):
+    set_budget(scenario, 20)
+    delay_reports(scenario, 0.9)
+    start_runs(scenario, 20, 8)
+    debits, held_counts = scenario.checker.ledgers.models[OWNER].debits, []
+    for _ in range(1000):
+        scenario.simulation.run_for(0.01)
+        held_counts.append(sum(debit.state == "held" for debit in debits.values()))
+    assert max(held_counts) == 2
+
+
 def test_a_slow_link_loses_one_envelope_and_is_measured_again(scenario, monkeypatch):
     monkeypatch.setattr("riverbend.owner.leader.link_estimator._MIN_MEASURED_BYTES", 1)
     scenario.checker.is_hub_healthy, transfer_seconds = False, 6.5

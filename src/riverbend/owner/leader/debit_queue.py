@@ -19,7 +19,6 @@ from riverbend.owner.leader.fair_queue import Demand, FairQueue
 from riverbend.owner.leader.link_estimator import LinkEstimator
 from riverbend.owner.state import release
 from riverbend.owner.state.commands import DebitBatch, Hold, Resume, RunTerms, Settle
-from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import encode
@@ -51,8 +50,6 @@ class DebitQueue:
         self.sender = sender
         # Set by the session. Holds are proposed only when a report can follow.
         self.can_report: Callable[[], bool] = lambda: False
-        # Set by the session. Only the debits that can still be delivered fill the escrow window.
-        self.is_deliverable: Callable[[Debit], bool] = lambda _: True
         self.estimator = LinkEstimator()
         self._commit_seconds = 0.0
         # Set by the session while a run has no result.
@@ -281,14 +278,13 @@ class DebitQueue:
         return timely + late
 
     def _sum_held_charges(self) -> collections.Counter[str]:
-        """Return what fills each dataset's escrow window after the verdicts of the next batch."""
+        """Return what fills each dataset's escrow window after the verdicts of the next batch.
+
+        A debit whose envelope can no longer leave counts too: only its sender can refund it.
+        """
         held_charges = collections.Counter[str]()
         for position, debit in self._state.debits.outbox.items():
-            if (
-                debit.state == "held"
-                and position not in self.verdicts
-                and self.is_deliverable(debit)
-            ):
+            if debit.state == "held" and position not in self.verdicts:
                 held_charges[debit.entry.dataset] += debit.entry.charge
         return held_charges
 

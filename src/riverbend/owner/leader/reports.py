@@ -123,7 +123,7 @@ class ReportStream:
         """Send whatever is new, until cancelled."""
         self._receipt_timer = Timer(self._queue.needs_report.set)
         self._queue.can_report = lambda: self._has_capacity() and self._link.is_hub_fresh()
-        self._queue.is_deliverable, self._queue.estimator = self._is_deliverable, self._estimator
+        self._queue.estimator = self._estimator
         while True:
             self._queue.needs_report.clear()
             if not (self._has_capacity() and self._start_report()):
