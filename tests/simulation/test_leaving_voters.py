@@ -12,9 +12,10 @@ from tests.simulation.scenario import Scenario
 from tests.simulation.test_lost_histories import change_membership
 
 
-def announce_removal(scenario, replica):
+def announce_removal(scenario, replica, name=None):
+    """Announce through replica the removal of name, which defaults to its own."""
     errors = []
-    arguments = (replica.name, None, 10, lambda _, error: errors.append(error), None, True)
+    arguments = (name or replica.name, None, 10, lambda _, error: errors.append(error), None, True)
     replica.run_event(replica.node.change_membership, *arguments)
     scenario.wait_until(lambda: errors)
     return errors[0]

@@ -284,7 +284,8 @@ class Leadership:
         if membership.index <= core.get_commit_position().index:
             return True
         previous_members = core.log.memberships[-2].members or core.founding_members
-        if len(previous_members) > len(core.members) or core.members[-1].is_learner:
+        # A replica that joined later knows no founding members, so its own addition counts too.
+        if sum(not item.is_learner for item in previous_members) >= len(core.voter_names):
             return True
         previous_count = len(core.voter_names) - 1
         return previous_count - len(self.list_uninformed_voters()) >= get_majority(previous_count)
