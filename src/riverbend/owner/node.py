@@ -173,11 +173,15 @@ class OwnerNode(Node):
         return bool(self._leader_tasks) and self.compute.is_preparing()
 
     def get_problems(self) -> list[str]:
-        """Add the datasets, the workers, the hub link and the queue."""
+        """Add the datasets, the workers, the hub link and the queue.
+
+        The admin and /health get these texts, so none may contain a snapshot id or size.
+        """
         problems, governance = super().get_problems(), self.state.governance
         problems += [
-            f"snapshot {snapshot_id[:12]} is being verified or fetched"
-            for snapshot_id in self._list_missing_snapshots()
+            f"the snapshot of {name} is being verified or fetched"
+            for name, entry in governance.datasets.items()
+            if not self.snapshots.has_snapshot(entry.snapshot_id)
         ]
         problems += [
             f"a recovery could not bring back the latest import of {name}; import it again"
