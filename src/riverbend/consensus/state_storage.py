@@ -196,6 +196,8 @@ class StateStorage:
         path = self._get_path()
         self._vfs = VerifyingVfs(self._page_checksums, on_failure)
         self.database = self._vfs.open_connection(str(path))
+        # Only write_checkpoint may copy the WAL into the file, since the manifest changes first.
+        self.database.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)
         self.database.set_rollback_hook(
             lambda: on_failure(RuntimeError("SQLite has rolled back the applied state"))
         )
@@ -302,6 +304,10 @@ class StateStorage:
         """Close the connection, discarding what was applied since the last checkpoint."""
         if self._descriptor is not None:
             self.database.set_rollback_hook(None)
+            with contextlib.suppress(OSError):
+                if not Path(self.database.filename_wal).stat().st_size:
+                    # The checkpoint has nothing to copy, and deletes the WAL and its index.
+                    self.database.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 0)
             self.database.close()
             self._vfs.unregister()
         for descriptor in (self._descriptor, self._wal_index_descriptor):
