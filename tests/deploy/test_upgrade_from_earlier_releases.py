@@ -10,7 +10,9 @@ import pytest
 from tests.deploy.machines import DOCS_DIRECTORY, read_sections
 from tests.deploy.network import DATASET, OPERATOR, Network, deploy_network
 
-RELEASE_COMMITS = {"0.1.0": "867ad61", "0.2.0": "ba74bd4", "0.3.0": "ba1bc707"}
+RELEASE_COMMITS = {"0.1.0": "867ad61", "0.2.0": "ba74bd4", "0.3.0": "ba1bc707", "0.4.0": "168bdbac"}
+# Release 0.4 reports the version of its predecessor.
+REPORTED_VERSIONS = {"0.4.0": "0.3.0"}
 UPGRADE = read_sections("upgrade.md")
 SECOND_REQUEST_SCRIPT = """
 # On rika
@@ -61,7 +63,8 @@ def test_a_network_keeps_its_history_and_a_late_hospital_is_not_charged(tmp_path
         return json.loads(network.run_commands(machine, f"riverbend {arguments} --format json"))
 
     with deploy_network(network):
-        assert {row["version"] for row in network.get_group().values()} == {version}
+        versions = {row["version"] for row in network.get_group().values()}
+        assert versions == {REPORTED_VERSIONS.get(version, version)}
         (old_run,) = read_json("rika", "run list")
         old_rows = read_json("rika", f"run wait {old_run['id']}")["rows"]
         network.run_script(SECOND_REQUEST_SCRIPT)
@@ -79,7 +82,7 @@ def test_a_network_keeps_its_history_and_a_late_hospital_is_not_charged(tmp_path
             network.upgrade_machines("Upgrade a hospital", "hospital-01")
             assert network.get_spent() == earlier.run.epsilon
             result = rika.wait_for_result(rika.submit_run(request_id, deadline_seconds=120).id)
-            if version != "0.3.0":
+            if version < "0.3.0":
                 assert result.excluded == {"hospital-01": "needs_revision"}
                 assert network.get_spent() == earlier.run.epsilon
                 network.run_script(UPGRADE["Renew datasets and requests"])

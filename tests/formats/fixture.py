@@ -51,7 +51,7 @@ def provision_cluster(directory):
         hospital_count=1, researcher_count=0, budget=10**7, row_counts=[ROW_COUNT]
     )
     with mock.patch.multiple(
-        "riverbend.deploy.authority", _ROOT_VALIDITY=VALIDITY, _BACKDATING=BACKDATING
+        "riverbend.deploy.authority", _ROOT_VALIDITY=VALIDITY, BACKDATING=BACKDATING
     ):
         cluster = LocalCluster.provision(
             directory,

@@ -7,7 +7,7 @@ hub-logs-0.2.0.xz has cases of that release's hub fuzzer, with its database at t
 middle and at the end of each. An entry without a command begins an epoch.
 
 owner-histories-0.2.0.xz has cases of its owner fuzzer, with the ledger's last hash, the positions
-that receipts carry, and the totals of each budget. recorders/fuzzed_logs.py wrote those of 0.3.
+that receipts carry, and the totals of each budget. recorders/fuzzed_logs.py wrote the later ones.
 """
 
 import lzma
@@ -19,7 +19,7 @@ from riverbend.consensus.database import open_memory_database
 from riverbend.hub.state.machine import HubState
 from riverbend.migrations.format3.owner.commands import PrepareSession
 from riverbend.migrations.hub_conversion import HUB_MIGRATION
-from riverbend.migrations.machine import ApplyOldCommand, MigratingState
+from riverbend.migrations.machine import ApplyOldCommand, Migrate, MigratingState
 from riverbend.migrations.owner_conversion import OWNER_MIGRATION
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.encoding import encode
@@ -55,6 +55,11 @@ class MemoryReplica:
             else:
                 self.machine.apply(*item)
         self.machine.flush()
+        return self
+
+    def start_format_4(self):
+        """Apply the first entry of a leader of release 0.4."""
+        self.machine.apply_first_command(encode(Migrate(4)), 0)
         return self
 
     def restart(self):

@@ -44,3 +44,17 @@ def test_a_log_of_release_0_3_gives_the_tables_that_it_had(kind):
         for item in log:
             replica.apply_log([item])
         assert hash_tables(replica.database) == expected
+
+
+@pytest.mark.parametrize("kind", ["hub", "owner"])
+@pytest.mark.parametrize("has_checkpoints", [False, True])
+def test_a_log_of_release_0_4_gives_the_tables_that_it_had(kind, has_checkpoints):
+    cases = load_recording("fuzzed-logs-0.4.0.xz")[kind]
+    assert cases
+    for log, expected in cases:
+        replica = MemoryReplica(kind).start_format_4()
+        for index, item in enumerate(log):
+            replica.apply_log([item])
+            if has_checkpoints and index % 25 == 0:
+                replica = replica.restart()
+        assert hash_tables(replica.database) == expected

@@ -3,7 +3,8 @@
 recorders/unfinished_cluster.py wrote the archives. In those with open runs, hospital-01 has a
 settled strict debit without a delivery, hospital-02 a held strict debit that the hub has accepted,
 and hospital-03 a held zcdp debit that the hub has. hospital-04 was killed within the recovery from
-a restore, and hospital-05 is removed.
+a restore, and hospital-05 is removed. Release 0.4 has no strict release, so hospital-01 has a held
+debit whose envelope the hub lacks, and hospital-02 one whose envelope the hub has accepted.
 """
 
 import contextlib
@@ -32,7 +33,7 @@ RECOVERING = "hospital-04"
 RUN_EPSILON = 10
 # The outcome of each request, by its title.
 OUTCOMES = {"revoked": "integrated", "retracted": "rejected"}
-each_release = pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+each_release = pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 
 
 class OldNetwork:
@@ -176,7 +177,7 @@ def open_network(tmp_path):
         yield open_network
 
 
-@each_release
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 @pytest.mark.parametrize("is_rebooted", [False, True], ids=["killed", "rebooted"])
 def test_open_runs_resume_under_their_debits(open_network, release, is_rebooted):
     network = open_network(f"{release}-open-runs")
@@ -198,6 +199,28 @@ def test_open_runs_resume_under_their_debits(open_network, release, is_rebooted)
             excluded = rika.wait_for_result(rika.resume_run(run_id).id).excluded
             assert list(excluded) == [RECOVERING] * bool(reason and RECOVERING in run.owners)
     network.assert_ledgers_are_kept({} if reason else {RECOVERING: 2 * RUN_EPSILON})
+    assert [network.get_budget(hospital).reserved for hospital in HOSPITALS] == [0] * 5
+    network.assert_new_request_runs()
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True], ids=["killed", "rebooted"])
+def test_open_runs_of_release_0_4_finish_under_their_debits(open_network, is_rebooted):
+    network = open_network("0.4.0-open-runs")
+    if not is_rebooted:
+        network.keep_witnesses()
+    network.start_groups("hub", *HOSPITALS)
+    network.assert_requests_are_kept()
+    network.assert_results_are_kept()
+    assert network.list_unconfirmed_hospitals() == [RECOVERING] * is_rebooted
+    with network.connect_researcher() as rika:
+        for run_id in (run["id"] for run in network.expected["open_runs"].values()):
+            run = rika.get_run(run_id)
+            assert (run.state == "interrupted") == is_rebooted
+            if is_rebooted:
+                rika.resume_run(run_id)
+            excluded = rika.wait_for_result(run_id).excluded
+            assert list(excluded) == [RECOVERING] * (is_rebooted and RECOVERING in run.owners)
+    network.assert_ledgers_are_kept({} if is_rebooted else {RECOVERING: 3 * RUN_EPSILON})
     assert [network.get_budget(hospital).reserved for hospital in HOSPITALS] == [0] * 5
     network.assert_new_request_runs()
 
@@ -264,6 +287,18 @@ def test_an_unfinished_recovery_of_the_hub_gives_each_result_back_uncharged(open
     network.assert_results_are_kept(keys)
     network.assert_ledgers_are_kept()
     assert network.list_unconfirmed_hospitals() == []
+
+
+def test_a_restored_hub_of_release_0_4_finishes_its_recovery(open_network):
+    network = open_network("0.4.0-hub-recovery")
+    network.keep_witnesses()
+    network.start_groups("hub", *HOSPITALS)
+    network.assert_requests_are_kept()
+    # No hospital has a debit of the failed run, so only its researcher keeps its closure.
+    network.assert_results_are_kept(network.expected["results"].keys() - {"failed"})
+    network.assert_ledgers_are_kept()
+    assert network.list_unconfirmed_hospitals() == []
+    network.assert_new_request_runs()
 
 
 def test_a_rebooted_hospital_waits_for_the_hub_and_is_warned_of_its_allowance(open_network):

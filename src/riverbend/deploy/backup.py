@@ -304,7 +304,7 @@ def _list_referenced_blobs(storage: Storage, stored: StoredState) -> list[_Refer
     for index in range(stored.snapshot.position.index + 1, log.last_index + 1):
         if index > stored.hard_state.commit_position.index:
             collect_blobs(is_required=False)
-        state.observe_membership(log.get_membership(index).index)
+        machine.observe_membership(log.get_membership(index).index)
         apply_entry(machine, log.get_entry(index), log.get_position(index - 1).term)
     collect_blobs(is_required=True)
     return list(blobs.values())

@@ -7,23 +7,24 @@ Old receipts and archives stay as they are.
 import apsw
 import msgspec
 
-from riverbend.hub.blobs.format import Item
-from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.recovery.results import reset_answers
-from riverbend.hub.state.run import Phase, Run
-from riverbend.hub.state.votes import DecisionRecord
-from riverbend.migrations import hub_schema
+from riverbend.migrations import hub_format5, hub_schema
 from riverbend.migrations.format3.hub.commands import Admission as OldAdmission
 from riverbend.migrations.format3.hub.machine import HubState as OldHubState
 from riverbend.migrations.format3.hub_calls import BudgetStatus as OldBudgetStatus
-from riverbend.migrations.machine import Migration
+from riverbend.migrations.format4.closures import DELIVERED
+from riverbend.migrations.format4.documents import get_owner
+from riverbend.migrations.format4.hub import schema as format4_schema
+from riverbend.migrations.format4.hub.machine import HubState
+from riverbend.migrations.format4.hub.recovery.results import reset_answers
+from riverbend.migrations.format4.hub.run import Phase, Run
+from riverbend.migrations.format4.hub.votes import DecisionRecord
+from riverbend.migrations.format4.hub_calls import CopyState
+from riverbend.migrations.format4.items import Item
+from riverbend.migrations.format4.network_records import MembershipDocument
+from riverbend.migrations.machine import Migration, OldFormat
 from riverbend.migrations.old_budgets import convert_budget
 from riverbend.migrations.schema import replace_tables
-from riverbend.protocol.closures import DELIVERED
-from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
-from riverbend.protocol.hub_calls import CopyState
-from riverbend.protocol.network_records import MembershipDocument
 
 _KEPT_TABLES = (
     "blobs",
@@ -59,7 +60,7 @@ def _convert_tables(old: OldHubState, database: apsw.Connection, _epoch: int) ->
     is_loss_known = old.owners.is_recovering or bool(old.store.get_setting("is_loss_known"))
     last_sequence_before_loss = old.store.get_setting("last_sequence_before_loss")
     memberships = _list_memberships(old)
-    with replace_tables(database, hub_schema.TABLES, _KEPT_TABLES, _KEPT_SETTINGS):
+    with replace_tables(database, format4_schema.TABLES, _KEPT_TABLES, _KEPT_SETTINGS):
         new = HubState()
         new.open(database)
         new.begin_epoch(is_history_lost=False)
@@ -215,4 +216,10 @@ def _take_partial(new: HubState, run_id: str, owner: str) -> Item | None:
     return decode_union(rows[0][0], Item) if rows else None
 
 
-HUB_MIGRATION = Migration(hub_schema.TABLES, OldHubState, lambda *_: True, _convert_tables)
+HUB_MIGRATION: Migration[OldHubState | HubState] = Migration(
+    tables={4: format4_schema.TABLES, 5: hub_schema.TABLES},
+    old_formats={
+        3: OldFormat(OldHubState, _convert_tables),
+        4: OldFormat(HubState, hub_format5.convert_tables),
+    },
+)

@@ -1,19 +1,21 @@
-"""Replays the log of an earlier release up to one Migrate entry, and converts the tables there.
+"""Replays the log of an earlier release up to a Migrate entry, and converts the tables there.
 
-Every leader's first entry is a Migrate. So all replicas convert at the same index, and no read or
-proposal of this release precedes it. It also tells a new group from a replica with an empty disk
-that is sent an old log: in a new group, nothing comes before it.
+Since format 4, every leader's first entry is a Migrate with its release's version. So all
+replicas convert at the same index, and no read or proposal of that release precedes it. It also
+tells a new group from a replica with an empty disk that is sent an old log: in a new group, nothing
+comes before it.
 
-    table_version   tables        entries before Migrate   at Migrate
-    0               none          start the old state      create the current tables
-    1 to 3          old           apply to the old state   convert, once Migration.is_ready
-    4               current                                nothing
+    table_version   entries apply to     at a Migrate with a higher version
+    0               format 3, from now   create that version's tables
+    1 to 3          format 3             convert up to that version, once OldFormat.is_ready
+    4               format 4             convert
+    5               the current state
 
 The conversion is part of the replica's transaction, so a crash repeats it from the log.
 """
 
-from collections.abc import Callable
-from typing import Generic, NamedTuple, Protocol, TypeVar
+from collections.abc import Callable, Mapping
+from typing import Any, Generic, NamedTuple, Protocol, TypeVar, cast
 
 import apsw
 
@@ -30,7 +32,9 @@ from riverbend.protocol.encoding import decode, decode_union, encode
 from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
 from riverbend.transport.identity import RevocationList
 
-STATE_FORMAT_VERSION = 4
+STATE_FORMAT_VERSION = 5
+# The state machines of this format also read the earlier ones. Its logs have no Migrate.
+_OLDEST_MACHINE_VERSION = 3
 _PENDING_MESSAGE = "the state of the earlier release has not been converted yet"
 
 
@@ -59,14 +63,23 @@ class CurrentState(State, Protocol):
 OldState = TypeVar("OldState", bound=State)
 
 
-class Migration(NamedTuple, Generic[OldState]):
-    """What differs between the hub and an owner. Each int is the epoch of the Migrate entry."""
+class OldFormat(NamedTuple, Generic[OldState]):
+    """An earlier state machine, and its conversion to the next format.
 
-    tables: str
-    create_old_state: Callable[[], OldState]
+    Each int is the epoch of the Migrate entry.
+    """
+
+    create_state: Callable[[], OldState]
+    convert_tables: Callable[[Any, apsw.Connection, int], None]
     # If this is False, the leader prepares the old state and then proposes another Migrate.
-    is_ready: Callable[[OldState, int], bool]
-    convert_tables: Callable[[OldState, apsw.Connection, int], None]
+    is_ready: Callable[[Any, int], bool] = lambda *_: True
+
+
+class Migration(NamedTuple, Generic[OldState]):
+    """What differs between the hub and an owner, by format version."""
+
+    tables: Mapping[int, str]
+    old_formats: Mapping[int, OldFormat[OldState]]
 
 
 class MigratingState(Generic[OldState]):
@@ -83,11 +96,12 @@ class MigratingState(Generic[OldState]):
             isinstance(state, ExternallyCopiedState) and state.has_external_copy
         )
         if isinstance(state, MembershipObserver):
-            self.observe_membership = state.observe_membership
+            self.observe_membership = self._observe_membership
         self.old_state: OldState | None = None
         self._state = state
         self._migration = migration
         self._is_migrated = False
+        self._machine_version = _OLDEST_MACHINE_VERSION
 
     def open(self, database: apsw.Connection) -> None:
         """Attach to a database of any format."""
@@ -98,24 +112,34 @@ class MigratingState(Generic[OldState]):
         if version < STATE_FORMAT_VERSION:
             # An earlier release now refuses the database, since it would misread the next entries.
             self._settings.set_setting("format_version", STATE_FORMAT_VERSION)
+        if version <= _OLDEST_MACHINE_VERSION:
             self._settings.set_setting("table_version", version)
         table_version = self._settings.get_setting("table_version")
+        self._machine_version = max(table_version, _OLDEST_MACHINE_VERSION)
         self._is_migrated, self.old_state = table_version == STATE_FORMAT_VERSION, None
         self._state.open(database if self._is_migrated else self._create_empty_database())
         if 0 < table_version < STATE_FORMAT_VERSION:
             self._open_old_state()
 
     def _create_empty_database(self) -> apsw.Connection:
-        database = create_memory_database(self._migration.tables)
+        database = create_memory_database(self._migration.tables[STATE_FORMAT_VERSION])
         # The node already answers its operators, and must refuse those who are revoked.
         Store(database).set_setting("revocations", encode(self._settings.revocations))
         return database
 
     def _open_old_state(self) -> OldState:
         if self.old_state is None:
-            self.old_state = self._migration.create_old_state()
+            self.old_state = self._get_old_format().create_state()
             self.old_state.open(self._database)
         return self.old_state
+
+    def _get_old_format(self) -> OldFormat[OldState]:
+        return self._migration.old_formats[self._machine_version]
+
+    def _observe_membership(self, index: int) -> None:
+        # No command of format 3 names a membership.
+        if self._machine_version > _OLDEST_MACHINE_VERSION:
+            cast(MembershipObserver, self.old_state or self._state).observe_membership(index)
 
     def get_revocations(self) -> RevocationList:
         """Return the committed revocation list."""
@@ -136,12 +160,13 @@ class MigratingState(Generic[OldState]):
 
     def apply_first_command(self, command: bytes, epoch: int) -> None:
         """Apply the Migrate that starts a term."""
-        _check_version(decode(command, Migrate).version)
-        if self._is_migrated:
+        version = decode(command, Migrate).version
+        _check_version(version)
+        if version <= self._machine_version:
             return
         self._settings.set_setting("migration_epoch", epoch)
-        if self.old_state is None or self._migration.is_ready(self.old_state, epoch):
-            self._convert_tables(epoch)
+        if self.old_state is None or self._get_old_format().is_ready(self.old_state, epoch):
+            self._convert_tables(version, epoch)
 
     def begin_epoch(self, is_history_lost: bool) -> None:
         """Begin an epoch in the state that applies the next entry."""
@@ -159,25 +184,30 @@ class MigratingState(Generic[OldState]):
             return UnavailableError(_PENDING_MESSAGE)
         if isinstance(step, ApplyOldCommand):
             return self._open_old_state().apply(index, step.command)
-        self._convert_tables(epoch)
+        self._convert_tables(step.version, epoch)
         return None
 
     def flush(self) -> None:
         """Write the changes that are only in memory."""
         (self.old_state or self._state).flush()
 
-    def _convert_tables(self, epoch: int) -> None:
+    def _convert_tables(self, version: int, epoch: int) -> None:
         if self.old_state is None:
-            self._database.execute(self._migration.tables)
-        else:
-            self._migration.convert_tables(self.old_state, self._database, epoch)
+            self._database.execute(self._migration.tables[version])
+            self._open_converted_tables(version)
+        while self.old_state and self._machine_version < version:
+            self._get_old_format().convert_tables(self.old_state, self._database, epoch)
             # Each release encoded an equal list differently.
             self._settings.set_setting("revocations", encode(Store(self._database).revocations))
+            self._open_converted_tables(self._machine_version + 1)
+        if self._is_migrated:
+            self.on_migrated()
+
+    def _open_converted_tables(self, table_version: int) -> None:
         self._settings.execute("DELETE FROM settings WHERE name = 'migration_epoch'")
-        for name in ("format_version", "table_version"):
-            self._settings.set_setting(name, STATE_FORMAT_VERSION)
+        self._settings.set_setting("format_version", STATE_FORMAT_VERSION)
+        self._settings.set_setting("table_version", table_version)
         self.open(self._database)
-        self.on_migrated()
 
 
 def _check_version(version: int) -> None:

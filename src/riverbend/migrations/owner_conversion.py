@@ -10,24 +10,26 @@ import itertools
 import apsw
 from msgspec.structs import astuple, replace
 
-from riverbend.migrations import owner_schema
+from riverbend.migrations import owner_format5, owner_schema
 from riverbend.migrations.format3 import ledger as old_entries
 from riverbend.migrations.format3.charges import read_charge
 from riverbend.migrations.format3.hub_calls import ReturnedPartial
 from riverbend.migrations.format3.owner import machine as old_machine
 from riverbend.migrations.format3.owner.commands import UpgradeRules
 from riverbend.migrations.format3.owner.publications import WITHDRAWN_SCHEMA_ID
-from riverbend.migrations.machine import Migration
+from riverbend.migrations.format4 import ledger as entries
+from riverbend.migrations.format4.budgets import PrivacyLoss
+from riverbend.migrations.format4.documents import PartialDocument
+from riverbend.migrations.format4.hub_calls import ReturnedRequest
+from riverbend.migrations.format4.owner import schema as format4_schema
+from riverbend.migrations.format4.owner.machine import OwnerState
+from riverbend.migrations.format4.owner.publications import Publication, encrypt_publication
+from riverbend.migrations.machine import Migration, OldFormat
 from riverbend.migrations.old_budgets import convert_budget
 from riverbend.migrations.schema import replace_tables
 from riverbend.model.schema import Schema
-from riverbend.owner.state.machine import OwnerState
-from riverbend.owner.state.publications import Publication, encrypt_publication
-from riverbend.protocol import ledger as entries
-from riverbend.protocol.budgets import PrivacyLoss
-from riverbend.protocol.documents import PartialDocument
+from riverbend.owner.state.machine import OwnerState as CurrentOwnerState
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
-from riverbend.protocol.hub_calls import ReturnedRequest
 from riverbend.system.errors import InvalidRequestError
 
 # A group of release 0.1 is in epoch 0, and never recorded a comparison with the hub's receipts.
@@ -72,7 +74,7 @@ def _convert_tables(old: OldOwnerState, database: apsw.Connection, epoch: int) -
     old.flush()
     publications, reported_position = _list_publications(old), old.reported_position
     database.execute("ALTER TABLE ledger DROP COLUMN is_reported")
-    with replace_tables(database, owner_schema.TABLES, _KEPT_TABLES, _KEPT_SETTINGS):
+    with replace_tables(database, format4_schema.TABLES, _KEPT_TABLES, _KEPT_SETTINGS):
         new = OwnerState()
         new.open(database)
         query = "SELECT request, decided_at FROM old_decided_requests ORDER BY rowid"
@@ -242,7 +244,7 @@ def _restate_totals(old: OldOwnerState, new: OwnerState, recorded_at: int) -> No
         new.ledger.append_entry(entries.TotalsEntry(totals), recorded_at)
 
 
-def list_upgrade_warnings(state: OwnerState) -> list[str]:
+def list_upgrade_warnings(state: CurrentOwnerState) -> list[str]:
     """Name each escrow_allowance of an earlier release, until a data owner changes the policy."""
     return [
         f"{name} has an escrow_allowance from before the upgrade, which no longer limits the "
@@ -254,4 +256,10 @@ def list_upgrade_warnings(state: OwnerState) -> list[str]:
     ]
 
 
-OWNER_MIGRATION = Migration(owner_schema.TABLES, OldOwnerState, _is_ready, _convert_tables)
+OWNER_MIGRATION: Migration[OldOwnerState | OwnerState] = Migration(
+    tables={4: format4_schema.TABLES, 5: owner_schema.TABLES},
+    old_formats={
+        3: OldFormat(OldOwnerState, _convert_tables, _is_ready),
+        4: OldFormat(OwnerState, owner_format5.convert_tables),
+    },
+)

@@ -15,6 +15,7 @@ from riverbend.migrations.format3.identity import RevocationList as OldRevocatio
 from riverbend.migrations.format3.ledger import EarlierRunsEntry
 from riverbend.migrations.format3.ledger import ReceiptDocument as OldReceipt
 from riverbend.migrations.format3.owner import commands as old_commands
+from riverbend.migrations.format4.owner.machine import OwnerState as Format4State
 from riverbend.migrations.machine import ApplyOldCommand, Migrate, MigratingState
 from riverbend.migrations.owner_conversion import FIRST_EPOCH, OldOwnerState
 from riverbend.node.base import commit_command, get_unix_milliseconds
@@ -36,7 +37,7 @@ _POLL_SECONDS = 0.1
 class LedgerPreparation:
     """Each step can be repeated, also by a deposed leader, as in a session of release 0.3."""
 
-    _machine: MigratingState[OldOwnerState]
+    _machine: MigratingState[OldOwnerState | Format4State]
     _replica: Replica
     _link: HubLink
     _credentials: Credentials
@@ -57,7 +58,7 @@ class LedgerPreparation:
 
     def _get_old_state(self) -> OldOwnerState:
         """During any await, a snapshot or another leader's Migrate can replace the old tables."""
-        if old := self._machine.find_unready_state():
+        if isinstance(old := self._machine.find_unready_state(), OldOwnerState):
             return old
         raise ConflictError("the ledger has been converted since its preparation started")
 

@@ -1,4 +1,4 @@
 """The versions that peers exchange when they connect."""
 
-SOFTWARE_VERSION = "0.3.0"
-WIRE_VERSION = 4
+SOFTWARE_VERSION = "0.5.0"
+WIRE_VERSION = 5

@@ -1,4 +1,4 @@
-"""Records the logs of the state fuzzers of release 0.3, with the digests of its tables at each end.
+"""Records the logs of the state fuzzers of release 0.3 or 0.4, with digests of its final tables.
 
 Usage, in that release's checkout: PYTHONPATH=.:src python PATH/fuzzed_logs.py COUNT OUTPUT.xz
 """
@@ -29,8 +29,8 @@ def record_log(fuzzer, seed):
     pairs = []
 
     class RecordingPair(fuzzer.ReplicaPair):
-        def __init__(self, state_type):
-            super().__init__(state_type)
+        def __init__(self, *arguments):
+            super().__init__(*arguments)
             self.log = []
             pairs.append(self)
 

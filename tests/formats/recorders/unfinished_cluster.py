@@ -1,4 +1,4 @@
-"""Writes a cluster that release 0.1, 0.2 or 0.3 left with unfinished work.
+"""Writes a cluster that a release from 0.1 to 0.4 left with unfinished work.
 
 Usage, in that release's checkout:
 
@@ -27,6 +27,7 @@ from tests.formats import fixture
 HOSPITALS = [f"hospital-0{number}" for number in range(1, 6)]
 DATASETS = [f"{name}/visits" for name in HOSPITALS]
 REQUEST = fixture.REQUEST | {"datasets": DATASETS, "max_runs": 100, "epsilon": 50_000}
+HAS_STRICT_RELEASE = importlib.util.find_spec("riverbend.migrations") is None
 
 
 class Recorder:
@@ -133,8 +134,12 @@ class Recorder:
         for index, step in enumerate(steps):
             self.set_stall(index, step)
         self.restore_group(HOSPITALS[3])
-        self.start_run("settled strict debit", [0], "delivering")
-        self.start_run("held strict debit", [1], "delivering")
+        if HAS_STRICT_RELEASE:
+            self.start_run("settled strict debit", [0], "delivering")
+            self.start_run("held strict debit", [1], "delivering")
+        else:
+            self.start_run("held debit before its envelope", [0], "running")
+            self.start_run("held debit after its envelope", [1, 3], "running")
         self.wait_until_stalled(3)
         self.start_run("held escrow debit", [2, 3], "running")
         self.start_run("no debit", [3], "running")

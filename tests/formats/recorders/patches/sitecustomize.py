@@ -1,10 +1,19 @@
-"""Stalls a hospital of release 0.1, 0.2 or 0.3 at the step that STALL_DIRECTORY/HOSPITAL names."""
+"""Stalls a hospital of release 0.1 to 0.4 at the step that STALL_DIRECTORY/HOSPITAL names."""
 
 import asyncio
+import importlib.util
 import os
 import re
 import sys
 from pathlib import Path
+
+RECOVERY_END_PATTERN = re.compile(b"FinishRecovery|ConfirmLedger")
+
+
+def is_query(answer):
+    if hasattr(answer, "padding"):
+        return not (answer.partial or answer.decline_reason)
+    return getattr(answer, "is_query", False)
 
 
 def install_stalls(hospital):
@@ -25,7 +34,7 @@ def install_stalls(hospital):
     async def call_or_stall(client, call, *arguments, **options):
         answers = getattr(call, "answers", None)
         has_envelope = any(answer.partial for answer in answers or ())
-        has_claim = any(not getattr(answer, "is_query", False) for answer in answers or ())
+        has_claim = any(not is_query(answer) for answer in answers or ())
         is_stalled = answers is not None and stalled_path.exists()
         if is_stalled or (has_envelope and is_step("before envelope")):
             await stall()
@@ -35,7 +44,7 @@ def install_stalls(hospital):
         return reply
 
     def propose_or_stall(replica, command, *arguments):
-        if b"FinishRecovery" in command[:20] and is_step("within recovery"):
+        if RECOVERY_END_PATTERN.search(command[:20]) and is_step("within recovery"):
             return stall()
         return propose(replica, command, *arguments)
 
@@ -44,3 +53,8 @@ def install_stalls(hospital):
 
 if "riverbend.owner" in sys.orig_argv:
     install_stalls(re.findall(r"hospital-\d\d", sys.orig_argv[-1])[-1])
+if "riverbend.hub" in sys.orig_argv and importlib.util.find_spec("riverbend.migrations"):
+    from riverbend.hub import node
+
+    # Deadlines would otherwise keep running in the archive until the recording machine reboots.
+    node.read_boot_id = lambda: b"recording"

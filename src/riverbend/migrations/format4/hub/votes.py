@@ -1,0 +1,254 @@
+"""The outcomes of requests, which follow from the hospitals' ledgers and not from their order.
+
+A dataset's first decision is its vote, and never changes. A request is integrated if every vote
+approves it, and can never be once a vote is against it. So any hub that reads the ledgers finds
+the same side. A withdrawal, or a rejection after the same dataset's approval, is no vote: it is a
+cancellation, which asks the undecided hospitals for a veto.
+
+An outcome is tentative until a second command of its generation confirms it, because a disk image
+can hold a vote that was never committed.
+"""
+
+from collections.abc import Callable, Collection, Mapping
+from typing import Literal, NamedTuple
+
+from riverbend.migrations.format4.documents import DecisionDocument, EndorsementDocument, get_owner
+from riverbend.migrations.format4.hub.owners import OwnerTable
+from riverbend.migrations.format4.hub_calls import Cancellation, CancellationCause
+from riverbend.migrations.format4.store import Store
+from riverbend.protocol.encoding import Signed, decode, encode
+
+
+class DecisionRecord(NamedTuple):
+    """A record of a ledger. A "block" is a rejection or revocation."""
+
+    request_id: str
+    dataset: str
+    kind: Literal["approval", "block", "veto"]
+    position: int
+    data_owner: str
+    # For a veto, its CancellationCause.
+    reason: str
+    # Of an approval: the encoded, signed EndorsementDocument.
+    endorsement: bytes | None = None
+
+    @classmethod
+    def from_endorsement(cls, signed: Signed) -> "DecisionRecord":
+        """Return the record of an endorsed decision."""
+        endorsement = decode(signed.payload, EndorsementDocument)
+        decision = decode(endorsement.decision.payload, DecisionDocument)
+        is_approval = decision.kind == "approve"
+        return cls(
+            decision.request_id,
+            decision.dataset,
+            "approval" if is_approval else "block",
+            endorsement.position,
+            endorsement.data_owner,
+            decision.reason,
+            encode(signed) if is_approval else None,
+        )
+
+    @classmethod
+    def from_veto(cls, position: int, veto: Cancellation) -> "DecisionRecord":
+        """Return the record of a veto."""
+        return cls(veto.request_id, veto.dataset, "veto", position, "", veto.cause)
+
+
+def derive_vote(records: Mapping[str, DecisionRecord]) -> str | None:
+    """Return the vote of one dataset's first record of each kind, in the order of its ledger."""
+    # A migrated ledger can have a veto after its approval, for a request that had ended.
+    if "veto" in records:
+        return records["veto"].reason
+    return {"approval": "approved", "block": "rejected"}.get(next(iter(records), ""))
+
+
+def derive_outcome(votes: Collection[str | None]) -> str | None:
+    """Return the outcome of a request with votes, among which None is one that is not known."""
+    # A withdrawal is vetoed only if it found the request pending, while a rejection can be later.
+    for outcome in ("withdrawn", "rejected"):
+        if outcome in votes:
+            return outcome
+    return "integrated" if set(votes) == {"approved"} else None
+
+
+class VoteTable:
+    """The callbacks get a request that may have changed, and an owner whose pull would."""
+
+    def __init__(
+        self,
+        store: Store,
+        owners: OwnerTable,
+        on_request_change: Callable[[str], None],
+        on_owner_change: Callable[[str], None],
+    ) -> None:
+        self._store = store
+        self._execute = store.execute
+        self._owners = owners
+        self._on_request_change = on_request_change
+        self._on_owner_change = on_owner_change
+        # By request id.
+        self.tentative_outcomes: dict[str, str] = store.open_table("tentative_outcomes", str)
+
+    def get_votes(self, request_id: str) -> dict[str, str | None]:
+        """Return the stored vote of each of a request's owners."""
+        query = "SELECT owner, vote FROM requests JOIN decisions ON request = sequence WHERE id = ?"
+        return dict(self._execute(query, (request_id,)))
+
+    def add_record(self, record: DecisionRecord) -> None:
+        """Store a dataset's first record of its kind, also if the request is unknown."""
+        self._insert_record(record)
+        self.update_decisions(record.request_id, [record.dataset])
+
+    def add_renewal(self, approval: DecisionRecord) -> None:
+        """Store the position of an approval that follows a LossEntry in its owner's own report.
+
+        The first approval cannot show that: it may have its position from a lost history.
+        """
+        self._execute(
+            "INSERT OR REPLACE INTO decision_records VALUES (?, ?, ?, 'renewal', ?, '', '', NULL)",
+            (get_owner(approval.dataset), approval.request_id, approval.dataset, approval.position),
+        )
+
+    def _insert_record(self, record: DecisionRecord) -> bool:
+        query = "INSERT OR IGNORE INTO decision_records VALUES (?, ?, ?, ?, ?, ?, ?, ?) RETURNING 1"
+        return bool(self._execute(query, (get_owner(record.dataset), *record)).fetchall())
+
+    def adopt_integration(self, request_id: str, approvals: list[DecisionRecord]) -> None:
+        """Integrate a request by every dataset's approval, which only a confirmation hands out."""
+        self.set_outcome(request_id, "integrated")
+        datasets = [record.dataset for record in approvals if self._insert_record(record)]
+        self.update_decisions(request_id, datasets)
+
+    def has_record(self, request_id: str, owner: str) -> bool:
+        """Return whether owner has reported a decision or veto of the request."""
+        query = "SELECT 1 FROM decision_records WHERE request_id = ? AND +owner = ?"
+        return bool(self._store.fetch_value(query, request_id, owner))
+
+    def delete_records(self, owner: str, first_position: int) -> None:
+        """Forget the records from first_position on, which owner's ledger replaces."""
+        for request_id, dataset in self._execute(
+            "DELETE FROM decision_records WHERE owner = ? AND position >= max(?, 1)"
+            " AND NOT (kind = 'approval' AND EXISTS"
+            " (SELECT 1 FROM requests WHERE id = request_id AND state = 'integrated'))"
+            " RETURNING request_id, dataset",
+            (owner, first_position),
+        ).fetchall():
+            self.update_decisions(request_id, [dataset])
+
+    def update_decisions(self, request_id: str, datasets: Collection[str]) -> None:
+        """Derive the decisions and votes of datasets from their records, and count the votes."""
+        query = "SELECT sequence, state FROM requests WHERE id = ?"
+        if row := self._execute(query, (request_id,)).fetchone():
+            for dataset in datasets:
+                self._update_decision(request_id, dataset, *row)
+            self._count_votes(request_id)
+            self._on_request_change(request_id)
+
+    def _update_decision(
+        self, request_id: str, dataset: str, sequence: int, request_state: str
+    ) -> None:
+        query = (
+            "SELECT * FROM decision_records WHERE request_id = ? AND dataset = ?"
+            " AND kind != 'renewal' ORDER BY rowid"
+        )
+        rows = [DecisionRecord(*row) for _, *row in self._execute(query, (request_id, dataset))]
+        records: dict[str, DecisionRecord] = {record.kind: record for record in rows}
+        vote, is_integrated = derive_vote(records), request_state == "integrated"
+        state = "approved" if is_integrated or "approval" in records else "pending"
+        if "block" in records:
+            state = "revoked" if is_integrated else "rejected"
+        shown = records.get("block") or records.get("approval")
+        details = (shown.data_owner, shown.reason) if shown else ("", "")
+        is_named = self._execute(
+            "UPDATE decisions SET state = ?, data_owner = ?, reason = ?, vote = ?"
+            " WHERE request = ? AND owner = ? AND dataset = ? RETURNING 1",
+            (state, *details, vote, sequence, get_owner(dataset), dataset),
+        ).fetchall()
+        if is_named and (vote, state) == ("approved", "rejected"):
+            self.cancel_request(request_id, "rejected")
+
+    def cancel_request(self, request_id: str, cause: CancellationCause) -> None:
+        """Ask the undecided hospitals of a pending request for a veto. The first cause stays."""
+        if (
+            request_id not in self.tentative_outcomes
+            and self._execute(
+                "UPDATE requests SET cancellation = ?"
+                " WHERE id = ? AND state = 'pending' AND cancellation IS NULL RETURNING 1",
+                (cause, request_id),
+            ).fetchall()
+        ):
+            self._notify_owners(request_id)
+
+    def _notify_owners(self, request_id: str) -> None:
+        for owner in self.get_votes(request_id):
+            self._on_owner_change(owner)
+
+    def is_vote_counted(self, owner: str) -> bool:
+        """Return False while owner's own ledger may replace the hub's copy of its votes."""
+        return self._owners.is_synced(owner)
+
+    def may_hide_withdrawal(self, owner: str, cancellation: str | None) -> bool:
+        """Return whether owner, whose vote is not known, may have vetoed for a withdrawal."""
+        owners = self._owners
+        if owner in owners.removed_names:
+            return False
+        if cancellation == "withdrawn" or owner not in owners.records:
+            return True
+        # Otherwise the hub would have to have lost the withdrawal.
+        is_early = owner in owners.unsynced_names and self._store.get_setting("is_sync_window_open")
+        return bool(is_early) or owners.records[owner].copy_state == "lost"
+
+    def _count_votes(self, request_id: str) -> None:
+        query = "SELECT state, cancellation FROM requests WHERE id = ?"
+        state, cancellation = self._execute(query, (request_id,)).fetchone()
+        votes = {
+            owner: vote if self.is_vote_counted(owner) else None
+            for owner, vote in self.get_votes(request_id).items()
+        }
+        if cancellation:
+            self._notify_owners(request_id)
+            if all(votes.values()):
+                self._execute("UPDATE requests SET cancellation = NULL WHERE id = ?", (request_id,))
+        outcome = derive_outcome(votes.values()) if state == "pending" else None
+        # A later hub that reads all the votes must find the same outcome.
+        if outcome == "rejected" and any(
+            self.may_hide_withdrawal(owner, cancellation) for owner in votes if not votes[owner]
+        ):
+            return
+        if outcome:
+            self.tentative_outcomes.setdefault(request_id, outcome)
+
+    def recount_votes(self, owner: str) -> None:
+        """Count the votes of every pending request that names owner."""
+        for (request_id,) in self._execute(
+            "SELECT id FROM requests INDEXED BY pending_requests"
+            " CROSS JOIN decisions ON request = sequence"
+            " WHERE requests.state = 'pending' AND owner = ?",
+            (owner,),
+        ).fetchall():
+            self._count_votes(request_id)
+
+    def confirm_outcome(self, request_id: str) -> None:
+        """Make the tentative outcome of a request final, if it has one."""
+        if outcome := self.tentative_outcomes.get(request_id):
+            self.set_outcome(request_id, outcome)
+
+    def set_outcome(self, request_id: str, outcome: str) -> None:
+        """Make outcome the state of a request, unless it has one already."""
+        # Each veto of a withdrawal keeps its hospital from voting "rejected" later.
+        needs_vetoes = outcome == "withdrawn" and not all(self.get_votes(request_id).values())
+        for (sequence,) in self._execute(
+            "UPDATE requests SET state = ?, cancellation = ? WHERE id = ? AND state = 'pending'"
+            " RETURNING sequence",
+            (outcome, outcome if needs_vetoes else None, request_id),
+        ).fetchall():
+            self.tentative_outcomes.pop(request_id, None)
+            if outcome == "integrated":
+                self._execute("INSERT INTO integrations VALUES (NULL, ?)", (sequence,))
+                self._execute(
+                    "UPDATE decisions SET state = iif(state = 'pending', 'approved', 'revoked')"
+                    " WHERE request = ? AND state IN ('pending', 'rejected')",
+                    (sequence,),
+                )
+            self._notify_owners(request_id)
+            self._on_request_change(request_id)

@@ -1,0 +1,29 @@
+"""The facts about the whole network, of which every hospital keeps a copy for the hub."""
+
+import msgspec
+
+from riverbend.migrations.format4.documents import Document
+from riverbend.protocol.encoding import Count, Name, Signed
+
+
+class MembershipDocument(Document, frozen=True, kw_only=True):
+    """The admin's removal or admission of a hospital. The highest number wins, then a removal."""
+
+    owner: Name
+    is_removed: bool
+    number: Count
+
+
+class NetworkRecords(msgspec.Struct, frozen=True):
+    """A hospital stores these as it gets them, and only the hub merges them."""
+
+    # Increases with each change. Only the versions that one session has seen are comparable.
+    version: Count = 0
+    # PEM certificate revocation lists. Empty if there are none.
+    revocation_list: bytes = b""
+    # The signed MembershipDocument in force for each hospital that has one.
+    memberships: list[Signed] = []
+    # Each known hospital, with every Report.ledger_origin that it has had.
+    roster: dict[Name, list[bytes]] = {}
+    # The latest signed CatalogDocument of each catalog.
+    catalogs: list[Signed] = []
