@@ -122,6 +122,8 @@ def test_terminal_escape_keeps_visible_text():
         ("-2+3", "'-2+3"),
         ("\tx", "'\tx"),
         ("a=b", "a=b"),
+        ("a;=1+1;\t@b\tc", "a;'=1+1;\t'@b\tc"),
+        ('a\n "+1"; b', 'a\n\' "+1"; b'),
         ("\x1b[2J", "\\x1b[2J"),
         (-3, -3),
         (None, None),

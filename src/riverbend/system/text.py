@@ -33,7 +33,12 @@ _NON_PRINTABLE_PATTERN = (
     r"\ufffe\uffff\U000110bd\U000110cd\U00013430-\U0001343f\U0001bca0-\U0001bca3"
     r"\U0001d173-\U0001d17a\U000e0000-\U000e00ff\U000e01f0-\U0010ffff]"
 )
-_FORMULA_PATTERN = re.compile(r"[\t\r\n]|\s*[=+\-@\uff1d\uff0b\uff0d\uff20]")
+_FORMULA_START = r"[=+\-@\uff1d\uff0b\uff0d\uff20]"
+# A spreadsheet that splits lines at semicolons or tabs also starts a cell after each of those and
+# after a line break, whatever the quotes.
+_FORMULA_PATTERN = re.compile(
+    rf'\A(?=[\t\r\n]|\s*{_FORMULA_START})|(?<=[;\t\n])(?=(?:[^\S\t\n]|")*{_FORMULA_START})'
+)
 _MAX_QUOTED_LENGTH = 60
 MEMBER_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,63}")
 
@@ -103,7 +108,7 @@ def escape_csv_cell(value: object) -> object:
     if not isinstance(value, str):
         return value
     text = escape_for_terminal(value, multiline=True)
-    return "'" + text if _FORMULA_PATTERN.match(text) else text
+    return _FORMULA_PATTERN.sub("'", text)
 
 
 def format_count(count: int, noun: str = "") -> str:
