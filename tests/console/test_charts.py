@@ -117,6 +117,36 @@ def test_survival_curve_is_first_and_stepped(cluster, open_console, check_page, 
         assert vertices[1][0] == vertices[2][0]
 
 
+@pytest.mark.parametrize("row_count", [3, 20])
+def test_estimate_at_its_bound_is_marked(row_count):
+    rows = [{"age": age, "days": 4.0 * bool(age)} for age in range(row_count)]
+    intervals = [{"days": (0.0, 0.05)}] + [{"days": (1.0, 7.0)}] * (row_count - 1)
+    chart = build_chart("days", rows, intervals)
+    rings = [shape for shape in list_shapes(chart, chart.panels[""]) if shape.kind == "bound"]
+    assert [shape.vertices[0][1] for shape in rings] == [0] and "A ring marks" in chart.notes[0]
+    assert not build_chart("days", rows, [{"days": (row["days"],) * 2} for row in rows]).notes
+
+
+def test_console_and_plot_mark_the_estimates_at_their_bound(cluster, open_console, check_page):
+    # Each of the 30 shares is 0, so noise takes it to that bound with a chance of about 1/2.
+    sql = (
+        "SELECT age % 30 AS key, AVG(CASE WHEN days = 300 THEN 1.0 ELSE 0 END) AS share FROM "
+        "(SELECT min(age) AS age, min(length_of_stay) AS days FROM visits GROUP BY patient_id) "
+        "GROUP BY 1"
+    )
+    request = submit_study(cluster, sql=sql, epsilon=5, max_rows_per_patient=1)
+    result = run_study(cluster, approve_study(cluster, request))
+    bound_count = sum(row["share"] == 0 for row in result.rows)
+    assert bound_count > 0
+    rika = open_console(cluster.get_profile_path("rika"))
+    rika.goto(f"runs/{result.run.id}")
+    check_page(rika, "chart-bound", "A ring marks")
+    expect(rika.locator("path.bound")).to_have_count(bound_count)
+    expect(rika.locator("path.bound").first).to_be_visible()
+    lines = result.plot().axes[0].lines
+    assert sum(line.get_fillstyle() == "none" for line in lines) == bound_count
+
+
 def test_a_chart_omits_values_whose_range_overflows():
     rows = [
         {"k": key, "x": value} for key, value in zip("abc", (1.7e308, -1.7e308, 5), strict=True)

@@ -27,6 +27,10 @@ _PERIOD_PATTERN = re.compile(r"(19|20)\d\d[-/](Q\d|W?\d\d|\d\d[-/]\d\d)")
 _GAP_RATIO = 1.5
 # As a fraction of the x axis.
 _MAX_BAR_WIDTH = 0.08
+_BOUND_NOTE = (
+    "A ring marks an estimate at the end of its interval, as when noise passes the least or "
+    "greatest possible value. A short interval there does not make it precise."
+)
 
 
 class Point(NamedTuple):
@@ -37,12 +41,14 @@ class Point(NamedTuple):
     value: float
     low: float
     high: float
+    # Whether value is at an end of its interval, so that the interval's width shows no precision.
+    is_at_bound: bool = False
 
 
 class Shape(NamedTuple):
     """A polygon ("band") or a polyline. In a vertex, x is from 0 to 1 and y is a value."""
 
-    kind: Literal["band", "line", "interval", "point", "limit"]
+    kind: Literal["band", "line", "interval", "point", "bound", "limit"]
     series_index: int
     vertices: list[tuple[float, float]]
     tooltip: str = ""
@@ -99,11 +105,13 @@ def build_chart(column: str, rows: Rows, intervals: Rows, is_stepped: bool = Fal
     x_indexes = {value: index for index, value in enumerate(x_values)}
     series_values = domains.get(series_name, [None])
     groups: dict[tuple[Any, ...], list[Point]] = {}
+    has_noise = any(interval and interval[0] < interval[1] for _, _, interval in cells)
     for keys, value, interval in cells:
         if (x_index := x_indexes.get(keys.get(x_name))) is not None:
             low, high = interval or (value, value)
+            is_at_bound = has_noise and bool(interval) and not low < value < high
             series_index = series_values.index(keys.get(series_name))
-            point = Point(x_index, series_index, value, float(low), float(high))
+            point = Point(x_index, series_index, value, float(low), float(high), is_at_bound)
             groups.setdefault(tuple(keys[name] for name in panel_names), []).append(point)
     if len(groups) > MAX_PANEL_COUNT:
         names = " and ".join(panel_names)
@@ -115,6 +123,8 @@ def build_chart(column: str, rows: Rows, intervals: Rows, is_stepped: bool = Fal
     panels, y_range, is_clipped = _clip_intervals(panels)
     if is_clipped:
         notes.append("The widest intervals are shortened; the table has their ends.")
+    if any(point.is_at_bound for points in panels.values() for point in points):
+        notes.append(_BOUND_NOTE)
     return Chart(
         column=escape_for_terminal(column),
         x_name=escape_for_terminal(x_name),
@@ -146,6 +156,7 @@ def list_shapes(chart: Chart, points: Sequence[Point]) -> list[Shape]:
         ):
             if chart.style != "bars" and len(segment) > 1:
                 shapes += _list_line_shapes(chart, segment)
+                shapes += [_list_point_shapes(chart, p)[-1] for p in segment if p.is_at_bound]
             else:
                 shapes += [shape for point in segment for shape in _list_point_shapes(chart, point)]
     return shapes
@@ -181,7 +192,7 @@ def _list_line_shapes(chart: Chart, points: Sequence[Point]) -> list[Shape]:
 
 
 def _list_point_shapes(chart: Chart, point: Point) -> list[Shape]:
-    x_index, series_index, value, low, high = point
+    x_index, series_index, value, low, high, is_at_bound = point
     labels = (chart.x_labels[x_index], chart.series_labels[series_index], f"{value:,.6g}")
     x, tooltip = chart.x_positions[x_index], "; ".join(filter(None, labels))
     shapes = []
@@ -193,7 +204,10 @@ def _list_point_shapes(chart: Chart, point: Point) -> list[Shape]:
         corners = [(left, 0.0), (left, value), (right, value), (right, 0.0)]
         shapes.append(Shape("band", series_index, corners, tooltip))
     shapes.append(Shape("interval", series_index, [(x, low), (x, high)], tooltip))
-    return [*shapes, Shape("point", series_index, [(x, value)], tooltip)]
+    return [
+        *shapes,
+        Shape("bound" if is_at_bound else "point", series_index, [(x, value)], tooltip),
+    ]
 
 
 def _scale_positions(values: Sequence[Any]) -> list[float]:

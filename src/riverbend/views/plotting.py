@@ -109,6 +109,8 @@ def _draw_panel(axes: Axes, chart: Chart, points: list[Point]) -> None:
             axes.fill(x_values, y_values, color=color, alpha=0.2, linewidth=0)
         elif kind == "interval":
             axes.vlines(x_values[0], *y_values, color=color)
+        elif kind == "bound":
+            axes.plot(x_values, y_values, "o", color=color, markersize=9, fillstyle="none")
         else:
             axes.plot(
                 x_values, y_values, "o" if kind == "point" else "-", color=color, markersize=4

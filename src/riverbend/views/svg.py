@@ -101,6 +101,9 @@ def _render_panel(
     for kind, series_index, vertices, tooltip in shapes:
         # A point is a line of length 0 with round ends.
         path = "M" + "L".join(f"{convert_x(x)} {convert_y(y)}" for x, y in vertices) + "h0"
+        if kind == "bound":
+            # Two semicircles around the point.
+            path += "m-6 0a6 6 0 0 0 12 0a6 6 0 0 0 -12 0"
         title = tooltip and render_element("title", tooltip)
         parts.append(render_element("path", title, class_=f"{kind} series-{series_index}", d=path))
     box = f"0 0 {width} {_BOTTOM + 26 + is_rotated * round(text_width * 0.85)}"
