@@ -3,6 +3,7 @@
 import contextlib
 
 import pytest
+from playwright.sync_api import expect
 
 import riverbend
 from tests.console.actions import click_button
@@ -41,6 +42,19 @@ def test_stale_tab_does_not_undo_a_lower_budget(owner, colleague, check_page):
     save_field(owner, "Budget per year", "15")
     check_page(owner, "policy-conflict", CONFLICT_TEXT)
     assert colleague.get_budget(DATASET).limit == 5
+
+
+@pytest.mark.parametrize("is_reloaded", [False, True])
+def test_refused_value_is_not_saved_with_another_field(owner, colleague, check_page, is_reloaded):
+    colleague.set_policy(DATASET, budget=7)
+    save_field(owner, "Budget per year", "20")
+    check_page(owner, "policy-conflict", CONFLICT_TEXT)
+    if is_reloaded:
+        owner.reload()
+    expect(owner.get_by_label("Budget per year")).to_have_value("7")
+    save_field(owner, "Cap per researcher", str(5 + is_reloaded))
+    check_page(owner, "policy-saved", "You changed only the cap per researcher.")
+    assert colleague.get_budget(DATASET).limit == 7
 
 
 def test_back_does_not_send_an_old_budget_again(owner, colleague, check_page):

@@ -30,6 +30,13 @@ _AMOUNT_FIELDS = (
     "library_cap",
     "paced_share",
 )
+_FIELD_LABELS = {
+    "escrow_allowance": "escrow allowance",
+    "request_cap": "cap per request",
+    "researcher_cap": "cap per researcher",
+    "library_cap": "library cap",
+    "paced_share": "paced share",
+}
 
 
 async def choose_dataset(page: Page) -> tuple[str, dict[str, Budget]]:
@@ -56,7 +63,6 @@ async def show_budget(request: web.Request) -> web.Response:
         budget=budget,
         spending=spending,
         policy_fields=_get_shown_values(budget) | {"nonce": secrets.token_hex(16)},
-        typed_fields=page.console.refused_forms.get(request.query.get("form", "")) or {},
         comparison=await _compare_accountants(page, spending),
         has_debits=spending.debit_count > 0,
         forecast=forecasts.describe_forecast(spending, today),
@@ -95,26 +101,27 @@ async def change_policy(request: web.Request) -> web.Response:
     if "accountant" in form:
         changes["accountant"] = form["accountant"]
     if "preset" in form:
-        changes |= {
-            name: to_decimal(value) if isinstance(value, int) else value
-            for name, value in get_preset(form["preset"]).items()
-        }
+        for name, value in get_preset(form["preset"]).items():
+            setting = to_decimal(value) if isinstance(value, int) else value
+            if format_value(setting) != form.get(f"shown:{name}"):
+                changes[name] = setting
     path = f"budget?{urlencode({'dataset': dataset})}"
     if not changes:
         return page.build_redirect(path, Notice("warning", "You changed nothing."))
+    labels = _FIELD_LABELS | {"named_caps": f"cap of {researcher}"}
     try:
         is_confirmed = await _send_changes(page, form, changes)
     except ConflictError as error:
-        names = [*changes, "researcher", "cap"] if "cap" in form else changes
-        key = page.console.refused_forms.add_value({n: form[n] for n in names if n in form})
-        notice = Notice("failure", "The policy stays as it is now.", [str(error)])
-        return page.build_redirect(f"{path}&form={key}", notice)
+        # In the form, a refused value would be sent again with the next change of another field.
+        values = changes | {"named_caps": form.get("cap", "default")}
+        entries = ", ".join(f"{labels.get(name, name)} {values[name]}" for name in changes)
+        details = [str(error), f"Not saved: {entries}."]
+        return page.build_redirect(
+            path, Notice("failure", "The policy stays as it is now.", details)
+        )
     if not is_confirmed:
         return page.redirect_to_outcome("policy_unconfirmed", fields=form.items(), path=path)
     # The page has several forms, and what she typed in another was not sent.
-    labels = {"named_caps": f"cap of {researcher}", "request_cap": "cap per request"}
-    labels |= {"researcher_cap": "cap per researcher", "escrow_allowance": "escrow allowance"}
-    labels |= {"library_cap": "library cap", "paced_share": "paced share"}
     subjects = " and the ".join(labels.get(name, name) for name in changes)
     notice = Notice("success", f"The new policy is in force. You changed only the {subjects}.")
     if "cap" in form and not await page.client.list_debits(dataset, researcher=researcher, limit=1):
