@@ -15,9 +15,10 @@ from riverbend.cli.options import (
     request_id_argument,
 )
 from riverbend.cli.output import OutputFormat, print_json, print_rows, print_text, show_progress
+from riverbend.cli.repetition import advise_idempotency_key, idempotency_key_option
 from riverbend.cli.results import describe_result, print_table_or_csv
 from riverbend.client.catalogs import CatalogSummary
-from riverbend.system.errors import RiverbendError
+from riverbend.system.errors import InvalidRequestError, RiverbendError
 from riverbend.system.text import parse_assignments
 from riverbend.views.terminal import format_blocks
 
@@ -78,17 +79,37 @@ def query_catalog(
     metavar="SECONDS",
     help="Later hospitals are excluded.",
 )
+@idempotency_key_option
 def refresh_catalog(
-    request_id: str, profile: Path, assignments: Sequence[str], deadline_seconds: float
+    request_id: str,
+    profile: Path,
+    assignments: Sequence[str],
+    deadline_seconds: float,
+    idempotency_key: str | None,
 ) -> None:
     """Run your own catalog, which is charged like any run, and publish its cells."""
     parameters = parse_assignments(assignments, "--param")
     with connect(profile) as client:
-        with show_progress("Submitting the run"):
-            run = client.submit_run(request_id, parameters, deadline_seconds=deadline_seconds)
-        print_text(f"Run {run.id} has started. If this is interrupted, use `riverbend run wait`.")
-        with show_progress("Waiting for the hospitals"):
-            result = client.wait_for_result(run.id)
-    print_text(format_blocks(result.list_remarks()))
+        with show_progress("Calling the hub"):
+            request = client.get_request(request_id)
+        if not request.document.draft.catalog:
+            raise InvalidRequestError(
+                f"request {request.id} lacks catalog = true; run it with `riverbend run submit`"
+            )
+        with advise_idempotency_key(idempotency_key) as key:
+            arguments = request.id, parameters, None, None, deadline_seconds, key
+            with show_progress("Submitting the run"):
+                run = client.submit_run(*arguments, _is_key_new=idempotency_key is None)
+            print_text(
+                f"Run {run.id} has started. If this is interrupted, use `riverbend run wait`."
+            )
+            with show_progress("Waiting for the hospitals"):
+                result = client.wait_for_result(run.id)
+            print_text(format_blocks(result.list_remarks()))
     if not result.is_published:
-        raise RiverbendError("the publication of the cells is not confirmed")
+        raise RiverbendError(
+            f"the publication of the cells is not confirmed; `riverbend run wait {run.id}` "
+            "repeats it at no charge"
+            if result.contributors
+            else f"no hospital contributed to run {run.id}"
+        )

@@ -10,6 +10,8 @@ from riverbend.system.errors import InvalidRequestError, UnavailableError
 _INTERRUPTED_EXIT_CODE = 130
 # A message about an argument starts with its name, as in "row_count must be from 1 to 9".
 _SUBJECT_PATTERN = r"^(the length of )?(\w+)(?= )"
+# NAME=VALUE, with a value in the quotes of Python or of a shell.
+_ASSIGNMENT_PATTERN = r"""([\w-]+)(=(?:'[^']*'|\\'|"[^"]*")*)"""
 
 
 class Command(click.Command):
@@ -30,6 +32,9 @@ class Command(click.Command):
             is_given = ctx.get_parameter_source(match[2]) is click.ParameterSource.COMMANDLINE
             return (match[1] or "") + options.get(match[2], match[2]) if is_given else match[0]
 
+        def name_assignment(match: re.Match[str]) -> str:
+            return options.get(match[1], match[1]) + match[2]
+
         try:
             return super().invoke(ctx)
         except InvalidRequestError as error:
@@ -37,7 +42,7 @@ class Command(click.Command):
             raise
         except UnavailableError as error:
             # The message may say with which NAME=VALUE to repeat the call.
-            error.args = (re.sub(r"\w+(?==)", lambda m: options.get(m[0], m[0]), str(error)),)
+            error.args = (re.sub(_ASSIGNMENT_PATTERN, name_assignment, str(error)),)
             raise
 
 

@@ -17,7 +17,8 @@ from riverbend.cli.options import (
     request_id_argument,
 )
 from riverbend.cli.output import OutputFormat, print_blocks, print_json, print_note, show_progress
-from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.cli.repetition import advise_option
+from riverbend.system.errors import RiverbendError
 from riverbend.system.text import parse_assignments
 
 if TYPE_CHECKING:
@@ -44,19 +45,24 @@ def fit_model(
     output_format: OutputFormat,
 ) -> None:
     """Fit an integrated request's model, or continue an unfinished fit. This spends epsilon."""
-    arguments = parse_assignments(assignments, "--param"), datasets or None, deadline_seconds
-    try:
-        with connect(profile) as client, show_progress("Fitting the model") as on_progress:
-            fit = client.fit_model(
-                request_id,
-                *arguments,
-                fit_id,
-                on_progress=lambda count, total: on_progress("Rounds of the fit", count, total),
-            )
-    except (UnavailableError, KeyboardInterrupt, SystemExit):
-        print_note("Repeat this command to continue the fit. No round is charged twice.")
-        raise
-    print_fit(fit, output_format)
+    question = request_id, parse_assignments(assignments, "--param"), datasets or None
+    with connect(profile) as client:
+        is_id_new = False
+        if fit_id is None:
+            with show_progress("Calling the hub"):
+                fit_id, is_id_new = client.choose_fit_id(*question)
+        with advise_option("--fit-id", fit_id):
+            with show_progress("Fitting the model") as report_step:
+                fit = client.fit_model(
+                    *question,
+                    deadline_seconds,
+                    fit_id,
+                    on_progress=lambda count, total: report_step("Rounds of the fit", count, total),
+                    _is_id_new=is_id_new,
+                    _is_delivered=False,
+                )
+            print_fit(fit, output_format)
+        client.mark_fit_delivered(fit)
     if not fit.is_converged:
         raise RiverbendError(f"fit {fit.id} has no estimate")
 

@@ -40,12 +40,13 @@ from riverbend.cli.output import (
     print_text,
     show_progress,
 )
+from riverbend.cli.repetition import advise_idempotency_key, idempotency_key_option
 from riverbend.cli.results import print_result
 from riverbend.cli.sql_warnings import print_sql_warnings
 from riverbend.model.design import FIT_ID
 from riverbend.protocol.documents import has_unlisted_texts
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
-from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
+from riverbend.system.errors import InvalidRequestError, RiverbendError
 from riverbend.system.text import parse_assignments
 from riverbend.views.formatting import SHORT_ID_LENGTH, format_value
 from riverbend.views.results import format_exclusions
@@ -86,9 +87,7 @@ _MAX_NAMED_OWNERS = 3
     help="Probe, and refine until each number is within this share of itself, such as 0.1 or 10%.",
 )
 @deadline_option
-@click.option(
-    "--idempotency-key", metavar="KEY", help="Repeating a command with the same key costs nothing."
-)
+@idempotency_key_option
 @click.option(
     "--reuse/--no-reuse",
     default=None,
@@ -149,7 +148,7 @@ def submit_run(
                 # She has just declined the stored values.
                 reuse = False
             _confirm_warnings(client, request_id, parameters, is_confirmed)
-            key = stack.enter_context(_advise_repetition(idempotency_key))
+            key = stack.enter_context(advise_idempotency_key(idempotency_key))
             arguments = (request_id, parameters, names, epsilon, deadline_seconds, key)
             if relative_margin is not None:
                 with _show_run_progress("Submitting the probe") as report_run:
@@ -179,22 +178,6 @@ def _print_started_run(
         _print_outcome(_wait_for_final_result(client, run.id), output_format)
     else:
         print_record(_describe_run(run), output_format)
-
-
-@contextlib.contextmanager
-def _advise_repetition(idempotency_key: str | None) -> Iterator[str]:
-    """Yield the run's key. If the block's outcome is unknown, tell how to avoid a second charge."""
-    from riverbend.protocol.documents import generate_idempotency_key
-
-    key = generate_idempotency_key() if idempotency_key is None else idempotency_key
-    option = f"--idempotency-key={key!r}"
-    try:
-        yield key
-    except (UnavailableError, KeyboardInterrupt, SystemExit) as error:
-        if type(error) is UnavailableError:
-            raise UnavailableError(f"{error} with {option}") from None
-        print_note(f"To pay only once, repeat this command with {option}")
-        raise
 
 
 @contextlib.contextmanager

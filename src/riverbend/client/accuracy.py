@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import functools
+import hashlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from riverbend.client import models
+from riverbend.client.repetition import advise_repetition
 from riverbend.client.researcher import Epsilon, ResearcherClient
 from riverbend.client.result import Result
 from riverbend.model.epsilon import parse_epsilon, to_decimal
@@ -16,7 +18,6 @@ from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
     OverloadedError,
-    UnavailableError,
 )
 from riverbend.views.results import format_exclusions
 
@@ -50,6 +51,7 @@ class AccuracyClient(ResearcherClient):
         """
         key = generate_idempotency_key() if idempotency_key is None else idempotency_key
         is_key_new = _is_key_new or idempotency_key is None
+        argument = f"idempotency_key={key!r}"
         if relative_margin is not None and reuse is None:
             reuse = True
 
@@ -58,9 +60,11 @@ class AccuracyClient(ResearcherClient):
             run = await self.submit_run(
                 *arguments, margin=margin, reuse=reuse, _is_key_new=is_key_new
             )
-            return await self.wait_for_result(run.id, on_progress=on_progress)
+            with advise_repetition(argument):
+                return await self.wait_for_result(run.id, on_progress=on_progress)
 
-        try:
+        # _refine_run returns its best result if a later step is refused.
+        with advise_repetition(argument, is_atomic=True):
             if relative_margin is None:
                 return await execute_step(epsilon, key)
             if epsilon is not None or margin is not None:
@@ -69,10 +73,6 @@ class AccuracyClient(ResearcherClient):
             return await self._refine_run(
                 execute_step, request, datasets, relative_margin, bool(reuse), key, is_key_new
             )
-        except UnavailableError as error:
-            if idempotency_key is not None or type(error) is not UnavailableError:
-                raise
-            raise UnavailableError(f"{error} with idempotency_key={key!r}") from None
 
     async def _refine_run(
         self,
@@ -146,8 +146,11 @@ class AccuracyClient(ResearcherClient):
 
 
 def _get_step_key(key: str, index: int) -> str:
-    """The probe has the call's own key, so that the key cannot serve another question."""
-    return f"{key}/{index}" if index else key
+    """The probe has the call's own key, so that the key cannot serve another question.
+
+    A later step has a hash, which no researcher chooses as a key, and whose length is fixed.
+    """
+    return f"step-{index}-{hashlib.sha256(key.encode()).hexdigest()}" if index else key
 
 
 def _check_first_step(request: models.Request, affordable_epsilon: int, limit_source: str) -> None:

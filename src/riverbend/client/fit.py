@@ -57,6 +57,7 @@ class Fit:
         self.parameters = {
             name: last.run.parameters[name] for name in draft.statistic.own_parameters
         }
+        self.datasets = results[0].run.datasets
         self.epsilon = to_decimal(draft.epsilon)
         self.contributors = _list_common_contributors(results)
         self.excluded = {name: text for item in results for name, text in item.excluded.items()}

@@ -1,15 +1,17 @@
-"""A researcher's calls that fit a model. All of a fit's state is in its runs."""
+"""A researcher's calls that fit a model. All that a fit has paid for is in its runs."""
 
 import asyncio
 import contextlib
 import functools
+import hashlib
 import os
 import sys
 from collections.abc import Callable, Mapping, Sequence
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from riverbend.client import models
-from riverbend.client.researcher import ResearcherClient
+from riverbend.client.repetition import advise_repetition
+from riverbend.client.researcher import ResearcherClient, list_publication_ids
 from riverbend.client.result import Result
 from riverbend.model.design import FIT_ID, FIT_ROUND, build_design, split_epsilon
 from riverbend.model.epsilon import to_decimal
@@ -21,9 +23,9 @@ from riverbend.protocol.documents import (
     compute_run_id,
     get_owner,
 )
-from riverbend.protocol.encoding import decode
+from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.fits import format_round_key, get_round_number
-from riverbend.protocol.hub_calls import FINAL_RUN_STATES
+from riverbend.protocol.hub_calls import FINAL_RUN_STATES, GetRunStatus, RunRow
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.system.text import quote_value
 
@@ -32,12 +34,31 @@ if TYPE_CHECKING:
     from riverbend.client.report import Report
 
 
+class _Question(NamedTuple):
+    """The arguments of a fit."""
+
+    request_id: str
+    parameters: EncodedParameters
+    datasets: list[str]
+    round_count: int
+
+    def compute_id(self) -> str:
+        """Return a digest that is equal for equal arguments."""
+        fields = self.request_id, sorted(self.parameters.items()), self.datasets
+        return hashlib.sha256(encode(fields)).hexdigest()[:32]
+
+    def is_asked_by(self, run: RunDocument | models.Run) -> bool:
+        """Tell whether run has these parameters and datasets."""
+        has_values = all(run.parameters.get(name) == item for name, item in self.parameters.items())
+        return has_values and list(run.datasets) == self.datasets
+
+
 class FittingClient(ResearcherClient):
     """A researcher's calls, with those for models and reports."""
 
     @functools.cached_property
-    def _active_fit_ids(self) -> set[str]:
-        """The fits that a call of this client is running, which another call must not continue."""
+    def _taken_fit_ids(self) -> set[tuple[str, str]]:
+        """The (request id, fit id) of each fit that this client is running or has delivered."""
         return set()
 
     async def fit_model(
@@ -49,43 +70,83 @@ class FittingClient(ResearcherClient):
         fit_id: str | None = None,
         *,
         on_progress: Callable[[int, int], None] | None = None,
+        _is_id_new: bool = False,
+        _is_delivered: bool = True,
     ) -> "Fit":
         """Fit an integrated request's model. This spends its epsilon once at each contributor.
 
-        Without fit_id, the call continues one's unfinished fit with the same arguments, or else
-        starts a new one. With one, it pays only for the rounds that this fit still lacks.
-        deadline_seconds is for each round. on_progress gets the finished and the total round count.
+        The call pays only for the rounds that the fit with fit_id still lacks. The default is that
+        of choose_fit_id. deadline_seconds is for each round. on_progress gets the finished and the
+        total round count.
+
+        _is_id_new is the second value of choose_fit_id. Without _is_delivered, the caller calls
+        mark_fit_delivered after its output.
         """
         from riverbend.client.fit import Fit
 
-        self._require_role("fit models", "researcher")
-        request_id = await self.resolve_id("request", request_id)
-        request = await self.get_request_document(request_id)
-        round_count = build_design(request.draft.statistic).model.round_count
-        if not isinstance(parameters or {}, Mapping):
-            raise InvalidRequestError(f"parameters must be a dict, got {quote_value(parameters)}")
-        question = encode_parameters(request.draft.statistic.own_parameters, parameters or {})
-        names = sorted(
-            request.draft.datasets if datasets is None else parse_dataset_names(datasets)
-        )
+        question = await self._build_question(request_id, parameters, datasets)
         if fit_id is None:
-            fit_id = await self._find_unfinished_fit(request_id, question, names, round_count)
+            fit_id, _is_id_new = await self._choose_fit_id(question)
         format_round_key(fit_id, 1)
         results: list[Result] = []
-        self._active_fit_ids.add(fit_id)
+        self._taken_fit_ids.add((question.request_id, fit_id))
+        self._store.save_open_fit(question.compute_id(), fit_id)
         try:
-            while names and len(results) < round_count:
-                if on_progress:
-                    on_progress(len(results), round_count)
-                question |= {FIT_ID: fit_id, FIT_ROUND: str(len(results) + 1)}
-                run = await self._start_round(
-                    request_id, question, names, deadline_seconds, results
-                )
-                results.append(result := await self.wait_for_result(run.id))
-                names = [name for name in names if get_owner(name) in result.contributors]
-        finally:
-            self._active_fit_ids.discard(fit_id)
-        return await asyncio.to_thread(Fit, results)
+            with advise_repetition(f"fit_id={fit_id!r}"):
+                names = question.datasets
+                while names and len(results) < question.round_count:
+                    if on_progress:
+                        on_progress(len(results), question.round_count)
+                    values = {FIT_ID: fit_id, FIT_ROUND: str(len(results) + 1)}
+                    step = question._replace(
+                        parameters=question.parameters | values, datasets=names
+                    )
+                    run = await self._start_round(step, deadline_seconds, results, _is_id_new)
+                    results.append(result := await self.wait_for_result(run.id))
+                    names = [name for name in names if get_owner(name) in result.contributors]
+            fit = await asyncio.to_thread(Fit, results)
+        except BaseException as error:
+            self._taken_fit_ids.discard((question.request_id, fit_id))
+            if not results and isinstance(error, ConflictError | InvalidRequestError):
+                self._store.delete_open_fit(question.compute_id(), fit_id)
+            raise
+        if _is_delivered:
+            await self.mark_fit_delivered(fit)
+        return fit
+
+    async def choose_fit_id(
+        self,
+        request_id: str,
+        parameters: Mapping[str, object] | None = None,
+        datasets: Sequence[str] | None = None,
+    ) -> tuple[str, bool]:
+        """Return the id of one's undelivered fit with these arguments, and whether the id is new.
+
+        A finished fit counts only if no contributor has imported since. This spends nothing.
+        """
+        question = await self._build_question(request_id, parameters, datasets)
+        return await self._choose_fit_id(question)
+
+    async def mark_fit_delivered(self, fit: "Fit") -> None:
+        """Record that the user has fit, so that a call with the same arguments starts a new one."""
+        question = _Question(fit.request_id, fit.parameters, fit.datasets, 0)
+        self._store.delete_open_fit(question.compute_id(), fit.id)
+
+    async def _build_question(
+        self,
+        request_id: str,
+        parameters: Mapping[str, object] | None,
+        datasets: Sequence[str] | None,
+    ) -> _Question:
+        self._require_role("fit models", "researcher")
+        request_id = await self.resolve_id("request", request_id)
+        draft = (await self.get_request_document(request_id)).draft
+        round_count = build_design(draft.statistic).model.round_count
+        if not isinstance(parameters or {}, Mapping):
+            raise InvalidRequestError(f"parameters must be a dict, got {quote_value(parameters)}")
+        encoded = encode_parameters(draft.statistic.own_parameters, parameters or {})
+        names = sorted(draft.datasets if datasets is None else parse_dataset_names(datasets))
+        return _Question(request_id, encoded, names, round_count)
 
     async def get_fit(self, run_id: str) -> "Fit":
         """Return the fit of which run_id is a round, as far as it has come. It spends nothing."""
@@ -116,47 +177,63 @@ class FittingClient(ResearcherClient):
             return await self.get_run(compute_run_id(self.name, request_id, key))
         return None
 
-    async def _find_unfinished_fit(
-        self, request_id: str, question: EncodedParameters, datasets: list[str], round_count: int
-    ) -> str:
-        """Return the id of the latest fit of this question if it is unfinished, or a new id."""
-        is_unfinished: dict[str, bool] = {}
-        active_ids = set(self._active_fit_ids)
-        async for row in self._iterate_runs(request_id, None, sys.maxsize, allows_omissions=True):
+    async def _choose_fit_id(self, question: _Question) -> tuple[str, bool]:
+        """The order of the hub's list decides nothing, since a restore of the hub changes it."""
+        start_times: dict[str, int] = {}
+        last_rounds: dict[str, tuple[int, RunRow]] = {}
+        async for row in self._iterate_runs(question.request_id, None, sys.maxsize, True):
             run = decode(row.run, RunDocument)
+            if run.is_check:
+                continue
             fit_id, number = str(run.parameters[FIT_ID]), get_round_number(run.parameters)
-            if fit_id not in is_unfinished:
-                # A client that has copies of results also knows whether it has read the last one.
-                is_unread = self._has_read(run.compute_previous_id()) and not self._has_read(row.id)
-                is_open = number < round_count or is_unread or row.state not in FINAL_RUN_STATES
-                is_unfinished[fit_id] = is_open and row.state != "failed"
-            is_active = fit_id in active_ids or fit_id in self._active_fit_ids
-            if number == 1 and not is_active and _asks_question(run, question, datasets):
-                if is_unfinished[fit_id]:
-                    return fit_id
-                break
-        return os.urandom(8).hex()
+            if number == 1 and question.is_asked_by(run):
+                start_times[fit_id] = row.admitted_at
+            if number > last_rounds.get(fit_id, (0,))[0]:
+                last_rounds[fit_id] = number, row
+        open_ids = self._store.list_open_fits(question.compute_id())
+        started_ids = sorted(start_times, key=start_times.__getitem__, reverse=True)
+        # The latest fit may be from another machine, or from a client that can store nothing.
+        candidates = [name for name in started_ids if name in open_ids or name == started_ids[0]]
+        # The hub may yet admit the first round of a fit whose submission had no reply.
+        for fit_id in [*candidates, *(name for name in open_ids if name not in last_rounds)]:
+            is_undelivered = fit_id not in last_rounds or await self._is_undelivered(
+                question, *last_rounds[fit_id], is_open=fit_id in open_ids
+            )
+            if is_undelivered and (question.request_id, fit_id) not in self._taken_fit_ids:
+                return fit_id, False
+        return os.urandom(8).hex(), True
+
+    async def _is_undelivered(
+        self, question: _Question, round_number: int, row: RunRow, *, is_open: bool
+    ) -> bool:
+        """Tell whether the fit whose highest round is row still answers question."""
+        if row.state == "failed":
+            return False
+        if round_number < question.round_count or row.state not in FINAL_RUN_STATES:
+            return True
+        if self._has_read(row.id) and not is_open:
+            return False
+        status = await self.call_hub(GetRunStatus(row.id, omits_partials=True))
+        return await self._are_publications_current(list_publication_ids(status))
 
     def _has_read(self, run_id: str) -> bool:
         record = self._store.load_record(run_id)
         return bool(record and record.partials)
 
     async def _start_round(
-        self,
-        request_id: str,
-        question: EncodedParameters,
-        datasets: list[str],
-        deadline_seconds: float,
-        results: list[Result],
+        self, question: _Question, deadline_seconds: float, results: list[Result], is_id_new: bool
     ) -> models.Run:
         """Return the round after results. One that exists keeps its signed coefficients."""
         from riverbend.client.fit import read_rounds
         from riverbend.inference.newton import plan_round
 
-        key = format_round_key(question[FIT_ID], len(results) + 1)
-        if run := await self._find_round(request_id, key):
-            if not _asks_question(run, question, datasets):
-                raise ConflictError(f"fit {question[FIT_ID]} has other parameters or datasets")
+        request_id, parameters, datasets, _ = question
+        key = format_round_key(parameters[FIT_ID], len(results) + 1)
+        # A read of an unknown id would wait for absent hospitals that the request does not name.
+        if not is_id_new and await self.is_key_used(request_id, key):
+            run = await self.get_run(compute_run_id(self.name, request_id, key))
+            if not question.is_asked_by(run):
+                raise ConflictError(f"fit {parameters[FIT_ID]} has other parameters or datasets")
             return await self.resume_run(run.id) if run.state == "interrupted" else run
         request = await self.get_request_document(request_id)
         design = build_design(request.draft.statistic)
@@ -165,8 +242,8 @@ class FittingClient(ResearcherClient):
             await self._check_budgets(request_id, datasets, epsilons)
         values = await asyncio.to_thread(lambda: plan_round(design, read_rounds(results)))
         epsilon = to_decimal(epsilons[len(results)])
-        arguments = {**question, **values}, datasets, epsilon, deadline_seconds, key
-        return await self.submit_run(request_id, *arguments, reuse=False)
+        arguments = {**parameters, **values}, datasets, epsilon, deadline_seconds, key
+        return await self.submit_run(request_id, *arguments, reuse=False, _is_key_new=is_id_new)
 
     async def _check_budgets(
         self, request_id: str, datasets: list[str], epsilons: list[int]
@@ -180,10 +257,3 @@ class FittingClient(ResearcherClient):
                     f"a fit takes {to_decimal(charge):f} of the budget of {budget.dataset}, which "
                     f"allows {to_decimal(limit):f}; leave it out of datasets. Nothing was spent"
                 )
-
-
-def _asks_question(
-    run: RunDocument | models.Run, question: EncodedParameters, datasets: list[str]
-) -> bool:
-    has_values = all(run.parameters.get(name) == value for name, value in question.items())
-    return has_values and list(run.datasets) == datasets

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from riverbend.client import models
 from riverbend.client.affordability import RunPricing
 from riverbend.client.model_checks import complete_draft
+from riverbend.client.repetition import advise_repetition
 from riverbend.client.revoked_signers import compute_revocation_digest
 from riverbend.client.run_reader import RunReader
 from riverbend.client.source_lines import locate_sql_errors
@@ -43,7 +44,6 @@ from riverbend.protocol.encoding import decode, encode
 from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
-    UnavailableError,
 )
 from riverbend.system.text import check_prose, quote_value
 
@@ -57,6 +57,13 @@ _MAX_OWN_RUN_COUNT = 1000
 _CHECK_DEADLINE_MILLISECONDS = 5000
 _LIMIT_REASONS = ("budget_exhausted", "pace_limit", "request_cap", "researcher_cap", "library_cap")
 _RUN_PAGE_SIZE = 1000
+
+
+def list_publication_ids(status: hub_calls.RunStatus) -> dict[str, str]:
+    """Return the publication that each delivered partial has read, by dataset."""
+    datasets = decode(status.run.payload, RunDocument).datasets
+    items = zip(datasets, status.answers, status.publication_ids, strict=True)
+    return {dataset: item for dataset, answer, item in items if answer == DELIVERED}
 
 
 class ResearcherClient(RunReader):
@@ -451,21 +458,17 @@ class ResearcherClient(RunReader):
             await self._check_quote(quote, document, parameters or {}, is_key_new)
         # A hub that has lost the result of this key must not compute another.
         await self._return_stored_run(run_id)
-        try:
+        argument = f"idempotency_key={document.idempotency_key!r} (run {run_id})"
+        with advise_repetition(argument, is_atomic=True):
             status = await self._submit_run(
                 document, parameters or {}, started_at, is_key_new, is_affordable=margin is not None
             )
-        except UnavailableError as error:
-            if idempotency_key is not None or type(error) is not UnavailableError:
-                raise
-            raise UnavailableError(
-                f"{error} with idempotency_key={document.idempotency_key!r} (run {run_id})"
-            ) from None
         # A client that makes only one run would not recover the cost of a second handshake.
         if self._has_submitted_run:
             self._hub.prefer_address(status.preferred_address)
         self._has_submitted_run = True
-        return await self._show_run(run_id, status)
+        with advise_repetition(argument):
+            return await self._show_run(run_id, status)
 
     async def quote_margin(
         self, request_id: str, margin: "Margin", datasets: Sequence[str] | None = None
@@ -554,18 +557,12 @@ class ResearcherClient(RunReader):
             if not (is_equal or is_wider):
                 continue
             status = await self.call_hub(hub_calls.GetRunStatus(row.id, omits_partials=True))
-            publication_ids = {
-                dataset: publication_id
-                for dataset, answer, publication_id in zip(
-                    earlier.datasets, status.answers, status.publication_ids, strict=True
-                )
-                if answer == DELIVERED
-            }
+            publication_ids = list_publication_ids(status)
             if is_wider and publication_ids.keys() != set(question.datasets):
                 continue
             if not await self._are_publications_current(publication_ids):
-                # All earlier runs precede that import too.
-                break
+                # After a restore of the hub, a later run can follow in the list.
+                continue
             run = await self._show_run(row.id, status)
             if is_wider or run.state not in ("incomplete", "failed"):
                 return run

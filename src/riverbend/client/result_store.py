@@ -45,8 +45,13 @@ def build_status(record: RunRecord) -> RunStatus:
     )
 
 
+def _get_fit_file_name(question_id: str, fit_id: str) -> str:
+    """Fit ids can differ in case alone, which some file systems ignore."""
+    return f"{question_id}-{fit_id.encode().hex()}.fit"
+
+
 class ResultStore:
-    """One file for each run and each request. The partials in them stay sealed.
+    """One file for each run, request and open fit. The partials in them stay sealed.
 
     These are copies, so a file that cannot be written or read counts as absent, and none is synced.
     """
@@ -70,6 +75,22 @@ class ResultStore:
         """Store a signed RequestDocument, unless it has a file."""
         if not os.path.exists(self._directory / (file_name := f"{request_id}.request")):
             self._save_file(file_name, request)
+
+    def list_open_fits(self, question_id: str) -> list[str]:
+        """Return the ids that save_open_fit has stored for question_id."""
+        with contextlib.suppress(OSError):
+            paths = sorted(self._directory.glob(f"{question_id}-*.fit"))
+            return [fit_id for path in paths if (fit_id := self._load_file(path.name, str))]
+        return []
+
+    def save_open_fit(self, question_id: str, fit_id: str) -> None:
+        """Record a fit that may be charged, and that its caller has not received."""
+        self._save_file(_get_fit_file_name(question_id, fit_id), fit_id)
+
+    def delete_open_fit(self, question_id: str, fit_id: str) -> None:
+        """Undo save_open_fit."""
+        with contextlib.suppress(OSError):
+            (self._directory / _get_fit_file_name(question_id, fit_id)).unlink()
 
     def _load_file(self, file_name: str, value_type: type[_Value]) -> _Value | None:
         path = self._directory / file_name

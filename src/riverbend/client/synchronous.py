@@ -114,6 +114,8 @@ class Client:
     list_library = _wrap_method(AsyncClient.list_library)
     submit_library = _wrap_method(AsyncClient.submit_library)
     fit_model = _wrap_method(AsyncClient.fit_model)
+    choose_fit_id = _wrap_method(AsyncClient.choose_fit_id)
+    mark_fit_delivered = _wrap_method(AsyncClient.mark_fit_delivered)
     get_fit = _wrap_method(AsyncClient.get_fit)
     build_report = _wrap_method(AsyncClient.build_report)
     decide_request = _wrap_method(AsyncClient.decide_request)

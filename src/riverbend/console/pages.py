@@ -84,6 +84,8 @@ class Console:
         # By encoded form: the policy version at its first attempt, and whether it has applied.
         self.policy_attempts = LruCache[bytes, tuple[str, bool]](_MAX_STORED_VALUE_COUNT)
         self.sent_run_keys: set[str] = set()
+        # By the key of a form.
+        self.fit_ids: dict[str, str] = {}
         # The arguments of render_template.
         self.outcomes = ValueStore[dict[str, Any]]()
         self.templates = jinja2.Environment(

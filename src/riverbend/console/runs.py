@@ -117,7 +117,14 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
         notice = Notice("warning", "No run was started.", [*warnings, remedy])
         return page.build_redirect(f"requests/{request_id}?form={form_id}", notice)
     if statistic.model:
-        fit = await page.client.fit_model(*question, float(deadline), key[:16])
+        fit_ids = page.console.fit_ids
+        fit_id, is_id_new = (
+            (fit_ids[key], False) if key in fit_ids else await page.client.choose_fit_id(*question)
+        )
+        # Two copies of a form can arrive together.
+        if fit_ids.setdefault(key, fit_id) != fit_id:
+            fit_id, is_id_new = fit_ids[key], False
+        fit = await page.client.fit_model(*question, float(deadline), fit_id, _is_id_new=is_id_new)
         return page.build_redirect(f"runs/{fit.run_ids[-1]}")
     # Only this process accepts its forms, so a key that it has not sent can have no result.
     is_key_new = key not in page.console.sent_run_keys

@@ -1,0 +1,29 @@
+"""Names the identity of a paid operation in each error that leaves its outcome unknown."""
+
+import contextlib
+from collections.abc import Iterator
+
+from riverbend.system.errors import OverloadedError, UnavailableError
+
+_SAFE_REPETITION = "repeating it is safe"
+
+
+def add_repetition_advice(error: UnavailableError, argument: str) -> UnavailableError:
+    """Return error with the argument that makes a repetition free, in place of any earlier one."""
+    cause, advice, _ = str(error).partition(_SAFE_REPETITION)
+    return UnavailableError(f"{cause}{advice or f'; {_SAFE_REPETITION}'} with {argument}")
+
+
+@contextlib.contextmanager
+def advise_repetition(argument: str, *, is_atomic: bool = False) -> Iterator[None]:
+    """Add argument to an UnavailableError of the block.
+
+    OverloadedError promises that nothing was spent, so it passes only if is_atomic: the block then
+    has no effect unless its last call succeeds.
+    """
+    try:
+        yield
+    except UnavailableError as error:
+        if is_atomic and isinstance(error, OverloadedError):
+            raise
+        raise add_repetition_advice(error, argument) from None

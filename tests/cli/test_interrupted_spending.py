@@ -1,0 +1,225 @@
+"""Each paid command is interrupted at each of its calls, repeated as advised, and charged once."""
+
+import itertools
+import re
+import shlex
+from decimal import Decimal
+
+import pytest
+
+import riverbend
+from riverbend.cli import model as model_command
+from riverbend.cli.main import run_command
+from riverbend.client.base import BaseClient
+from riverbend.client.result_store import ResultStore
+from riverbend.engine.synthetic import create_synthetic_snapshot
+from riverbend.protocol import hub_calls
+from riverbend.protocol.schema import load_default_schema
+from riverbend.system.errors import OverloadedError, UnavailableError
+from tests.console.studies import approve_study, submit_study
+from tests.deploy.waiting import wait_until
+
+DATASET = "hospital-01/visits"
+OUTAGE_MESSAGE = "the call may still apply, and repeating it is safe"
+PATIENT_SQL = (
+    "SELECT min(age) AS age, max(age) AS last_age, count(*) > 3 AS is_frequent "
+    "FROM visits GROUP BY patient_id"
+)
+LINEAR = {"sql": PATIENT_SQL, "model": {"family": "linear", "formula": "last_age ~ age"}}
+LOGISTIC = {
+    "sql": PATIENT_SQL,
+    "model": {"family": "logistic", "formula": "is_frequent ~ age", "rounds": 4},
+}
+CATALOG = {"sql": "SELECT sex, COUNT(*) AS n FROM visits GROUP BY sex", "catalog": True}
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    return create_module_cluster(
+        hospital_count=1, budget=10**8, row_counts=[8000], keeps_results=True
+    )
+
+
+@pytest.fixture(scope="module")
+def rika(cluster):
+    with cluster.connect("rika") as client:
+        yield client
+
+
+def approve_request(cluster, **fields):
+    defaults = {"epsilon": 1000, "max_runs": 1000, "max_rows_per_patient": 1}
+    request = approve_study(cluster, submit_study(cluster, **defaults | fields))
+    with cluster.connect("rika") as client:
+        return client.wait_for_request(request.id)
+
+
+def wait_for_runs(rika, request):
+    wait_until(lambda: all(run.state != "running" for run in rika.list_runs(request_id=request.id)))
+
+
+def get_charge(cluster, request):
+    with cluster.connect("hospital-01-owner-1") as owner:
+        return owner.get_spending(DATASET).by_request.get(request.id, 0)
+
+
+def fail_calls(patch, is_failed, error):
+    """Raise error in place of the reply to each call that is_failed selects."""
+    call_hub = BaseClient.call_hub
+
+    async def lose_reply(client, call, *arguments, **options):
+        reply = await call_hub(client, call, *arguments, **options)
+        if is_failed(call):
+            raise error
+        return reply
+
+    patch.setattr(BaseClient, "call_hub", lose_reply)
+
+
+def list_advised_options(message):
+    advice = re.search(r"with (--[\w-]+=.*)", message)
+    return shlex.split(advice[1]) if advice else []
+
+
+@pytest.mark.parametrize(
+    ("command", "fields", "follows_advice"),
+    [
+        ("run submit", {}, True),
+        ("run submit --margin 5 --no-reuse", {}, True),
+        ("run submit --relative-margin 0.004 --no-reuse", {"epsilon": 2}, True),
+        ("catalog refresh", CATALOG, True),
+        ("model fit", LINEAR, True),
+        ("model fit", LINEAR, False),
+        ("model fit", LOGISTIC, True),
+        ("model fit", LOGISTIC, False),
+    ],
+)
+def test_repetition_is_free(
+    cli, cluster, rika, monkeypatch, capsys, command, fields, follows_advice
+):
+    request = approve_request(cluster, **fields)
+    arguments = [*command.split(), request.id, "--profile", str(cluster.get_profile_path("rika"))]
+    cli.run(*arguments)
+    run_count = len(rika.list_runs(request_id=request.id))
+    for call_index in itertools.count():
+        counter = itertools.count(-call_index)
+        with monkeypatch.context() as patch, pytest.raises(SystemExit) as exit_info:
+            fail_calls(patch, lambda _, c=counter: next(c) >= 0, UnavailableError(OUTAGE_MESSAGE))
+            run_command(arguments)
+        if exit_info.value.code == 0:
+            break
+        assert exit_info.value.code == 7
+        advised_options = list_advised_options(capsys.readouterr().err)
+        wait_for_runs(rika, request)
+        cli.run(*arguments, *(advised_options if follows_advice else ()))
+        assert len(rika.list_runs(request_id=request.id)) == (call_index + 2) * run_count
+    assert call_index >= 2
+    with cluster.connect("hospital-01-owner-1") as owner:
+        assert (
+            len(owner.list_debits(DATASET, request_id=request.id)) == (call_index + 2) * run_count
+        )
+
+
+@pytest.mark.parametrize("fields", [LINEAR, LOGISTIC])
+@pytest.mark.parametrize("is_writable", [True, False])
+def test_fit_that_was_not_printed_is_free(cli, cluster, monkeypatch, fields, is_writable):
+    request = approve_request(cluster, **fields)
+    arguments = ["model", "fit", request.id, "--profile", cluster.get_profile_path("rika")]
+    if not is_writable:
+        monkeypatch.setattr(ResultStore, "_save_file", lambda *_: None)
+
+    def interrupt_output(*_):
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch:
+        patch.setattr(model_command, "print_fit", interrupt_output)
+        message = cli.run(*arguments, expected_exit_code=130).stderr
+    assert list_advised_options(message) == [f"--fit-id={cli.read_json(*arguments)['id']}"]
+    assert get_charge(cluster, request) == request.epsilon
+
+
+def test_fit_keeps_its_id_if_the_first_round_is_delayed(cluster, rika, monkeypatch):
+    request, delayed_calls = approve_request(cluster, **LINEAR), []
+    call_hub = BaseClient.call_hub
+
+    async def delay_submission(client, call, *arguments, **options):
+        if isinstance(call, hub_calls.SubmitRun):
+            delayed_calls.append(call)
+            raise UnavailableError(OUTAGE_MESSAGE)
+        return await call_hub(client, call, *arguments, **options)
+
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="with fit_id='"):
+        patch.setattr(BaseClient, "call_hub", delay_submission)
+        rika.fit_model(request.id)
+    with cluster.connect("rika") as restarted_client:
+        restarted_client.fit_model(request.id)
+    rika.run_coroutine(rika.asynchronous.call_hub(delayed_calls[0]))
+    assert rika.get_request(request.id).run_count == 1
+
+
+def test_order_of_the_run_list_does_not_reopen_a_fit(cluster, rika, monkeypatch):
+    request, call_hub = approve_request(cluster, **LOGISTIC), BaseClient.call_hub
+    first_fit = rika.fit_model(request.id)
+
+    async def reverse_runs(client, call, *arguments, **options):
+        reply = await call_hub(client, call, *arguments, **options)
+        if isinstance(call, hub_calls.ListRuns):
+            reply.rows.reverse()
+        return reply
+
+    monkeypatch.setattr(BaseClient, "call_hub", reverse_runs)
+    with cluster.connect("rika") as restarted_client:
+        assert restarted_client.fit_model(request.id).id != first_fit.id
+
+
+def test_undelivered_fit_of_replaced_rows_is_not_returned(cluster, rika, tmp_path):
+    request = approve_request(cluster, **LINEAR)
+    with cluster.connect("rika") as client:
+        old_fit = client.fit_model(request.id, _is_delivered=False)
+    assert rika.choose_fit_id(request.id) == (old_fit.id, False)
+    snapshot_id = create_synthetic_snapshot(load_default_schema(), 9000, 1, tmp_path)
+    with cluster.connect("hospital-01-operator") as operator:
+        operator.upload_snapshot(tmp_path / snapshot_id)
+        operator.publish_dataset(DATASET, snapshot_id)
+    wait_until(lambda: rika.choose_fit_id(request.id)[1])
+
+
+@pytest.mark.parametrize("key", ["table-1,epsilon=1", 'rika\'s margin=2 "a" $x\\', "é reuse=1"])
+def test_advised_key_is_the_given_key(cli, cluster, monkeypatch, key):
+    request = approve_request(cluster)
+    fail_calls(
+        monkeypatch,
+        lambda call: isinstance(call, hub_calls.SubmitRun),
+        UnavailableError(OUTAGE_MESSAGE),
+    )
+    options = f"--idempotency-key={key}", "--profile", cluster.get_profile_path("rika")
+    message = cli.read_error(7, "run", "submit", request.id, *options)
+    assert list_advised_options(message) == [options[0]]
+
+
+def test_overloaded_wait_names_the_key_of_the_paid_run(cluster, rika, monkeypatch):
+    request = approve_request(cluster)
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError) as error_info:
+        fail_calls(
+            patch, lambda call: isinstance(call, hub_calls.GetRunStatus), OverloadedError("full")
+        )
+        rika.execute_run(request.id)
+    assert not isinstance(error_info.value, riverbend.OverloadedError)
+    key = re.search(r"idempotency_key='(.*)'", str(error_info.value))[1]
+    rika.execute_run(request.id, idempotency_key=key)
+    assert rika.get_request(request.id).run_count == 1
+
+
+@pytest.mark.parametrize("key", ["study", "k" * 200])
+def test_step_key_is_valid_and_unused(cluster, rika, key):
+    request = approve_request(cluster, epsilon=2)
+    rika.execute_run(request.id, epsilon=Decimal("0.1"), idempotency_key="study/1")
+    report = rika.execute_run(request.id, relative_margin=0.004, idempotency_key=key).accuracy
+    assert len(report.run_ids) > 1 and report.stop_reason != "interrupted"
+
+
+def test_refresh_refuses_a_request_that_is_no_catalog(cli, cluster, rika):
+    request, profile = approve_request(cluster), cluster.get_profile_path("rika")
+    assert "catalog = true" in cli.read_error(
+        3, "catalog", "refresh", request.id, "--profile", profile
+    )
+    assert rika.get_request(request.id).run_count == 0
