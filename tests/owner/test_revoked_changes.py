@@ -20,7 +20,7 @@ def store_revocation(owner):
 
 
 def make_changes(owner):
-    """Use stolen certificates for every kind of change and decision."""
+    """Use stolen certificates for every kind of change, and for approvals."""
     owner.set_policy(data_owner=STOLEN_DATA_OWNER, budget=1000 * UNIT, **{"named_caps.rika": UNIT})
     owner.set_data_owner(*INTRUDER, operator=STOLEN_OPERATOR)
     owner.publish_dataset("other", operator=STOLEN_OPERATOR)
@@ -28,7 +28,6 @@ def make_changes(owner):
     owner.set_policy(data_owner=INTRUDER, escrow_allowance=50 * UNIT)
     owner.decide("by-intruder", "approve", INTRUDER)
     owner.decide("by-thief", "approve", STOLEN_DATA_OWNER)
-    owner.decide(owner.request_id, "revoke", STOLEN_DATA_OWNER)
     owner.set_data_owner(DATA_OWNER[0], b"", operator=STOLEN_OPERATOR)
 
 
@@ -47,6 +46,7 @@ def test_a_revoked_certificate_changes_nothing_before_or_after_the_sync(is_resto
         store_revocation(harness.owner)
         harness.run_session()
         make_changes(harness.owner)
+        harness.owner.decide(harness.owner.request_id, "revoke", STOLEN_DATA_OWNER)
         assert harness.read_facts() == expected
         check_audit(harness.owner)
         harness.restore_hospital(unconfirmed_backup)
@@ -79,6 +79,7 @@ def test_a_revoked_key_or_group_makes_no_debit_and_no_change(fields):
 def test_an_acknowledged_change_stands_after_a_later_revocation(fault):
     harness = RestoreHarness()
     backup, earlier_facts = harness.owner.copy(), harness.read_facts()
+    harness.owner.decide(harness.owner.request_id, "revoke", STOLEN_DATA_OWNER)
     make_changes(harness.owner)
     harness.send_receipts()
     expected = harness.read_facts()
@@ -91,3 +92,25 @@ def test_an_acknowledged_change_stands_after_a_later_revocation(fault):
     store_revocation(harness.owner)
     harness.run_session()
     assert harness.read_facts() == expected
+
+
+@pytest.mark.parametrize("is_restored", [True, False], ids=["restore", "reboot"])
+def test_a_deferred_revocation_stands_after_the_replacement_of_its_key(is_restored):
+    harness = RestoreHarness()
+    harness.restore_hospital(harness.owner, is_restored)
+    harness.owner.decide(harness.owner.request_id, "revoke", (*DATA_OWNER, "data_owner", "old"))
+    harness.revocation_list = b"old"
+    harness.run_session()
+    assert harness.owner.hold("run") == "revoked"
+    check_audit(harness.owner)
+
+
+def test_a_key_that_was_replaced_before_a_restore_revokes_nothing():
+    harness = RestoreHarness()
+    backup = harness.owner.copy()
+    harness.owner.set_data_owner(DATA_OWNER[0], b"new-key")
+    harness.send_receipts()
+    harness.restore_hospital(backup)
+    harness.owner.decide(harness.owner.request_id, "revoke", STOLEN_DATA_OWNER)
+    harness.run_session()
+    assert harness.owner.hold("run") == "held"

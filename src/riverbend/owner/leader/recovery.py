@@ -54,7 +54,7 @@ class LedgerSync:
         records = self._state.read_network_records()
         flags = (copies.lacks_receipts(), recovery.assumes_no_loss(copies))
         call = hub_calls.ExchangeNetworkRecords(session.number, records, *flags)
-        # The revocation list comes first, since it decides whose blocks are repeated.
+        # The revocation list must be in force before the ledger is confirmed.
         await self.store_network_records(await self._link.call_hub(call))
         position = await self._merge_copies(copies, hub_records)
         loss, origins = None, self.list_lost_origins()

@@ -289,7 +289,11 @@ class Recovery:
         return self.is_author_authorized(record, block.dataset)
 
     def is_author_authorized(self, record: entries.LedgerRecord, dataset: str) -> bool:
-        """A restore can list a removed data owner again, and forget that her key is revoked."""
+        """A restore can list a removed data owner again, or a key that has been replaced.
+
+        The ledger shows that such a change preceded the block. Nothing orders a block and the
+        revocation of its certificate, so the block then stands: it only restricts.
+        """
         change_id = record.entry.change_id if isinstance(record.entry, entries.ChangeEntry) else b""
         query = "SELECT caller FROM attempts WHERE id = ?"
         if not (encoded := self._store.fetch_value(query, change_id)):
@@ -300,4 +304,4 @@ class Recovery:
             self._governance.check_data_owner(caller.name, caller.public_key, dataset)
         except RiverbendError:
             return False
-        return not self._store.revocations.is_revoked(caller)
+        return True
