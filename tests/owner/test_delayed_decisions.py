@@ -69,6 +69,12 @@ def test_a_delayed_call_of_a_revoked_certificate_is_refused(owner):
     assert owner.state.ledger.position == position
 
 
+@pytest.mark.parametrize("error_type", [PermissionDeniedError, NotFoundError, ConflictError])
+def test_the_refusal_of_one_copy_of_a_decision_says_nothing_about_a_delayed_copy(error_type):
+    """A restore loses the stored refusal, and the delayed copy is then judged again."""
+    assert not Decide(build_approval()[-1]).is_refusal_final(error_type("refused"))
+
+
 def test_a_conditional_change_needs_the_policy_that_was_read(create_cluster):
     with create_cluster(hospital_count=1, budget=14).connect(DATA_OWNER[0]) as client:
         version = client.get_spending(DATASET).budget.policy_version

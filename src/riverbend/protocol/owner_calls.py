@@ -29,7 +29,7 @@ PolicyChanges = dict[str, str | Count | None]
 
 
 def _is_stored_outcome(error: BaseException) -> bool:
-    """Return whether every copy of a decision or change gets error.
+    """Return whether every copy of a change gets error.
 
     A certificate is checked before the outcome is looked up.
     """
@@ -40,13 +40,14 @@ class Decide(Call[None], frozen=True):
     """Commit a signed DecisionDocument. The reply waits until the hub has committed it too."""
 
     decision: Signed
-    # Every copy of the call gets the outcome of the first, also a refusal.
+    # Every copy of the call gets the outcome of the first, also a refusal, until a restore.
     attempt_id: Nonce = msgspec.field(default_factory=lambda: os.urandom(32))
     # The signed RequestDocument, which the hospital returns to a hub that loses it.
     request: Signed | None = None
 
     def is_refusal_final(self, error: BaseException) -> bool:
-        return _is_stored_outcome(error)
+        # A restore can lose a stored refusal, and no nonce then stops a delayed copy.
+        return False
 
 
 class ListRequestDatasets(Call[tuple[list[Name], list[Name]]], frozen=True):
