@@ -549,6 +549,27 @@ def test_a_documented_effect_of_a_restore_has_no_violation(mutate):
     assert Report(list_events(history)).violations == []
 
 
+@pytest.mark.parametrize(
+    ("reused_run_ids", "revoked_at", "has_cause"),
+    [(("source",), 7, True), ((), 7, False), (("source",), 30, False)],
+)
+def test_only_an_earlier_revocation_of_a_listed_source_excuses_an_exclusion(
+    reused_run_ids, revoked_at, has_cause
+):
+    history = build_history()
+    history.result.view.owners["second"] = "revoked"
+    entries = history.late_ledger.entries
+    entries.append(replace(entries[3], position=7, run_id="source", request_id="other"))
+    entries[3].reused_run_ids = reused_run_ids
+    interval = build_interval(revoked_at)
+    history.additions += [
+        replace(history.request, request_id="other"),
+        model.Decision(request_id="other", dataset=SECOND, kind="revoke", **interval),
+    ]
+    rules = {violation.rule for violation in Report(list_events(history)).violations}
+    assert ("exclusions_have_a_cause" not in rules) == has_cause
+
+
 def test_a_fault_of_the_hub_excuses_a_late_closure():
     history = build_history()
     add_late_read(history, "hub-1")

@@ -219,8 +219,15 @@ class AccountingModel:
         for other in equal_debits:
             is_late = other.state == "reserved" and other.has_closure and not other.was_settled
             terms = (other.epsilon, other.year, other.is_paced)
-            if is_late and terms == (debit.epsilon, debit.year, debit.is_paced):
+            is_equal = terms == (debit.epsilon, debit.year, debit.is_paced)
+            if is_late and is_equal and not self._has_revoked_source(other):
                 debit.reserved_debit = other
+
+    def _has_revoked_source(self, debit):
+        source = debit.reserved_debit
+        return source and (
+            source.request in self.revoked_requests or self._has_revoked_source(source)
+        )
 
     def list_obstacles(self, debit):
         """Return every reason to decline debit. The documents do not order them."""
@@ -255,14 +262,19 @@ class AccountingModel:
                 reasons["pace_limit"] = debit.charge > self._get_paced_limit(debit.researcher)
             elif debit.charge > self.get_remaining() - self.get_paced_remaining():
                 reasons["budget_exhausted"] = True
+        source = debit.reserved_debit
+        if source and debit.is_paced and source.researcher != debit.researcher:
+            reasons["pace_limit"] = debit.charge > self._get_unlocked_amount(debit.researcher)
         return [reason for reason, applies in reasons.items() if applies]
 
     def _get_paced_limit(self, researcher):
-        limit = self.get_balance() // 300
+        return min(self.get_balance() // 300, self._get_unlocked_amount(researcher))
+
+    def _get_unlocked_amount(self, researcher):
         if (cap := self.policy.get("researcher_cap")) is None:
-            return limit
+            return math.inf
         unlocked = self._unlock_amount(cap, datetime.date(self.date.year, 1, 1))
-        return min(limit, unlocked - self.sum_charges(is_paced=True, researcher=researcher))
+        return unlocked - self.sum_charges(is_paced=True, researcher=researcher)
 
 
 def is_already_counted(debit, reason):

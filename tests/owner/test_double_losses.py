@@ -7,8 +7,16 @@ import pytest
 from riverbend import ConflictError, PermissionDeniedError
 from riverbend.owner.state import commands, recovery
 from riverbend.owner.state.release import ReleaseRule
+from riverbend.privacy.pacing import MILLISECONDS_PER_DAY, get_year_start
 from tests.owner.restore_harness import RestoreHarness
-from tests.owner.state_harness import DATA_OWNER, DATASET, SENDER, UNIT, OwnerHarness
+from tests.owner.state_harness import (
+    DATA_OWNER,
+    DATASET,
+    SENDER,
+    UNIT,
+    OwnerHarness,
+    build_identity,
+)
 from tests.owner.test_repeated_restores import check_restore, run_interrupted_session
 from tests.owner.test_zcdp_move import PATIENT_COUNT, count_admitted_runs
 from tests.owner.unsigned_audit import check_audit
@@ -173,6 +181,36 @@ def test_a_statement_about_the_year_of_the_backup_frees_no_later_year(harness):
         assert owner.confirm_budget(0) is None
         owner.open_next_year()
     assert owner.hold("run") == "held"
+    check_audit(owner)
+
+
+@pytest.mark.parametrize(
+    ("loss_day", "opening_day", "is_manual", "expected"),
+    [
+        (-17, 9, True, "budget_unconfirmed"),
+        (-3, 9, False, "budget_unconfirmed"),
+        (-17, 0, False, "held"),
+        (-17, 9, False, "held"),
+    ],
+)
+def test_a_year_needs_confirmation_unless_the_uptime_shows_that_the_loss_preceded_it(
+    harness, loss_day, opening_day, is_manual, expected
+):
+    """The clocks show 2027 at the loss. Only the last two cases have 17 days of uptime after it."""
+    year_start = get_year_start(2028)
+    harness.owner.apply(commands.AdvanceClock, year_start + loss_day * MILLISECONDS_PER_DAY)
+    lose_both_copies(harness)
+    owner = harness.owner
+    owner.decide(owner.request_id, "approve")
+    owner.confirm_budget(UNIT)
+    if expected == "held":
+        owner.apply(commands.AdvanceClock, year_start)
+    owner.clock = year_start + opening_day * MILLISECONDS_PER_DAY
+    if is_manual:
+        owner.make_change(commands.OpenYearManually, build_identity(*DATA_OWNER), None, 2028)
+    else:
+        owner.apply(commands.OpenYear, 2028)
+    assert (owner.state.budgets.year, owner.hold("run")) == (2028, expected)
     check_audit(owner)
 
 

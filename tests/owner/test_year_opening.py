@@ -20,6 +20,27 @@ def open_year_manually(owner, year, data_owner=DATA_OWNER):
     return owner.make_change(commands.OpenYearManually, build_identity(*data_owner), None, year)
 
 
+def get_unix_time(day_index):
+    """Return the start of a day, counted from 1 January 2027."""
+    return get_year_start(2027) // 1000 + day_index * 86_400
+
+
+def record_time(owner, hub_clock, replica_clocks, uptime_days=0):
+    """Return a leader's session that has committed what the clocks show. Its own is the first."""
+    replica = mock.Mock(members="abc")
+    replica.propose = mock.AsyncMock(side_effect=lambda command: owner.state.apply(0, command))
+    link = mock.Mock(get_time=lambda: uptime_days * 86_400)
+    link.tasks.create_task = asyncio.run
+    peers, clock = mock.Mock(list_clocks=lambda *_: replica_clocks), UptimeClock()
+    clock.read_milliseconds(owner.state.budgets.elapsed_until, 0)
+    session = HubSession(owner.state, replica, link, None, None, None, peers, clock, {}, 0)
+    session._is_synced, session._opened_at, session._hub_clock = True, -60, hub_clock
+    with mock.patch("time.time_ns", lambda: int(replica_clocks[0]) * 10**9):
+        while session._start_year_if_due(hub_clock):
+            pass
+    return session
+
+
 @pytest.mark.parametrize(("missing_days", "expected_year"), [(200, 2027), (8, 2027), (7, 2028)])
 def test_a_year_opens_by_itself_only_within_a_week_of_the_uptime(missing_days, expected_year):
     owner = OwnerHarness()
@@ -54,15 +75,53 @@ def test_uptime_counts_from_when_the_process_first_saw_the_committed_time():
 )
 def test_a_leader_opens_the_year_of_all_clocks_only_if_its_uptime_agrees(uptime_days, expected):
     owner, unix_time = OwnerHarness(), get_year_start(2028) / 1000 + 1
-    replica = mock.Mock(members="abc")
-    replica.propose = mock.AsyncMock(side_effect=lambda command: owner.state.apply(0, command))
-    link = mock.Mock(get_time=lambda: uptime_days * 86_400)
-    link.tasks.create_task = asyncio.run
-    peers, clock = mock.Mock(list_clocks=lambda *_: [unix_time] * 3), UptimeClock()
-    clock.read_milliseconds(owner.state.budgets.elapsed_until, 0)
-    session = HubSession(owner.state, replica, link, None, None, None, peers, clock, {}, 0)
-    session._is_synced, session._opened_at = True, 0
-    with mock.patch("time.time_ns", lambda: int(unix_time) * 10**9):
-        while session._start_year_if_due(unix_time):
-            pass
+    session = record_time(owner, unix_time, [unix_time] * 3, uptime_days)
     assert (owner.state.budgets.year, session.blocked_year) == expected
+
+
+@pytest.mark.parametrize(
+    ("hub_day", "replica_days"), [(100, [361, 361, 361]), (100, [361, 100, 100]), (361, [100] * 3)]
+)
+def test_a_fast_clock_at_the_first_start_counts_as_no_uptime(hub_day, replica_days):
+    owner = OwnerHarness.create_empty()
+    owner.start_session()
+    record_time(owner, get_unix_time(hub_day), list(map(get_unix_time, replica_days)))
+    assert owner.state.budgets.elapsed_until == 1000 * get_unix_time(100)
+
+
+@pytest.mark.parametrize(
+    ("hub_day", "replica_days", "expected_day"),
+    [
+        (100, [100, 100, 361], 100),
+        (361, [100] * 3, 361),
+        (100, [100, 361, 361], 361),
+        (100, [100], 361),
+        (-9000, [-9000] * 3, 361),
+    ],
+)
+def test_the_uptime_follows_the_correction_of_all_clocks_that_opened_the_year(
+    hub_day, replica_days, expected_day
+):
+    owner = OwnerHarness.create_empty()
+    owner.start_session()
+    record_time(owner, get_unix_time(361), [get_unix_time(361)] * 3)
+    record_time(owner, get_unix_time(hub_day), list(map(get_unix_time, replica_days)))
+    assert owner.state.budgets.elapsed_until == 1000 * get_unix_time(expected_day)
+
+
+def test_slow_clocks_take_no_uptime_from_a_year_that_the_uptime_opened():
+    owner = OwnerHarness()
+    owner.open_next_year()
+    owner.apply(commands.AdvanceClock, expected := 1000 * get_unix_time(600))
+    record_time(owner, get_unix_time(400), [get_unix_time(400)] * 3)
+    assert owner.state.budgets.elapsed_until == expected
+
+
+@pytest.mark.parametrize(
+    ("hub_day", "replica_days", "expected_day"),
+    [(1, [4, 4, 4], 4), (4, [1, 1, 1], 4), (1, [4, 1, 1], 1), (1, [1, 4], 4), (1, [4], 4)],
+)
+def test_no_slow_side_delays_an_expiry(hub_day, replica_days, expected_day):
+    clocks = list(map(get_unix_time, replica_days))
+    session = record_time(OwnerHarness(), get_unix_time(hub_day), clocks)
+    assert session._get_latest_day() == get_unix_time(expected_day) // 86_400

@@ -99,11 +99,12 @@ def test_a_new_day_reaches_the_hubs_balance_and_expires_a_request():
         fields = compile_code("laplace") | {"paced": True, "expires_on": today}
         request_id = scenario.run_task(workload.submit_request((DATASET,), 100, **fields))
         scenario.run_task(workload.decide_request(request_id, DATASET, "approve"))
-        # Neither group's clocks suffice alone.
-        for group, day_count, answer in ((OWNER, 7, "delivered"), ("hub", 9, "expired")):
+        assert scenario.wait_for_answer(submit_run(scenario)) == "delivered"
+        # The hospital's clocks alone unlock nothing, but they do end the request.
+        for group, day_count in ((OWNER, 7), ("hub", 9)):
             for replica in scenario.list_replicas(group):
                 deployment.clock_offsets[replica.name] = 2 * 86_400
             scenario.simulation.run_for(10)
             [status] = scenario.run_task(workload.researchers[0].call_hub(ListDatasets([DATASET])))
             assert compute_balance(status.budget) == day_count * 10**8 - status.budget.spent
-            assert scenario.wait_for_answer(submit_run(scenario)) == answer
+            assert scenario.wait_for_answer(submit_run(scenario)) == "expired"

@@ -139,6 +139,15 @@ def _has_veto_after_loss(index, dataset, request_id):
     )
 
 
+def _list_source_request_ids(log, run_id):
+    """Return the requests of the earlier debits whose draws the debit of run_id repeats."""
+    hold = log and log.holds.get(run_id)
+    sources = [log.holds[key] for key in hold.reused_run_ids if key in log.holds] if hold else []
+    while hold and (hold := log.holds.get(hold.reserved_run_id)) and hold not in sources:
+        sources.append(hold)
+    return [source.request_id for source in sources]
+
+
 def check_exclusions(index):
     @functools.cache
     def get_minimum_remaining(dataset):
@@ -176,8 +185,11 @@ def check_exclusions(index):
             duration = run.submission.deadline_seconds * (1 - _CLOCK_RATE_TOLERANCE)
             return seen_at >= run.submitted_at + duration
         if reason == "revoked":
-            request = index.requests[run.submission.request_id]
-            is_blocked = request.get_first_invocation(dataset, "reject", "revoke") < seen_at
+            source_ids = _list_source_request_ids(index.ledgers.get(dataset), run.id)
+            is_blocked = any(
+                index.requests[key].get_first_invocation(dataset, "reject", "revoke") < seen_at
+                for key in (run.submission.request_id, *source_ids)
+            )
             return is_blocked or _has_veto_after_loss(index, dataset, run.submission.request_id)
         if reason == "removed":
             return any(

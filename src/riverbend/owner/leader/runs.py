@@ -93,6 +93,8 @@ class RunServer:
     _queue: DebitQueue
     # Called with a run's id and one of RUN_RESULTS, or a reason such as "needs_deadline_45s".
     _on_result: Callable[[str, str], None]
+    # Returns RunTerms.day.
+    _get_latest_day: Callable[[], int]
     # The runs that have no result yet.
     _run_ids: set[str] = field(default_factory=set)
 
@@ -153,6 +155,7 @@ class RunServer:
 
     async def _try_run(self, offer: _Offer) -> str:
         """Return HELD or a reason to decline. Raise UnavailableError to be called again."""
+        offer = offer._replace(terms=replace(offer.terms, day=self._get_latest_day()))
         if debit := self._state.debits.find_debit(offer.terms.run_id):
             result = await self._submit_command(offer, await self._prepare_resume(offer, debit))
         else:
@@ -165,6 +168,8 @@ class RunServer:
         """Return the result of command. A text is an obstacle, and its own result."""
         if isinstance(command, str):
             return command
+        # A scan can outlast the last day of its request.
+        command = replace(command, terms=replace(command.terms, day=self._get_latest_day()))
         submitted_at = offer.deadline - offer.run.deadline_milliseconds / 1000
         return await self._queue.submit_hold(command, submitted_at, offer.deadline)
 
@@ -259,7 +264,7 @@ class RunServer:
     async def _prepare_resume(self, offer: _Offer, debit: Debit) -> Resume | str:
         """Return the command for a run that has debit, or the obstacle to it."""
         state, terms, candidate, publication_id = self._state, offer.terms, None, ""
-        if obstacle := state.release.find_resumption_obstacle(debit, offer.signed):
+        if obstacle := state.release.find_resumption_obstacle(debit, offer.signed, terms.day):
             return obstacle
         signer = self._credentials.verifier.verify("run", extract_signed_part(offer.signed))
         if state.release.needs_recomputation(debit):

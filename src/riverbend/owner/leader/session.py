@@ -18,7 +18,14 @@ from riverbend.owner.leader.record_fetcher import RecordFetcher
 from riverbend.owner.leader.recovery import LedgerSync
 from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.leader.runs import RunServer
-from riverbend.owner.leader.years import UptimeClock, choose_day, choose_next_year
+from riverbend.owner.leader.years import (
+    UptimeClock,
+    choose_day,
+    choose_earliest_time,
+    choose_latest_time,
+    choose_next_year,
+    get_utc_day,
+)
 from riverbend.owner.peers import Peers
 from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
@@ -58,6 +65,8 @@ class HubSession:
     # None until the hub has opened the session.
     _session: hub_calls.Session | None = None
     _is_synced = False
+    # The hub's Unix time in its last reply.
+    _hub_clock = 0.0
 
     def list_problems(self) -> list[str]:
         """Return why a restore of the hub or of this hospital could now lose data."""
@@ -92,9 +101,8 @@ class HubSession:
         self._opened_at, self._records_lock = link.get_time(), asyncio.Lock()
         self._fetcher = RecordFetcher(state, self._replica, link, credentials, queue)
         self._integrator = Integrator(state, self._replica, link, self._compute)
-        self._runs = RunServer(
-            credentials, state, link, self._compute, self._integrator, queue, self._finish_run
-        )
+        parts = (credentials, state, link, self._compute, self._integrator, queue)
+        self._runs = RunServer(*parts, self._finish_run, self._get_latest_day)
         receipts = ReceiptBuilder(state, credentials.sign, position, max_position=position)
         version = state.read_network_records().version
         self._reports = ReportStream(
@@ -113,6 +121,7 @@ class HubSession:
 
     async def _handle_work(self, work: hub_calls.Work, answered_at: float) -> None:
         self._state.check_session(self._session_id)
+        self._hub_clock = work.clock
         self._fetcher.receive_closures(work)
         if answered_at - self.answered_at > hub_calls.OWNER_SILENCE_SECONDS:
             self._reports.request_heartbeat()
@@ -160,6 +169,11 @@ class HubSession:
             await asyncio.sleep(_YEAR_POLL_SECONDS)
         self._add_runs(work, answered_at)
 
+    def _get_latest_day(self) -> int:
+        """Budgets.day follows the slower side, which is safe for pacing but not for an expiry."""
+        clocks = self._peers.list_clocks(True)
+        return get_utc_day(choose_latest_time(self._hub_clock, clocks, len(self._replica.members)))
+
     def _start_year_if_due(self, hub_clock: float) -> bool:
         """Return whether a year or day begins, or may once more peers have sent their clocks."""
         budgets, replica_count = self._state.budgets, len(self._replica.members)
@@ -168,8 +182,14 @@ class HubSession:
         self.blocked_year = year if year and not budgets.may_open_year(year) else 0
         uptime = self._uptime_clock.read_milliseconds(budgets.elapsed_until, self._link.get_time())
         now = get_unix_milliseconds()
+        earliest_time = int(1000 * choose_earliest_time(hub_clock, clocks, replica_count))
+        latest_time = int(1000 * choose_latest_time(hub_clock, clocks, replica_count))
         if year and not self.blocked_year:
-            self._start_recording_time(commands.OpenYear(now, year))
+            # A fast clock must not count as uptime, nor a slow one date a loss before the year.
+            opened_at = latest_time if budgets.year else earliest_time
+            self._start_recording_time(commands.OpenYear(opened_at, year))
+        elif earliest_time and budgets.may_rewind_clock(latest_time):
+            self._start_recording_time(commands.RewindClock(now, latest_time))
         elif (
             budgets.year and min(uptime, now) > budgets.elapsed_until + _CLOCK_INTERVAL_MILLISECONDS
         ):

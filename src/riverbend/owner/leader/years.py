@@ -37,13 +37,34 @@ def choose_day(day: int, hub_clock: float, replica_clocks: list[float], replica_
     """Return the UTC day to commit in place of day, which may be the same."""
     if hub_clock // _SECONDS_PER_DAY == day:
         return day
-    clocks, majority = sorted(filter(get_utc_year, replica_clocks)), replica_count // 2 + 1
-    if len(clocks) < majority or not get_utc_year(hub_clock):
+    if not (earliest_time := choose_earliest_time(hub_clock, replica_clocks, replica_count)):
         return day
-    earliest_day = math.floor(min(hub_clock, clocks[-majority]) / _SECONDS_PER_DAY)
-    latest_day = math.floor(max(hub_clock, clocks[majority - 1], 0) / _SECONDS_PER_DAY)
+    latest_day = get_utc_day(choose_latest_time(hub_clock, replica_clocks, replica_count))
     # Just after midnight, clocks that were reported a moment ago must not undo the new day.
-    return latest_day if latest_day < day - 1 else max(earliest_day, day)
+    return latest_day if latest_day < day - 1 else max(get_utc_day(earliest_time), day)
+
+
+def choose_earliest_time(
+    hub_clock: float, replica_clocks: list[float], replica_count: int
+) -> float:
+    """Return the last Unix time that the hub's clock and most others have reached, or else 0."""
+    clocks, majority = sorted(filter(get_utc_year, replica_clocks)), replica_count // 2 + 1
+    is_known = len(clocks) >= majority and get_utc_year(hub_clock)
+    return min(hub_clock, clocks[-majority]) if is_known else 0
+
+
+def choose_latest_time(hub_clock: float, replica_clocks: list[float], replica_count: int) -> float:
+    """Return the first Unix time that neither the hub's clock nor most others have passed.
+
+    While most clocks are unknown, all that are known count.
+    """
+    clocks = sorted(filter(get_utc_year, replica_clocks))[: replica_count // 2 + 1]
+    return max(filter(get_utc_year, [hub_clock, *clocks]), default=0)
+
+
+def get_utc_day(unix_time: float) -> int:
+    """Return the day of a Unix time, counted from 1 January 1970."""
+    return max(math.floor(unix_time / _SECONDS_PER_DAY), 0)
 
 
 def get_utc_year(unix_time: float) -> int:

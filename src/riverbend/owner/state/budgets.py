@@ -3,6 +3,7 @@
 import collections
 import datetime
 import functools
+import math
 from collections.abc import Mapping
 
 from msgspec.structs import replace
@@ -79,14 +80,7 @@ class Budgets:
         values = self._values
         match entry:
             case entries.YearEntry():
-                # A wall clock that is wrong by a year must not also advance the next opening.
-                is_counted = self.year and not isinstance(entry, entries.ManualYearEntry)
-                start, end = get_year_start(entry.year), get_year_start(entry.year + 1)
-                time = self.elapsed_until if is_counted else min(record.recorded_at, end)
-                values.update(year=entry.year, elapsed_until=max(time, start))
-                values["year_position"] = record.position
-                values["day"] = max(self.day, self.elapsed_until // MILLISECONDS_PER_DAY)
-                self._advance_paces()
+                self._open_year(record, entry)
             case entries.ClockEntry():
                 values["elapsed_until"] = entry.elapsed_until
                 self._advance_paces()
@@ -104,6 +98,7 @@ class Budgets:
             case entries.LossEntry():
                 loss_year = max(entry.year, values.get("loss_year", 0))
                 values.update(loss_position=record.position, loss_year=loss_year)
+                values["loss_elapsed_until"] = self.elapsed_until
                 values.update({f"origin/{origin.hex()}": 1 for origin in entry.origins})
                 for name in [name for name in values if name.startswith("confirmed_year/")]:
                     del values[name]
@@ -112,6 +107,23 @@ class Budgets:
                 self._change_budget(budget, charges.reduce_remaining(budget, entry.remaining))
                 values[f"confirmed_year/{entry.dataset}"] = self.year
                 self.mark_changed(entry.dataset, record.position)
+
+    def _open_year(self, record: entries.LedgerRecord, entry: entries.YearEntry) -> None:
+        values = self._values
+        start, end = get_year_start(entry.year), get_year_start(entry.year + 1)
+        # The clocks at a loss may have been slow. It preceded the year only if the uptime since
+        # then is longer than the year has lasted.
+        uptime_since_loss = self.elapsed_until - values.get("loss_elapsed_until", -math.inf)
+        if uptime_since_loss <= max(record.recorded_at - start, 0):
+            values["loss_year"] = max(values["loss_year"], entry.year)
+        # A wall clock that is wrong by a year must not also advance the next opening.
+        is_counted = self.year and not isinstance(entry, entries.ManualYearEntry)
+        time = self.elapsed_until if is_counted else min(record.recorded_at, end)
+        values.update(year=entry.year, elapsed_until=max(time, start))
+        values["counted_year"] = entry.year if is_counted else 0
+        values["year_position"] = record.position
+        values["day"] = max(self.day, self.elapsed_until // MILLISECONDS_PER_DAY)
+        self._advance_paces()
 
     def _compute_day_index(self) -> int:
         return pacing.compute_day_index(self.year, self.day, self.elapsed_until)
@@ -142,6 +154,16 @@ class Budgets:
         """Tell whether year may open without a data owner. Wall clocks alone renew no budget."""
         has_elapsed = self.elapsed_until + MAX_DOWNTIME_MILLISECONDS >= get_year_start(year)
         return year > self.year and (self.year == 0 or (year == self.year + 1 and has_elapsed))
+
+    def may_rewind_clock(self, unix_milliseconds: int) -> bool:
+        """Tell whether agreed clocks show that the wall clock which opened the year was fast.
+
+        The uptime of a year that the previous year's uptime has opened depends on no wall clock.
+        """
+        if self._values.get("counted_year", 0) == self.year:
+            return False
+        limit = self.elapsed_until - MILLISECONDS_PER_DAY
+        return get_year_start(self.year) <= unix_milliseconds < limit
 
     def needs_confirmation(self, dataset: str) -> bool:
         """Tell whether lost records may have spent or limited the open year's budget of dataset.

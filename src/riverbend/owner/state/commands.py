@@ -98,13 +98,22 @@ class Veto(RecordedCommand, frozen=True):
 
 
 class OpenYear(RecordedCommand, frozen=True):
-    """Open the first budget year, or the next if monotonic clocks have almost reached it."""
+    """Open the first budget year, or the next if monotonic clocks have almost reached it.
+
+    No single clock decides recorded_at, since Budgets derives the uptime and a loss's year from it.
+    """
 
     year: Count
 
 
 class AdvanceClock(RecordedCommand, frozen=True):
     """Append a ClockEntry, if it is later than the last."""
+
+    elapsed_until: Count
+
+
+class RewindClock(RecordedCommand, frozen=True):
+    """Append a ClockEntry that is earlier than the last, if Budgets.may_rewind_clock allows."""
 
     elapsed_until: Count
 
@@ -142,6 +151,8 @@ class RunTerms(msgspec.Struct, frozen=True, array_like=True):
     plan: ReusePlan | None = None
     # For a later round of a fit, the run of the round before it. See protocol/fits.py.
     previous_run_id: str = ""
+    # The latest UTC day that the leader cannot rule out. Only a request's expiry reads it.
+    day: Count = 0
 
     def get_new_epsilon(self) -> int:
         """Return the epsilon of the noise that has to be drawn, or 0 if the run needs no scan."""
@@ -266,7 +277,8 @@ class FinishFetch(Command, frozen=True):
 # The commands that a later one can undo. Their nonce keeps them from applying twice.
 Change = SetDataOwner | PublishDataset | SetPolicy | ConfirmBudget | OpenYearManually
 RecoveryCommand = AdoptRecords | DiscardRecords | RepeatRecords | ConfirmLedger | FinishFetch
-_GovernanceCommand = Change | Decide | Veto | Integrate | OpenYear | AdvanceClock | SetDay
+_TimeCommand = OpenYear | AdvanceClock | RewindClock | SetDay
+_GovernanceCommand = Change | Decide | Veto | Integrate | _TimeCommand
 _RunCommand = Hold | Resume | Settle | DebitBatch | RaiseSlot
 _SessionCommand = StartSession | StoreRevocations | StoreNetworkRecords | KeepRequest
 OwnerCommand = _GovernanceCommand | _RunCommand | _SessionCommand | RecoveryCommand

@@ -165,6 +165,9 @@ class OwnerState:
             case commands.AdvanceClock():
                 if command.elapsed_until > self.budgets.elapsed_until > 0:
                     self.ledger.append_entry(ClockEntry(command.elapsed_until))
+            case commands.RewindClock():
+                if self.budgets.may_rewind_clock(command.elapsed_until):
+                    self.ledger.append_entry(ClockEntry(command.elapsed_until))
             case commands.SetDay():
                 if self.budgets.year and command.previous_day == self.budgets.day != command.day:
                     self.ledger.append_entry(DayEntry(command.day))

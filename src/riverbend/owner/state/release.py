@@ -43,6 +43,7 @@ HELD = "held"
 NOT_READY = "not_ready"
 NOT_INTEGRATED = "not_integrated"
 ANSWERED = "already_answered"
+_NO_CHARGE = charges.Charge(0)
 
 
 def is_debited_run(debit: DebitEntry, run: Signed) -> bool:
@@ -77,17 +78,16 @@ class ReleaseRule:
     def compute_charge(self, budget: BudgetStatus, run: RunTerms) -> charges.Charge:
         """Return what a debit of a run of an integrated request would take from budget now."""
         if not (epsilon := run.get_new_epsilon()):
-            source = self._find_reserved_entry(run)
-            return charges.Charge(source.charge, source.rho) if source else charges.Charge(0)
+            source = self._find_reserved_debit(run)
+            return charges.Charge(source.entry.charge, source.entry.rho) if source else _NO_CHARGE
         is_zcdp = budget.policy.accountant == "zcdp"
         squared_shares = self._get_squared_shares(run.request_id, run.dataset) if is_zcdp else 1
         cost = accountant.compute_cost(budget.policy, epsilon, squared_shares)
         return charges.compute_charge(budget, cost)
 
-    def _find_reserved_entry(self, run: RunTerms) -> DebitEntry | None:
+    def _find_reserved_debit(self, run: RunTerms) -> Debit | None:
         run_id = run.plan and run.plan.reserved_run_id
-        debit = self._debits.find_debit(run_id) if run_id else None
-        return debit.entry if debit else None
+        return self._debits.find_debit(run_id) if run_id else None
 
     def plan_reuse(self, run: RunTerms, question: bytes, max_draw_count: int) -> RunTerms:
         """Return run with its cheapest plan. question is from ReuseRule.compute_question."""
@@ -99,25 +99,37 @@ class ReleaseRule:
         payload = self._governance.read_integrated_request(request_id, dataset)
         return accountant.sum_squared_shares(decode(payload, RequestDocument).release)
 
-    def find_prohibition(self, run: RunTerms | DebitEntry) -> str | None:
-        """Return why no partial of run may leave, whether or not it has its debit."""
+    def find_prohibition(self, subject: RunTerms | Debit, day: int = 0) -> str | None:
+        """Return why nothing may leave for a run without a debit, or for a debit.
+
+        Every new debit, value of an early debit, resumption and envelope passes this one check.
+        day is RunTerms.day, where a command has one.
+        """
+        run = subject.entry if isinstance(subject, Debit) else subject
         request = self._governance.requests[run.request_id, run.dataset]
-        if request.block_position or self._has_revoked_source(run):
+        if request.block_position:
             return "revoked"
         # Lost records may have spent the budget, also that of a debit which this ledger has.
         if self._budgets.needs_confirmation(run.dataset):
             return "budget_unconfirmed"
-        return "needs_approval" if self._governance.needs_approval(request) else None
-
-    def _has_revoked_source(self, run: RunTerms | DebitEntry) -> bool:
-        """A takeover sends the values of an earlier debit, which may never have left."""
-        while isinstance(run, DebitEntry) and (source_id := run.options.reserved_run_id):
-            if not (source := self._debits.find_debit(source_id)) or not source.is_transferred:
-                break
-            run = source.entry
-            if self._governance.requests[run.request_id, run.dataset].block_position:
-                return True
-        return False
+        if self._governance.needs_approval(request):
+            return "needs_approval"
+        if not request.integration_position:
+            return None
+        if isinstance(subject, Debit):
+            # Its values have left and are paid for, so sending them again releases nothing.
+            if subject.state == "settled":
+                return None
+            # A run without a debit gets another plan instead; see ReuseRule.is_plan_valid.
+            if reason := self.reuse.find_source_prohibition(subject):
+                return reason
+        if request.expiry_day is not None and max(self._budgets.day, day) >= request.expiry_day:
+            return "expired"
+        # A limit of 0 is how a data owner stops all runs, so it stops the free ones too.
+        if not (policy := self._budgets.get_budget(run.dataset).policy).budget:
+            return "budget_exhausted"
+        caps = self._list_caps(policy, run)
+        return next((f"{scope}_cap" for scope, _, cap in caps if not cap), None)
 
     def find_obstacle(self, run: RunTerms) -> str | None:
         """Return why run cannot be debited now, or None if it can."""
@@ -127,15 +139,13 @@ class ReleaseRule:
         # Two values of one run could be averaged. resume_debit serves the run instead.
         if self.has_debit(run):
             return NOT_READY
-        if prohibition := self.find_prohibition(run):
+        if prohibition := self.find_prohibition(run, run.day):
             return prohibition
         request = self._governance.requests[run.request_id, run.dataset]
         if self._governance.needs_import(run.dataset):
             return RESTORED_REASON
         if not request.integration_position:
             return NOT_INTEGRATED
-        if request.expiry_day is not None and self._budgets.day >= request.expiry_day:
-            return "expired"
         if not 0 < run.epsilon <= request.epsilon:
             return "invalid_run"
         debit_count = self._governance.get_debit_count(run.request_id, run.dataset, run.researcher)
@@ -159,21 +169,20 @@ class ReleaseRule:
         budget = self._budgets.get_budget(run.dataset)
         policy, charge = budget.policy, self.compute_charge(budget, run)
         # A takeover adds nothing to the totals that already count its reserved debit.
-        source = self._find_reserved_entry(run)
+        source = self._find_reserved_debit(run)
         is_added = bool(charge.epsilon and not source)
         total = charges.add_reserve(charges.add_charge(budget, charge, spent=1))
-        # A limit of 0 is how a data owner stops all runs, so it stops the free ones too.
-        if not policy.budget or (is_added and not charges.is_within_budget(total)):
+        if is_added and not charges.is_within_budget(total):
             return "budget_exhausted"
-        counted_caps = self._list_caps(policy, source) if source else []
+        counted_caps = self._list_caps(policy, source.entry) if source else []
         for scope, key, cap in self._list_caps(policy, run):
-            if cap and (not charge.epsilon or (scope, key, cap) in counted_caps):
+            if not charge.epsilon or (scope, key, cap) in counted_caps:
                 continue
             keys = ((run.dataset, budget.year, name, key) for name in (scope, f"reserved_{scope}"))
             amounts = (self._budgets.spending[item] for item in keys)
-            if not cap or sum(amounts) + charge.epsilon > cap:
+            if sum(amounts) + charge.epsilon > cap:
                 return f"{scope}_cap"
-        is_limited = is_added and policy.paced_share
+        is_limited = charge.epsilon and policy.paced_share
         return self.find_exceeded_pace(budget, run, charge.epsilon) if is_limited else None
 
     def _list_caps(self, policy: Policy, run: RunTerms | DebitEntry) -> list[tuple[str, str, int]]:
@@ -193,15 +202,24 @@ class ReleaseRule:
 
     def find_exceeded_pace(self, budget: BudgetStatus, run: RunTerms, charge: int) -> str | None:
         """Paced runs and the others each have their own part of a budget with a paced share."""
+        # A takeover changes neither part, but its charge moves to the totals of its researcher.
+        source = self._find_reserved_debit(run)
         if not self.is_paced(budget, run):
             remaining = charges.compute_remaining(budget) - pacing.compute_paced_remaining(budget)
-            return "budget_exhausted" if charge > remaining else None
-        if (cap := budget.policy.get_researcher_cap(run.researcher)) is not None:
+            return "budget_exhausted" if charge > remaining and not source else None
+        is_own = source is not None and source.entry.researcher == run.researcher
+        if (cap := budget.policy.get_researcher_cap(run.researcher)) is not None and not is_own:
             key = (run.dataset, budget.year, "paced_researcher", run.researcher)
             if self._budgets.spending[key] + charge > pacing.compute_unlocked_cap(budget, cap):
                 return "pace_limit"
         key = (run.dataset, budget.year, pacing.get_daily_scope(budget), run.researcher)
-        is_within = pacing.is_within_pace(budget, charge, self._budgets.spending[key])
+        daily_total = self._budgets.spending[key]
+        if source:
+            is_today = source.held_at // pacing.MILLISECONDS_PER_DAY == self._budgets.day
+            is_counted = is_own and is_today
+            is_within = is_counted or daily_total + charge <= pacing.compute_daily_cap(budget)
+        else:
+            is_within = pacing.is_within_pace(budget, charge, daily_total)
         return None if is_within else "pace_limit"
 
     def hold_debit(self, hold: Hold, revocations: RevocationList) -> str:
@@ -279,11 +297,11 @@ class ReleaseRule:
         values = (candidate.partial, candidate.plaintext, question)
         self._debits.run_records.store_partial(entry, run, *values)
 
-    def find_resumption_obstacle(self, debit: Debit, run: Signed) -> str | None:
+    def find_resumption_obstacle(self, debit: Debit, run: Signed, day: int) -> str | None:
         """Return why run cannot get the partial of debit, even if that is computed again."""
         if not self._ledger.is_confirmed:
             return NOT_READY
-        if prohibition := self.find_prohibition(debit.entry):
+        if prohibition := self.find_prohibition(debit, day):
             return prohibition
         # The budget of a refunded debit is free again, so its value must never leave.
         is_other_run = debit.entry.run_digest and not is_debited_run(debit.entry, run)
@@ -303,7 +321,7 @@ class ReleaseRule:
         return self._attach_partial(debit, resume)
 
     def _attach_partial(self, debit: Debit, command: Hold | Resume) -> str:
-        if obstacle := self.find_resumption_obstacle(debit, command.run):
+        if obstacle := self.find_resumption_obstacle(debit, command.run, command.terms.day):
             return obstacle
         if self.needs_recomputation(debit):
             entry, candidate = debit.entry, command.candidate
@@ -355,7 +373,7 @@ class ReleaseRule:
     def build_claim(self, debit: Debit, receipted_position: int, sender: bytes) -> Answer:
         """Return the most that sender may send for debit: its envelope, a decline or a query."""
         entry = debit.entry
-        if prohibition := self.find_prohibition(entry):
+        if prohibition := self.find_prohibition(debit):
             return Answer(entry.run_id, prohibition)
         is_sender = debit.sender in (sender, ANY_SENDER)
         if not (debit.partial and is_sender and self.is_receipted(debit, receipted_position)):

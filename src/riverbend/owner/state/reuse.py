@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from riverbend.model.statistic import EncodedParameters
 from riverbend.owner.state.commands import ReusePlan, RunTerms
-from riverbend.owner.state.debits import Debits
+from riverbend.owner.state.debits import Debit, Debits
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.run_records import StoredDraw
 from riverbend.privacy.refinement import plan_draws
@@ -72,12 +72,32 @@ class ReuseRule:
 
     def is_reusable(self, draw: StoredDraw) -> bool:
         """A held or reserved debit may yet be refunded, and its value would then be unpaid."""
-        return draw.state == "settled" and self.is_approved(draw)
+        return draw.state == "settled" and not self._find_request_prohibition(draw)
 
-    def is_approved(self, draw: StoredDraw) -> bool:
+    def _find_request_prohibition(self, source: StoredDraw | DebitEntry) -> str | None:
         """The values of a revoked request are never sent again, not even for another request."""
-        request = self._governance.requests[draw.request_id, draw.dataset]
-        return not (request.block_position or self._governance.needs_approval(request))
+        request = self._governance.requests[source.request_id, source.dataset]
+        if request.block_position:
+            return "revoked"
+        return "needs_approval" if self._governance.needs_approval(request) else None
+
+    def find_source_prohibition(self, debit: Debit) -> str | None:
+        """Return why one of the earlier draws in the partial of debit may not leave."""
+        options = debit.entry.options
+        run_ids = filter(None, (*options.reused_run_ids, options.reserved_run_id))
+        sources = filter(None, map(self._debits.find_debit, run_ids))
+        return next(filter(None, map(self._find_draw_prohibition, sources)), None)
+
+    def _find_draw_prohibition(self, debit: Debit) -> str | None:
+        """A draw that takeovers pass on belongs to all of their requests, until one is settled."""
+        while not (reason := self._find_request_prohibition(debit.entry)):
+            source_id = debit.state != "settled" and debit.entry.options.reserved_run_id
+            source = self._debits.find_debit(source_id) if source_id else None
+            # The order excludes a cycle among the debits that a recovery has repeated.
+            if not source or source.position > debit.position:
+                return None
+            debit = source
+        return reason
 
     def has_held_draw(self, question: bytes) -> bool:
         """Tell whether a draw of question awaits the hub's first verdict."""
@@ -96,9 +116,11 @@ class ReuseRule:
         """Yield the debits whose draw and charge a new debit of epsilon may take over."""
         debits, limit = self._debits, _MAX_SEARCHED_DRAW_COUNT
         for draw in debits.run_records.list_equal_draws(question, epsilon, limit):
-            if draw.state != "reserved" or draw.was_settled or not self.is_approved(draw):
+            if draw.state != "reserved" or draw.was_settled:
                 continue
-            entry = debits.read_debit(draw.position).entry
+            if self._find_draw_prohibition(debit := debits.read_debit(draw.position)):
+                continue
+            entry = debit.entry
             # Without a closure, its own run may be resumed, and would then need the charge.
             is_final = debits.run_records.find_closure(draw.run_id)
             is_same_budget = (entry.year, entry.options.is_paced) == (year, is_paced)
