@@ -15,4 +15,5 @@ would also have left refused revocations open to the same fault.
 
 **Cost.** While one replica is silent, an unlisted data owner can get `UnavailableError` in place of the refusal.
 
-**Test.** `test_the_refusal_of_one_copy_of_a_decision_says_nothing_about_a_delayed_copy`.
+**Test.** `test_the_refusal_of_one_copy_of_a_decision_says_nothing_about_a_delayed_copy`, and
+`test_a_decision_is_refused_only_if_no_copy_of_it_is_unanswered`, which replaces a test that required the refusal after a lost reply.

@@ -152,11 +152,13 @@ def test_an_unconfirmed_ledger_keeps_a_revocation_and_releases_nothing(scenario)
     assert scenario.get_budget().spent == 0
 
 
-def test_a_lost_reply_hides_no_refusal_of_a_hospital_without_a_recovery(scenario, monkeypatch):
+def test_a_decision_is_refused_only_if_no_copy_of_it_is_unanswered(scenario, monkeypatch):
+    """A lost reply looks like a delayed call, which could apply after a restore."""
     call = build_decision(NEW_OWNER, scenario.workload.request_ids[0], "revoke")
     with monkeypatch.context() as patch:
         drop_replies(patch, owner_calls.Decide)
         task = scenario.workload.start_task(get_error_type(send_call(scenario, NEW_OWNER, call)))
         scenario.simulation.run_for(2)
     wait_until(scenario.simulation, task.done, "the decision")
-    assert task.result() is PermissionDeniedError
+    assert task.result() is UnavailableError
+    assert scenario.call_group(NEW_OWNER, call) is PermissionDeniedError
