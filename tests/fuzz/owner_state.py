@@ -108,6 +108,7 @@ def generate_command(rng, state):
         (commands.OpenYearManually(get_year_start(year), caller, nonce, year), 1),
         (commands.SetDay(NOW, state.budgets.day, state.budgets.day + 1), 1),
         (commands.AdvanceClock(NOW, get_year_start(year)), 1),
+        (commands.RewindClock(NOW, get_year_start(year - 1)), 1),
         (build_approval(request, rng.choice(["approve"] * 6 + ["reject", "revoke"])), 2),
         (commands.Veto(NOW, [ledger.VetoEntry(request_id, DATASET, "withdrawn")]), 1),
         (build_integration(request), 2),
