@@ -18,7 +18,7 @@ is among the tolerated faults. If only data disks could roll back, a witness syn
 histories apart, at the cost of a second sync per write. That was not built.
 
 A second reviewer noted that a hospital could tell the histories apart by the hub's receipts, for every change that a client saw acknowledged. The argument holds there only
-for a saved debit without a receipt yet. Resuming a hospital from its receipts is open, and was not tried.
+for a saved debit without a receipt yet. Release 0.4 resumed a hospital from its receipts, which [lost data](majority-election-loses-commits.md), and that was deleted again.
 
 **Way out.** Start C, or its replacement with an empty disk.
 

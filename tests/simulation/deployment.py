@@ -64,10 +64,7 @@ class NodeProcess(Process):
         self.activate()
         self.node = (HubNode if group.name == HUB_GROUP else OwnerNode)("", config)
         machine = self._machine = self.node.replica.state_machine
-        self.first_command, self.has_external_copy = (
-            machine.first_command,
-            machine.has_external_copy,
-        )
+        self.first_command = machine.first_command
         self.get_migration_problem = machine.get_migration_problem
         if group.name != HUB_GROUP:
             self.node.hub.call = partial(self._call_hub, self.node.hub.call)

@@ -328,7 +328,7 @@ def test_new_leader_reports_no_lag_for_a_member_that_has_not_answered():
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="the hub's state has no external copy, so a rebooted majority needs the absent replica",
+    reason="a rebooted disk may be an old one, so a rebooted majority needs the absent replica",
 )
 def test_rebooted_majority_resumes_without_an_operator_while_one_replica_is_down():
     scenario = Scenario(3)

@@ -52,10 +52,6 @@ class RaftCore(RaftState):
         self.candidacies: dict[str, tuple[Position, float]] = {}
         # How long the driver takes to hear from every running replica that knows this one.
         self.contact_delay_seconds = 0.0
-        # See ExternallyCopiedState.
-        self.has_external_copy = False
-        # When a pre-vote since the last leader first had an intact majority, but no active one.
-        self.intact_majority_time = math.inf
         # The voters that ran at the vouch. The operator did not give their data up.
         self._awaited_names: set[str] = set()
         # The voters that have been unreachable since before the vouch, which gave their data up.
@@ -331,7 +327,7 @@ class RaftCore(RaftState):
         election.grants[name] = (nonce, disk_status)
         has_active_majority = election.has_active_majority()
         position = self.log.get_last_position()
-        if not (has_active_majority or election.is_unanimous() or self._may_resume(election)):
+        if not (has_active_majority or election.is_unanimous()):
             # A vouch for a majority's logs covers a more complete one.
             if (
                 election.is_pre_vote
@@ -347,22 +343,10 @@ class RaftCore(RaftState):
             return
         self.election = self._pre_vote = None
         self.leader = self.name
-        self.intact_majority_time = math.inf
         self._abandoned_names.clear()
         self._awaited_names.clear()
         self.is_removed = False
         self.leadership = Leadership(self, {} if has_active_majority else election.get_nonces())
-
-    def _may_resume(self, election: Election) -> bool:
-        """Return whether an intact majority has waited long enough for the other voters.
-
-        The election starts an epoch, so the state is compared with its external copy before it is
-        used. An empty log never qualifies: only all founding members can found a group.
-        """
-        if not (self.has_external_copy and self.log.last_index and election.has_intact_majority()):
-            return False
-        self.intact_majority_time = min(self.intact_majority_time, self.clock.now)
-        return self.clock.now >= self.intact_majority_time + timing.ABSENT_VOTER_TIMEOUT_SECONDS
 
     def _compare_log(self, other: Position) -> int:
         """Return 1 if a log that ends at other is more complete than this one, -1 if less."""
@@ -496,7 +480,6 @@ class RaftCore(RaftState):
             expected_seconds = timing.KEEPALIVE_SECONDS if is_voter else timing.HEARTBEAT_SECONDS
             self.clock.observe_delay(silence_seconds - expected_seconds)
         self.leader = leader
-        self.intact_majority_time = math.inf
         self.election = self._pre_vote = None
         self._probe.record_contact()
         self.is_removed = False

@@ -4,9 +4,6 @@ from dataclasses import dataclass, field
 
 from riverbend.consensus.records import DiskStatus
 
-# Nothing shows that such a disk has lost records.
-INTACT_STATUSES = (DiskStatus.ACTIVE, DiskStatus.RECOVERING)
-
 
 def get_majority(member_count: int) -> int:
     """Return the size of a majority of member_count."""
@@ -69,17 +66,3 @@ class Election:
         if not self.is_pre_vote and self.get_nonces() != self.prior_nonces:
             return False
         return self._count_grants(DiskStatus.STALE) < get_majority(len(self.voter_names))
-
-    def has_intact_majority(self) -> bool:
-        """Return whether the candidate is in a majority of voters whose disks show no loss.
-
-        That suffices after a power loss. If one of them was silently rolled back, the new leader
-        may lack committed entries. As in is_unanimous, a voter that has restarted does not count.
-        """
-        names = [
-            name
-            for name, (nonce, disk_status) in self.grants.items()
-            if disk_status in INTACT_STATUSES
-            and (self.is_pre_vote or nonce == self.prior_nonces.get(name))
-        ]
-        return self.candidate_name in names and len(names) >= get_majority(len(self.voter_names))

@@ -15,7 +15,6 @@ from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.records import DiskStatus, SnapshotInfo, WriteBatch
 from riverbend.consensus.requests import Completion, RequestTracker
 from riverbend.consensus.state_machine import (
-    ExternallyCopiedState,
     MembershipObserver,
     StateMachine,
     VersionedState,
@@ -79,8 +78,6 @@ class ConsensusNode:
     ) -> None:
         self.clock = Clock(monotonic_time)
         self.core = RaftCore(name, founding_members, stored, self.clock, draw_random, get_unix_time)
-        if isinstance(state_machine, ExternallyCopiedState):
-            self.core.has_external_copy = state_machine.has_external_copy
         self._get_migration_problem: Callable[[], str] = lambda: ""
         if isinstance(state_machine, VersionedState):
             self.core.first_command = state_machine.first_command

@@ -4,9 +4,8 @@ from collections.abc import Sequence
 from typing import Literal
 
 from riverbend.consensus.core import RaftCore
-from riverbend.consensus.election import INTACT_STATUSES, get_majority
+from riverbend.consensus.election import get_majority
 from riverbend.consensus.records import DiskStatus
-from riverbend.consensus.timing import ABSENT_VOTER_TIMEOUT_SECONDS
 from riverbend.protocol.replica_status import (
     REPLACEMENT_ADVICE,
     MemberStatus,
@@ -32,14 +31,6 @@ def _get_member_state(core: RaftCore, name: str) -> _MemberState:
     if core.leader and core.leader not in (core.name, name):
         return "unknown"
     return "unreachable" if core.is_unreachable(name) else _STATES[core.contacts[name][0]]
-
-
-def _count_intact_voters(core: RaftCore) -> int:
-    return sum(
-        (core.disk_status if name == core.name else core.contacts[name][0]) in INTACT_STATUSES
-        for name in core.voter_names
-        if not core.is_unreachable(name)
-    )
 
 
 def get_role(core: RaftCore) -> ReplicaRole:
@@ -95,11 +86,6 @@ def describe_problem(core: RaftCore) -> str:
         return "The group is electing a leader."
     if unreachable and core.clock.now < core.leader_contact_time + _CONTACT_SECONDS:
         return f"It has no leader yet, and is contacting {', '.join(unreachable)}."
-    if core.has_external_copy and core.log.last_index and _count_intact_voters(core) >= majority:
-        return (
-            f"After a reboot it waits {ABSENT_VOTER_TIMEOUT_SECONDS:g} s for "
-            f"{', '.join(unreachable)}, and then resumes with a majority."
-        )
     summary = (
         f"Too few replicas remain to elect a leader safely: {len(active)} of {len(states)} are "
         f"known to have a current disk, and {majority} are needed."

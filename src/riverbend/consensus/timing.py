@@ -21,9 +21,6 @@ CONTACT_TIMEOUT_SECONDS = 1.2
 CAMPAIGN_RETRY_SECONDS = 0.05
 # Without a leader, a peer is unreachable after this. It exceeds the longest interval of campaigns.
 UNREACHABLE_SECONDS = 2.0
-# How long a rebooted majority waits for the other voters, if its state has an external copy.
-# Until then, a voter that is only slower to boot can still prove that no entry was lost.
-ABSENT_VOTER_TIMEOUT_SECONDS = 10.0
 # The gap between successive members' campaigns after the leader's connection has closed.
 CAMPAIGN_STAGGER_SECONDS = 0.02
 # A heartbeat asks for a response after this much silence, so an idle follower answers every other.
