@@ -60,17 +60,6 @@ class EpochObserver(Protocol):
 
 
 @runtime_checkable
-class ExternallyCopiedState(Protocol):
-    """A state machine that may have a second copy outside its group.
-
-    With has_external_copy, the application acknowledges only what that copy has, and compares the
-    two after each epoch. Its group can therefore resume after a power loss without every voter.
-    """
-
-    has_external_copy: bool
-
-
-@runtime_checkable
 class VersionedState(Protocol):
     """A state machine whose format changes at a log entry."""
 

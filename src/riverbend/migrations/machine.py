@@ -21,7 +21,6 @@ import apsw
 
 from riverbend.consensus.state_machine import (
     EpochObserver,
-    ExternallyCopiedState,
     MembershipObserver,
     StateMachine,
     WriteBackState,
@@ -92,9 +91,6 @@ class MigratingState(Generic[OldState]):
         # Called when state has been opened on the converted tables.
         self.on_migrated: Callable[[], None] = lambda: None
         self.first_command = encode(Migrate())
-        self.has_external_copy = (
-            isinstance(state, ExternallyCopiedState) and state.has_external_copy
-        )
         if isinstance(state, MembershipObserver):
             self.observe_membership = self._observe_membership
         self.old_state: OldState | None = None

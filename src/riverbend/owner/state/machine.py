@@ -39,9 +39,6 @@ from riverbend.transport.identity import Identity
 class OwnerState:
     """Governance, budgets and debits, which all follow from the records of the ledger."""
 
-    # The hub has the ledger's second copy, so a majority may resume after a power loss.
-    has_external_copy = True
-
     def open(self, database: apsw.Connection) -> None:
         """Attach to the database."""
         self._database = database
