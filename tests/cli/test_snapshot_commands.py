@@ -61,8 +61,11 @@ def test_a_shrinking_import_needs_allow_shrink_and_its_predecessor_is_listed(
         expected = [(first_id, "replaced"), (second_id, "current"), (third_id, "unpublished")]
         assert sorted((item.snapshot_id, item.state) for item in copies) == sorted(expected * 3)
         now = datetime.datetime.now(datetime.UTC)
-        delays = [(item.deletes_at - now).total_seconds() for item in copies if item.deletes_at]
-        assert len(delays) == 3 and all(500 < delay <= 600 for delay in delays)
+        for item in copies:
+            if max_delay := {"replaced": 600, "unpublished": 4200}.get(item.state):
+                assert max_delay - 100 < (item.deletes_at - now).total_seconds() <= max_delay
+            else:
+                assert item.deletes_at is None
         assert not operator.confirm_dataset(DATASET)
 
         cluster.stop("hospital-01-3")

@@ -1,39 +1,104 @@
-"""A replica deletes a replaced snapshot after its retention time, and no other."""
+"""A replica deletes a snapshot that no dataset uses after its retention time, and no other."""
 
 import asyncio
+import os
 import time
 from types import SimpleNamespace
+from unittest import mock
+
+import pytest
 
 from riverbend.engine.synthetic import create_synthetic_snapshot
-from riverbend.owner import snapshot_api
-from riverbend.owner.snapshots import SnapshotStore
+from riverbend.owner import snapshot_api, snapshots
+from riverbend.protocol.owner_calls import WriteSnapshotChunk
+from riverbend.system.errors import UnavailableError
 from tests.data.samples import SCHEMA
 from tests.owner.state_harness import OwnerHarness
+from tests.owner.test_snapshot_store import create_store
 
 
-def test_a_replaced_snapshot_is_deleted_once_its_successor_is_installed(tmp_path, monkeypatch):
-    monkeypatch.setattr(snapshot_api, "RETENTION_SECONDS", 0.2)
-    monkeypatch.setattr(snapshot_api, "_DELETION_INTERVAL_SECONDS", 0.01)
-    config = SimpleNamespace(snapshot_directory=tmp_path, verification_directory=tmp_path / "v")
-    store, owner = SnapshotStore(config), OwnerHarness()
-    replaced_id, current_id, unpublished_id = (
-        create_synthetic_snapshot(SCHEMA, 10, seed, tmp_path) for seed in range(3)
+class RetentionHarness:
+    """One replica of three with a replaced, a current and an unpublished snapshot, unverified."""
+
+    def __init__(self, directory, monkeypatch):
+        self.now = 0.0
+        clock = SimpleNamespace(monotonic=lambda: self.now, time=time.time)
+        monkeypatch.setattr(snapshot_api, "time", clock)
+        monkeypatch.setattr(snapshots, "time", clock)
+        self.store, self.owner = create_store(directory), OwnerHarness()
+        self.replaced_id, self.current_id, self.unpublished_id = (
+            create_synthetic_snapshot(SCHEMA, 10, seed, directory) for seed in range(3)
+        )
+        self.owner.publish_dataset(self.replaced_id)
+        self.owner.publish_dataset(self.current_id)
+        self.replica = mock.AsyncMock(is_active=True)
+        self.peers = [SimpleNamespace(status=None) for _ in range(2)]
+        peers = SimpleNamespace(list_peers=lambda: self.peers)
+        self.api = snapshot_api.SnapshotApi("a", self.owner.state, self.replica, self.store, peers)
+
+    def install_snapshot(self, snapshot_id):
+        assert asyncio.run(self.store.install_snapshot(snapshot_id))
+
+    def run_pass(self, now):
+        """Run the deletion loop until it sleeps, and return the ids that remain."""
+        self.now = now
+        with mock.patch("asyncio.sleep", side_effect=TimeoutError), pytest.raises(TimeoutError):
+            asyncio.run(self.api.delete_replaced_snapshots(lambda: None))
+        return self.store.list_stored_ids()
+
+
+@pytest.fixture
+def harness(tmp_path, monkeypatch):
+    harness = RetentionHarness(tmp_path, monkeypatch)
+    harness.run_pass(0)
+    return harness
+
+
+def test_a_replaced_snapshot_is_deleted_once_its_successor_is_installed(harness):
+    assert harness.replaced_id in harness.run_pass(1000)
+    harness.store.touch_snapshot(harness.replaced_id)
+    harness.install_snapshot(harness.current_id)
+    assert harness.replaced_id in harness.run_pass(1599)
+    assert harness.run_pass(1600) == {harness.current_id, harness.unpublished_id}
+
+
+def test_a_file_time_in_the_future_delays_no_deletion(harness, tmp_path):
+    os.utime(tmp_path / harness.replaced_id, (time.time() + 86_400,) * 2)
+    harness.install_snapshot(harness.current_id)
+    assert harness.replaced_id not in harness.run_pass(600)
+
+
+def test_a_replica_without_the_successor_deletes_once_a_majority_has_that(harness):
+    for peer in harness.peers:
+        assert harness.replaced_id in harness.run_pass(600)
+        peer.status = SimpleNamespace(snapshot_ids={harness.current_id})
+    assert harness.replaced_id not in harness.run_pass(600)
+
+
+def test_an_unpublished_snapshot_counts_as_no_copy_before_it_is_deleted(harness):
+    harness.install_snapshot(harness.current_id)
+    harness.install_snapshot(harness.unpublished_id)
+    harness.run_pass(3599)
+    assert harness.store.has_snapshot(harness.unpublished_id)
+    assert harness.unpublished_id in harness.run_pass(3600)
+    assert not harness.store.has_snapshot(harness.unpublished_id)
+    assert harness.run_pass(4200) == {harness.current_id}
+
+
+def test_a_replica_that_has_missed_a_publication_keeps_its_snapshot(harness):
+    harness.install_snapshot(harness.current_id)
+    harness.replica.read_barrier.side_effect = UnavailableError("no leader")
+    assert len(harness.run_pass(5000)) == 3
+    harness.replica.read_barrier.side_effect = lambda: harness.owner.publish_dataset(
+        harness.unpublished_id
     )
-    owner.publish_dataset(replaced_id)
-    owner.publish_dataset(current_id)
-    api = snapshot_api.SnapshotApi("a", owner.state, SimpleNamespace(is_active=True), store, None)
+    assert harness.unpublished_id in harness.run_pass(5000)
 
-    async def run_scenario():
-        has_deleted = asyncio.Event()
-        task = asyncio.create_task(api.delete_replaced_snapshots(has_deleted.set))
-        await asyncio.sleep(0.5)
-        assert replaced_id in store.list_stored_ids()
-        uploaded_at = time.monotonic()
-        store.touch_snapshot(replaced_id)
-        assert await store.install_snapshot(current_id)
-        await asyncio.wait_for(has_deleted.wait(), 30)
-        assert time.monotonic() - uploaded_at > 0.15
-        task.cancel()
 
-    asyncio.run(run_scenario())
-    assert store.list_stored_ids() == {current_id, unpublished_id}
+def test_an_abandoned_upload_is_deleted(harness):
+    harness.now = 100
+    asyncio.run(harness.store.write_chunk(WriteSnapshotChunk("a" * 64, "segment.bin", 0, b"rows")))
+    harness.run_pass(700)
+    assert harness.store.list_staged_ids() == ["a" * 64]
+    harness.run_pass(701)
+    assert not harness.store.list_staged_ids()

@@ -133,7 +133,10 @@ class FakeSnapshotStore:
     """Every replica has the one snapshot."""
 
     def __init__(self, config):
-        pass
+        self.oversized_ids = set()
+
+    def list_staged_ids(self):
+        return []
 
     def has_snapshot(self, snapshot_id):
         return True
@@ -144,6 +147,9 @@ class FakeSnapshotStore:
     def list_stored_ids(self):
         """No snapshot has a directory that could be deleted."""
         return set()
+
+    def get_age_seconds(self, snapshot_id):
+        return 0.0
 
     def get_manifest(self, snapshot_id):
         return SimpleNamespace(schema=SCHEMA)

@@ -40,12 +40,32 @@ from riverbend.transport.identity import load_certificate
 _INSTALL_TIMEOUT_SECONDS = 1800.0
 _INSTALL_POLL_SECONDS = 5.0
 _CHECK_TIMEOUT_SECONDS = 5.0
+# Once a majority has a snapshot, the others get as long again, and at least this long.
+_MIN_STRAGGLER_SECONDS = 10.0
 
 
 def _get_known_index(statuses: list[calls.NodeStatus]) -> int:
     if not statuses:
         raise UnavailableError("no replica of the group answers; see `riverbend group status`")
     return max(status.replica.commit_index for status in statuses)
+
+
+async def _wait_for_majority(uploads: list["asyncio.Task[bool]"]) -> bool:
+    """Return whether most uploads have succeeded. A cancelled one's replica fetches by itself."""
+    loop = asyncio.get_running_loop()
+    start_time, pending, success_count = loop.time(), set(uploads), 0
+    try:
+        while pending and success_count <= len(uploads) // 2:
+            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            success_count += sum(not task.exception() and task.result() for task in done)
+        if pending:
+            timeout_seconds = max(_MIN_STRAGGLER_SECONDS, loop.time() - start_time)
+            await asyncio.wait(pending, timeout=timeout_seconds)
+    finally:
+        for task in uploads:
+            task.cancel()
+        await asyncio.gather(*uploads, return_exceptions=True)
+    return success_count > len(uploads) // 2
 
 
 class OperatorClient(BaseClient):
@@ -170,9 +190,11 @@ class OperatorClient(BaseClient):
                             on_progress(sent_bytes, total_bytes)
             return await self._install_snapshot(endpoint, directory.name)
 
-        outcomes = await asyncio.gather(*map(upload, endpoints), return_exceptions=True)
-        errors = [outcome for outcome in outcomes if isinstance(outcome, BaseException)]
-        if outcomes.count(True) <= len(endpoints) // 2:
+        uploads = [asyncio.create_task(upload(endpoint)) for endpoint in endpoints]
+        if not await _wait_for_majority(uploads):
+            errors = list(filter(None, (task.exception() for task in uploads)))
+            # A replica that is down does not explain the failure, if another one lacks space.
+            errors.sort(key=lambda error: isinstance(error, UnavailableError))
             raise errors[0] if errors else InvalidRequestError(f"snapshot {directory} is damaged")
         return directory.name
 

@@ -7,11 +7,13 @@ import logging
 import signal
 import time
 from collections.abc import Callable, Coroutine
+from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Protocol
 
 from riverbend.consensus.replica import Replica
 from riverbend.consensus.state_machine import StateMachine, VersionedState
 from riverbend.node.children import ChildTemplate
+from riverbend.node.disk_space import list_space_problems
 from riverbend.node.memory import release_memory_when_idle
 from riverbend.node.service import Service
 from riverbend.node.store import Command, StoreRevocations
@@ -134,6 +136,9 @@ class Node(abc.ABC):
     def get_problems(self) -> list[str]:
         """Return what keeps this node from making progress."""
         status = self.replica.get_status()
+        if self.credentials.identity.expires_at <= time.time():
+            # Its open connections still work, but no peer or client accepts a new one.
+            return ["the certificate has expired by this machine's clock; renew and reload it"]
         if status.detail:
             return [status.detail]
         if status.role not in ("leader", "follower", "learner") or status.leader is None:
@@ -142,7 +147,9 @@ class Node(abc.ABC):
             return [f"a log entry has waited {lag_seconds:.0f} s to be synced and applied"]
         if problem := self.replica.get_membership_problem() or self._state.get_migration_problem():
             return [problem]
-        return [] if self._has_caught_up else ["the replica is catching up with its group's log"]
+        if not self._has_caught_up:
+            return ["the replica is catching up with its group's log"]
+        return list_space_problems(Path(self.config.data_directory))
 
     def get_warnings(self) -> list[str]:
         """Return what needs attention, although this node makes progress."""

@@ -178,8 +178,10 @@ class OwnerNode(Node):
         The admin and /health get these texts, so none may contain a snapshot id or size.
         """
         problems, governance = super().get_problems(), self.state.governance
+        oversized_ids = self.snapshots.oversized_ids
         problems += [
             f"the snapshot of {name} is being verified or fetched"
+            + (", but the disk has too little space" if entry.snapshot_id in oversized_ids else "")
             for name, entry in governance.datasets.items()
             if not self.snapshots.has_snapshot(entry.snapshot_id)
         ]

@@ -1,11 +1,13 @@
-"""Reports a replica's snapshots to its operators, and deletes the replaced ones."""
+"""Reports a replica's snapshots to its operators, and deletes those that no dataset uses."""
 
 import asyncio
+import contextlib
 import datetime
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from riverbend.consensus.election import get_majority
 from riverbend.consensus.replica import Replica
 from riverbend.node.service import Service
 from riverbend.owner.peers import Peers
@@ -14,10 +16,13 @@ from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import snapshot_calls
 from riverbend.protocol.snapshot_calls import Publication, SnapshotCopy
 from riverbend.storage.format import count_table_rows
+from riverbend.system.errors import UnavailableError
 from riverbend.transport.identity import Identity
 
 # A replaced snapshot is kept this long for the runs that began on it. An upload restarts the time.
 RETENTION_SECONDS = 600.0
+# An uploaded snapshot can be published for this long. It is deleted RETENTION_SECONDS later.
+PUBLICATION_TIMEOUT_SECONDS = 3600.0
 _DELETION_INTERVAL_SECONDS = 10.0
 
 
@@ -42,29 +47,53 @@ class SnapshotApi:
     async def delete_replaced_snapshots(self, on_deletion: Callable[[], None]) -> None:
         """Until cancelled, delete each snapshot whose retention has ended."""
         while True:
+            for snapshot_id in self._snapshots.list_staged_ids():
+                if self._snapshots.get_age_seconds(snapshot_id) > RETENTION_SECONDS:
+                    await self._snapshots.remove_staged_files(snapshot_id)
             delays = self._compute_deletion_delays()
-            if snapshot_id := next((key for key, delay in delays.items() if delay <= 0), None):
+            for snapshot_id in delays.keys() - self._replacement_times.keys():
+                # A publication that has counted this copy then commits long before the deletion.
+                if delays[snapshot_id] <= RETENTION_SECONDS:
+                    self._snapshots.withdraw_snapshot(snapshot_id)
+            if min(delays.values(), default=1) <= 0:
+                with contextlib.suppress(UnavailableError):
+                    await self._delete_expired_snapshots(on_deletion)
+            pending_delays = (delay for delay in delays.values() if delay > 0)
+            await asyncio.sleep(min([_DELETION_INTERVAL_SECONDS, *pending_delays]))
+
+    async def _delete_expired_snapshots(self, on_deletion: Callable[[], None]) -> None:
+        # This replica may have missed a publication.
+        await self._replica.read_barrier()
+        for snapshot_id in self._compute_deletion_delays():
+            if self._compute_deletion_delays().get(snapshot_id, 1) <= 0:
                 await self._snapshots.remove_snapshot(snapshot_id)
-                # A directory that could not be deleted is retried after another retention time.
-                self._replacement_times.pop(snapshot_id, None)
                 on_deletion()
-            else:
-                await asyncio.sleep(min([_DELETION_INTERVAL_SECONDS, *delays.values()]))
 
     def _compute_deletion_delays(self) -> dict[str, float]:
         """Return the seconds until each deletion. A replica that is catching up deletes nothing."""
         governance, now = self._state.governance, time.monotonic()
-        replaced_ids = governance.list_replaced_snapshots() & self._snapshots.list_stored_ids()
+        stored_ids, get_age = self._snapshots.list_stored_ids(), self._snapshots.get_age_seconds
+        replaced_ids = governance.list_replaced_snapshots() & stored_ids
         times = {key: self._replacement_times.get(key, now) for key in replaced_ids}
         self._replacement_times = times
         current_ids = {entry.snapshot_id for entry in governance.datasets.values()}
         is_current = self._replica.is_active and self._state.ledger.is_confirmed
-        if not is_current or not current_ids <= self._snapshots.list_snapshot_ids():
+        if not is_current or not all(map(self._is_stored_safely, current_ids)):
             return {}
-        return {
-            key: RETENTION_SECONDS - min(now - replaced_at, self._snapshots.get_age_seconds(key))
-            for key, replaced_at in times.items()
-        }
+        delays = {key: RETENTION_SECONDS - min(now - times[key], get_age(key)) for key in times}
+        # Otherwise one of them may hold the rows of a publication that a restore has lost.
+        if not any(map(governance.needs_import, governance.list_dataset_names())):
+            for key in stored_ids - current_ids - replaced_ids:
+                delays[key] = PUBLICATION_TIMEOUT_SECONDS + RETENTION_SECONDS - get_age(key)
+        return delays
+
+    def _is_stored_safely(self, snapshot_id: str) -> bool:
+        """Tell whether this replica or a majority has a snapshot. A fetch may need more space."""
+        if self._snapshots.has_snapshot(snapshot_id):
+            return True
+        statuses = [peer.status for peer in self._peers.list_peers()]
+        copy_count = sum(snapshot_id in status.snapshot_ids for status in statuses if status)
+        return copy_count >= get_majority(len(statuses) + 1)
 
     async def _list_snapshots(
         self, _caller: Identity, _call: snapshot_calls.ListSnapshots
@@ -78,15 +107,13 @@ class SnapshotApi:
         }
         copies = []
         for key in sorted(self._snapshots.list_stored_ids()):
-            entries = governance.datasets.values()
+            entries, deletes_at = governance.datasets.values(), deletion_times.get(key)
             if datasets := tuple(entry.dataset for entry in entries if entry.snapshot_id == key):
                 copies.append(SnapshotCopy(self._name, key, "current", datasets))
             elif key in replaced_ids:
-                copies.append(
-                    SnapshotCopy(self._name, key, "replaced", (), deletion_times.get(key))
-                )
+                copies.append(SnapshotCopy(self._name, key, "replaced", (), deletes_at))
             else:
-                copies.append(SnapshotCopy(self._name, key, "unpublished"))
+                copies.append(SnapshotCopy(self._name, key, "unpublished", (), deletes_at))
         staged_ids = self._snapshots.list_staged_ids()
         return copies + [SnapshotCopy(self._name, key, "incomplete") for key in staged_ids]
 

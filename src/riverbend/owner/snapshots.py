@@ -17,6 +17,7 @@ from pathlib import Path
 
 import msgspec
 
+from riverbend.node.disk_space import check_free_space
 from riverbend.owner.compute import tasks
 from riverbend.protocol.owner_calls import SNAPSHOT_CHUNK_BYTES, FileName, WriteSnapshotChunk
 from riverbend.storage.array_groups import ArrayGroup, locate_group
@@ -30,7 +31,12 @@ from riverbend.storage.format import (
 )
 from riverbend.storage.sealed_chunks import SealedChunk
 from riverbend.system.configuration import NodeConfig
-from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
+from riverbend.system.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    UnavailableError,
+)
 from riverbend.system.files import read_boot_id, replace_file, sync_path
 from riverbend.transport.endpoint import Endpoint
 
@@ -76,6 +82,8 @@ class SnapshotStore:
     def __init__(self, config: NodeConfig) -> None:
         # Gets the id of a snapshot that has been deleted.
         self.on_removal: Callable[[str], None] = lambda _: None
+        # The snapshots for whose last fetch the disk had too little space.
+        self.oversized_ids: set[str] = set()
         self._directory = config.snapshot_directory
         self._directory.mkdir(exist_ok=True)
         self._verification_directory = config.verification_directory
@@ -85,6 +93,9 @@ class SnapshotStore:
         # By snapshot id: the segment index and offset of each block that is still to be rechecked.
         self._unchecked_blocks: dict[str, Iterator[tuple[int, int]]] = {}
         self._installation_lock = asyncio.Lock()
+        # By snapshot id, the monotonic time of its last chunk, installation or touch.
+        self._use_times: dict[str, float] = {}
+        self._start_time = time.monotonic()
         for path in self._directory.glob(f"{_STAGING_PREFIX}*"):
             shutil.rmtree(path, ignore_errors=True)
 
@@ -126,9 +137,15 @@ class SnapshotStore:
 
     async def verify_installed_snapshots(self) -> None:
         """Verify what is on disk, newest first, before the replica knows which it needs."""
-        for snapshot_id in sorted(self.list_stored_ids(), key=self.get_age_seconds):
+        for snapshot_id in sorted(self.list_stored_ids(), key=self._read_mtime, reverse=True):
             with contextlib.suppress(UnavailableError):
                 await self.install_snapshot(snapshot_id)
+
+    def _read_mtime(self, snapshot_id: str) -> float:
+        try:
+            return (self._directory / snapshot_id).stat().st_mtime
+        except OSError:
+            return 0.0
 
     async def install_snapshot(self, snapshot_id: str) -> bool:
         """Verify the installed or else the staged files, and tell whether the snapshot is here."""
@@ -137,6 +154,7 @@ class SnapshotStore:
                 manifest := await asyncio.to_thread(self._install_files, snapshot_id)
             ):
                 self._manifests[snapshot_id] = manifest
+                self.touch_snapshot(snapshot_id)
         return snapshot_id in self._manifests
 
     def withdraw_snapshot(self, snapshot_id: str) -> None:
@@ -229,7 +247,7 @@ class SnapshotStore:
             raise UnavailableError(f"cannot store the snapshot's checksums: {error}") from None
 
     async def write_chunk(self, chunk: WriteSnapshotChunk) -> None:
-        """Write into the staging directory. The manifest is written last."""
+        """Write into the staging directory, or else delete that. The manifest is written last."""
         path = self._directory / f"{_STAGING_PREFIX}{chunk.snapshot_id}" / chunk.file_name
 
         def write() -> None:
@@ -238,14 +256,26 @@ class SnapshotStore:
                 # Without holes, verifying a file takes no more time or memory than its upload.
                 if chunk.offset > (size := file.seek(0, os.SEEK_END)):
                     raise OSError(f"offset {chunk.offset} is past the {size} bytes of {path.name}")
+                check_free_space(self._directory, chunk.offset + len(chunk.data) - size)
                 file.seek(chunk.offset)
                 file.write(chunk.data)
 
+        if chunk.snapshot_id in self._manifests:
+            return
+        self.touch_snapshot(chunk.snapshot_id)
         try:
-            if chunk.snapshot_id not in self._manifests:
-                await asyncio.to_thread(write)
-        except OSError as error:
-            raise UnavailableError(f"cannot store the snapshot: {error}") from None
+            await asyncio.to_thread(write)
+        except (ConflictError, OSError) as error:
+            await self.remove_staged_files(chunk.snapshot_id)
+            if isinstance(error, OSError):
+                raise UnavailableError(f"cannot store the snapshot: {error}") from None
+            raise
+
+    async def remove_staged_files(self, snapshot_id: str) -> None:
+        """Delete an unfinished upload or fetch."""
+        path = self._directory / f"{_STAGING_PREFIX}{snapshot_id}"
+        async with self._installation_lock:
+            await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
 
     async def read_chunk(self, call: tasks.ReadSnapshotChunk) -> bytes:
         """Answer ReadSnapshotChunk."""
@@ -266,6 +296,7 @@ class SnapshotStore:
         content, manifest = await fetch_manifest(snapshot_id, peer)
         if manifest is None:
             return False
+        await asyncio.to_thread(self._check_space, snapshot_id, manifest)
         for segment in manifest.segments:
             async for chunk in _read_chunks(snapshot_id, segment.file_name, peer):
                 # No later copy would shorten the staged file.
@@ -274,6 +305,22 @@ class SnapshotStore:
                 await self.write_chunk(chunk)
         await self.write_chunk(WriteSnapshotChunk(snapshot_id, MANIFEST_NAME, 0, content))
         return await self.install_snapshot(snapshot_id)
+
+    def _check_space(self, snapshot_id: str, manifest: Manifest) -> None:
+        """Raise ConflictError unless the part of a snapshot that is not yet staged fits."""
+        staging_path = self._directory / f"{_STAGING_PREFIX}{snapshot_id}"
+        byte_count = sum(segment.size for segment in manifest.segments)
+        with contextlib.suppress(OSError):
+            byte_count -= sum(path.stat().st_size for path in staging_path.iterdir())
+        try:
+            with contextlib.suppress(OSError):
+                check_free_space(self._directory, byte_count)
+        except ConflictError as error:
+            if snapshot_id not in self.oversized_ids:
+                _logger.error("cannot fetch a snapshot", extra={"reason": str(error)})
+            self.oversized_ids.add(snapshot_id)
+            raise
+        self.oversized_ids.discard(snapshot_id)
 
     async def remove_snapshot(self, snapshot_id: str) -> None:
         """Delete a snapshot. A job that has started keeps its chunks."""
@@ -287,13 +334,9 @@ class SnapshotStore:
             await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
 
     def get_age_seconds(self, snapshot_id: str) -> float:
-        """Return the time since the snapshot was installed or touched, or 0 if it is absent."""
-        try:
-            return time.time() - (self._directory / snapshot_id).stat().st_mtime
-        except OSError:
-            return 0.0
+        """Return the time since the snapshot was written, installed or touched, or the start."""
+        return time.monotonic() - self._use_times.get(snapshot_id, self._start_time)
 
     def touch_snapshot(self, snapshot_id: str) -> None:
         """Reset a snapshot's age, because it is about to be published."""
-        with contextlib.suppress(OSError):
-            os.utime(self._directory / snapshot_id)
+        self._use_times[snapshot_id] = time.monotonic()
