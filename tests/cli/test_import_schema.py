@@ -122,3 +122,16 @@ def test_import_keeps_the_tie_order_and_names_a_shared_identifier(cli, create_cl
         (dataset,) = rika.list_datasets()
     assert dataset.schema.tie_order == ("visit_id",)
     assert dataset.schema.list_patient_identifiers() == ["claim_id"]
+
+
+def test_a_corrected_export_gets_back_the_key_that_a_faulty_one_lost(cli, create_cluster, tmp_path):
+    operator = create_cluster(hospital_count=1).get_profile_path("hospital-01-operator")
+    records = generate_records(40)
+    (tmp_path / "good.csv").write_text(format_csv(records))
+    (tmp_path / "faulty.csv").write_text(format_csv([row | {"visit_id": 0} for row in records]))
+    first, faulty, repeated, corrected = (
+        cli.read_json("dataset", "import", tmp_path / name, "--profile", operator, "--allow-shrink")
+        for name in ("good.csv", "faulty.csv", "faulty.csv", "good.csv")
+    )
+    assert "has no belongs_to_patient" in faulty["notes"][0] == repeated["notes"][0]
+    assert corrected["snapshot_id"] == first["snapshot_id"]

@@ -96,7 +96,7 @@ READABLE_EXPORTS = {
     "thousands in commas": (COST, create_csv("1.234,50", "12.000"), "1234.50 12000.00"),
     "millions": (
         DOSE.replace("100_", "9_000_"),
-        create_csv("1.234.000", "12.000"),
+        create_csv("1.234.000", "12.000", delimiter=";"),
         "12000.000 1234000.000",
     ),
     "three decimals": (DOSE, create_csv("0.5", "12.125", delimiter="|"), "0.500 12.125"),

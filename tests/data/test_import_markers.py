@@ -117,8 +117,14 @@ def test_abbreviated_amount_requires_rounding(tmp_path):
 
 
 def test_laboratory_results_in_open_text_are_accepted(tmp_path):
+    assert import_values(tmp_path, TEXT, create_csv("100.0", "2.5")) == ["100.0", "2.5"]
+    assert import_values(tmp_path, TEXT, create_csv("1000.0", "2.5")) == ["1000", "2.5"]
+    # Without the patient who has 2.5, these would be the integer codes 100 and 1000.
     content = create_csv("1000.0", "100.0", "2.5")
-    assert import_values(tmp_path, TEXT, content) == ["100.0", "1000", "2.5"]
+    with pytest.raises(InvalidRequestError, match="verbatim_columns"):
+        import_values(tmp_path, TEXT, content)
+    mapping = 'verbatim_columns = ["value"]'
+    assert import_values(tmp_path, TEXT, content, mapping) == ["100.0", "1000.0", "2.5"]
 
 
 @pytest.mark.parametrize("undotted_code", ["2500", "2500.0"])

@@ -86,7 +86,7 @@ READABLE_EXPORTS = {
     "compact date": (DAY, create_csv("01152024"), 'date_format = "%m%d%Y"', "2024-01-15"),
     "float beside dotted codes": (
         TEXT,
-        create_csv("47.0", "38.93", "99213.0"),
+        create_csv("47.0", "38.93", "99213.00"),
         "",
         "38.93 47.0 99213",
     ),

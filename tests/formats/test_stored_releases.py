@@ -3,6 +3,7 @@
 import json
 import re
 import tarfile
+import tomllib
 from decimal import Decimal
 
 import pytest
@@ -13,7 +14,8 @@ from riverbend.audit.verify import verify_export
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.backup import restore_backup
 from riverbend.deploy.local.cluster import LocalCluster
-from riverbend.protocol.version import SOFTWARE_VERSION
+from riverbend.migrations.machine import STATE_FORMAT_VERSION
+from riverbend.protocol.version import SOFTWARE_VERSION, WIRE_VERSION
 from riverbend.storage.format import (
     MANIFEST_NAME,
     NARROW_SUFFIXES,
@@ -55,6 +57,15 @@ def expected(directory):
 
 def test_the_current_release_has_a_small_archive():
     assert (ARCHIVE_DIRECTORY / f"{SOFTWARE_VERSION}.tar.xz").stat().st_size < 1_000_000
+
+
+def test_each_format_and_wire_version_has_its_own_release(pytestconfig):
+    project = tomllib.loads((pytestconfig.rootpath / "pyproject.toml").read_text())["project"]
+    changelog = (pytestconfig.rootpath / "CHANGELOG.md").read_text()
+    releases = re.findall(r"^## (\S+)", changelog, re.MULTILINE)
+    assert project["version"] == SOFTWARE_VERSION == releases[0]
+    assert sorted(f"{name}.tar.xz" for name in releases) == [path.name for path in ARCHIVE_PATHS]
+    assert len(releases) >= max(WIRE_VERSION, STATE_FORMAT_VERSION)
 
 
 def test_the_stored_snapshot_has_every_form_of_array_and_verifies(directory):

@@ -152,6 +152,7 @@ def import_dataset(
             schema = load_schema(schema_name)
         else:
             dataset, schema = _find_current_dataset(client, dataset)
+            schema = schema.declared_schema or schema
         threshold_secret = b""
         if client and not dry_run:
             dataset = _check_target(client, dataset or f"{client.group}/{schema.table}")

@@ -21,14 +21,18 @@ from riverbend.importing.numbers import NumberParser, parse_boolean, remove_trai
 from riverbend.importing.plain_values import convert_plain_values
 from riverbend.importing.replacements import Replacements
 from riverbend.importing.sources import MAX_PROBLEM_COUNT
-from riverbend.importing.texts import TextParser, fold_text, parse_identifiers
+from riverbend.importing.texts import (
+    TextParser,
+    compose_texts,
+    fold_text,
+    normalize_texts,
+    parse_identifiers,
+)
 from riverbend.model.codes import FLOAT_INTEGER_PATTERN, list_code_spellings
 from riverbend.model.schema import MAX_TEXT_BYTES, Column
 from riverbend.storage.arrow_columns import Array, get_text_buffers, view_stored_values
 from riverbend.system.text import quote_value
 
-# Spaces, and the invisible characters that copying leaves around a value.
-_PADDING = " \t\r\n\u00a0\u202f\u200b\u200e\u200f\ufeff"
 # A CSV reader keeps the quotes after a space, and those of Excel's ="007".
 _LITERAL_QUOTES_PATTERN = r'^( +|=)"([^"]*)" *$'
 # These are NULL in any case, also in open text.
@@ -41,6 +45,11 @@ _NULL_MARKERS = (
 _LOWERCASE_MARKER_WORDS = ("na", "none", "nan", "nat")
 # R and Python write these for NULL, but open text can also mean sodium, or "no symptoms".
 _AMBIGUOUS_NULL_MARKERS = ("NA", "None")
+# What a spreadsheet shows in any language for a failed formula, a missing value or a narrow column,
+# the special missing values of SAS and Stata, and \N with its backslash escaped.
+_ERROR_VALUE_PATTERN = (
+    r"#[¡¿]?\pL[\pL\d/._ ]*[!?]|#(NV|\pL/\pL|GETTING_DATA)|#{3,}|Err:\d{3}|\.[A-Za-z_]|\\\\N"
+)
 _NOT_NULLABLE_CAUSE = "is missing, and the column is not nullable"
 
 
@@ -77,6 +86,8 @@ class ColumnConverter:
         self._mapping = mapping
         self._is_csv = bool(delimiter)
         self._is_verbatim = mapping.is_verbatim(column)
+        # Only the hospital knows that its program writes no marker of its own into the column.
+        self._is_literal = column.name in mapping.verbatim_columns
         self._may_round = mapping.round_decimals or column.import_rules.round_decimals
         self._evidence = evidence = evidence or Evidence(TableEvidence(self.read_values), tuple)
         self._dates = DateParser(column, evidence, mapping)
@@ -95,7 +106,7 @@ class ColumnConverter:
         # A schema's verbatim says nothing on how one hospital's program writes NULL.
         self._may_have_na_marker = (
             self._is_verbatim
-            and column.name not in mapping.verbatim_columns
+            and not self._is_literal
             and column.nullable
             and self._is_open_text
             and self._is_csv
@@ -183,7 +194,7 @@ class ColumnConverter:
         texts = chunk.texts
         if (get_text_buffers(texts)[1] == ord('"')).any():
             texts = pc.replace_substring_regex(texts, _LITERAL_QUOTES_PATTERN, r"\2")
-        texts = unreplaced_texts = pc.utf8_trim(texts.fill_null(""), _PADDING)
+        texts = unreplaced_texts = normalize_texts(texts.fill_null(""))
         numbers = None
         if self._null_markers.has_numbers or (
             self._replacements and self._replacements.has_numbers
@@ -192,10 +203,17 @@ class ColumnConverter:
         dates = None
         if self._date_keys:
             dates = self._date_keys.normalize_values(chunk._replace(texts=texts))
+        is_literal = None
+        if self._is_open_text:
+            is_literal = pc.or_(pc.is_in(texts, self._exact_markers), self._is_literal)
         if self._replacements:
-            replacements = self._replacements.find_replacements(texts, numbers, dates, problems)
+            replacements = self._replacements.find_replacements(
+                texts, numbers, dates, problems, is_literal
+            )
+            if is_literal is not None:
+                is_literal = pc.or_(is_literal, replacements.is_valid())
             unreplaced_texts = pc.if_else(replacements.is_valid(), None, texts)
-            texts = pc.coalesce(replacements, texts)
+            texts = pc.coalesce(compose_texts(replacements), texts)
             if numbers is not None:
                 numbers = pc.if_else(replacements.is_valid(), None, numbers)
             if dates is not None:
@@ -213,7 +231,9 @@ class ColumnConverter:
             is_marker = pc.is_in(pc.ascii_lower(texts), pa.array(_CASELESS_NULL_MARKERS))
             is_missing = pc.or_(is_missing, is_marker)
         else:
-            markers = self._null_markers.find_replacements(texts, numbers, dates, problems)
+            markers = self._null_markers.find_replacements(
+                texts, numbers, dates, problems, is_literal
+            )
             is_missing = pc.or_(is_missing, markers.is_valid())
         return texts, is_missing
 
@@ -264,6 +284,14 @@ class ColumnConverter:
         if not self._column.nullable:
             problems.reject_texts(texts, is_missing, _NOT_NULLABLE_CAUSE)
         texts = pc.if_else(is_missing, None, texts)
+        if (self._is_open_text or self._column.type == "identifier") and not self._is_literal:
+            cause = (
+                "is a spreadsheet's error value or a program's mark for a missing value; correct "
+                "the export, or in a mapping, list the value in null_values or the column in "
+                "verbatim_columns"
+            )
+            is_error = match_texts(texts, _ERROR_VALUE_PATTERN)
+            texts = problems.reject_texts(texts, is_error, cause, is_ambiguous=True)
         is_too_long = pc.greater(pc.binary_length(texts), MAX_TEXT_BYTES)
         return problems.reject_texts(texts, is_too_long, f"is longer than {MAX_TEXT_BYTES} bytes")
 
@@ -276,7 +304,7 @@ class ColumnConverter:
 
     def _list_marker_variants(self, texts: pa.Array) -> tuple[str, ...]:
         """Return the texts, such as NAN, that the table's columns of other types have for NULL."""
-        is_exempt = not self._column.nullable or self._column.name in self._mapping.verbatim_columns
+        is_exempt = not self._column.nullable or self._is_literal
         if is_exempt or not (self._has_exact_markers and self._is_csv):
             return ()
         is_word = pc.is_in(pc.ascii_lower(texts), pa.array(_LOWERCASE_MARKER_WORDS))

@@ -35,18 +35,20 @@ class QuoteChecker:
         self._trusts_quotes = trusts_quotes
         self._may_precede_quote = np.isin(np.arange(256), list(f'{delimiter}\r\n"'.encode()))
         self._character = character = rf"[^{separator}\r\n]"
-        multiline_value = r'"[^"]*+(?:""[^"]*+)*+"'
-        single_line_value = r'"[^"\r\n]*+(?:""[^"\r\n]*+)*+"'
+        # Each possessively repeated group is atomic, since Python before 3.11.5 otherwise keeps
+        # the characters that a failed repetition has consumed.
+        multiline_value = r'"[^"]*+(?>""[^"]*+)*+"'
+        single_line_value = r'"[^"\r\n]*+(?>""[^"\r\n]*+)*+"'
         unescaped_value = rf'{multiline_value}(?:(?<!\\")|(?!{character}))'
         # A quote opens a value only at the start of a field.
         any_record, single_line_record, unescaped_record = (
-            rf'(?:[^"\r\n]++|(?<!{character}){value}|(?<={character})")*+'
+            rf'(?>[^"\r\n]++|(?<!{character}){value}|(?<={character})")*+'
             for value in (multiline_value, single_line_value, unescaped_value)
         )
         unquoted = rf'[^"{separator}\r\n]*+'
         padding = "" if delimiter == " " else " *+"
         field = rf'(?>(?:{multiline_value}|(?:=|{padding})"{unquoted}"){padding}|{unquoted})'
-        strict_record = f"{field}(?:{separator}{field})*+"
+        strict_record = f"{field}(?>{separator}{field})*+"
         self._records_pattern, self._valid_records_pattern, self._unescaped_records_pattern = (
             re.compile(rf"(?:(?:{record})(?:\r?\n|\r(?!\Z)))*".encode())
             for record in (any_record, f"{single_line_record}|{strict_record}", unescaped_record)

@@ -1,5 +1,6 @@
 """Splits a block of whole CSV records into fields, and finds the line of each record."""
 
+import csv
 import re
 from typing import Any, NamedTuple
 
@@ -16,6 +17,8 @@ from riverbend.storage.arrow_columns import Array, get_text_buffers, join_chunks
 LINE_BREAK_PATTERN = r"\r\n|\r|\n"
 # Each one costs a call from Arrow into Python, and its memory.
 _MAX_MALFORMED_RECORD_COUNT = 500_000
+# Below the longest field that the csv module accepts.
+MAX_SAMPLE_BYTES = 120 << 10
 # Spaces, the end-of-file character of DOS, and the byte-order mark of a concatenated file.
 _BLANK_CHARACTERS = " \t\x1a\ufeff"
 # What sqlcmd, psql and SQL*Plus print around the rows: an underline, and a row count.
@@ -24,6 +27,10 @@ _DECORATION_PATTERN = (
 )
 _REORDERED_HEADER = (
     "the header is repeated with its columns in another order; import each part as its own file"
+)
+_MIXED_ENDINGS = (
+    "only some rows end with a delimiter, or this row has one field too many or too few; correct "
+    "or remove it, or export the file again"
 )
 
 
@@ -78,11 +85,17 @@ class RecordParser:
         if has_merged_rows.any():
             raise RecordError(int(lines[has_merged_rows.argmax()]), MERGED_ROWS)
         padding = f'{_BLANK_CHARACTERS}{self._delimiter}"'
-        problems = [
-            (int(lines[record.record_index]), self._field_count, record.field_count)
+        invalid_records = [
+            record
             for record in malformed_records
             if record.text.strip(padding + "-")
             and not re.fullmatch(_DECORATION_PATTERN, record.text.strip(padding))
+        ]
+        for record in filter(self._has_other_ending, invalid_records):
+            raise RecordError(int(lines[record.record_index]), _MIXED_ENDINGS)
+        problems = [
+            (int(lines[record.record_index]), self._field_count, record.field_count)
+            for record in invalid_records
         ]
         positions = lines[is_row]
         has_data = self._find_data_rows(batch)
@@ -109,6 +122,21 @@ class RecordParser:
             ],
             int(lines[-2]) if lacks_line_break else None,
         )
+
+    def _has_other_ending(self, record: _MalformedRecord) -> bool:
+        """Return whether record would be valid in a file that started with records like it.
+
+        If it were skipped, one patient's rows could decide whether all others are.
+        """
+        header = self._header
+        if record.field_count == len(header) + 1:
+            fields = next(csv.reader([record.text[:MAX_SAMPLE_BYTES]], delimiter=self._delimiter))
+            is_split = has_split_text(header, [fields])
+            return (
+                record.text.rstrip(_BLANK_CHARACTERS + '"').endswith(self._delimiter)
+                and not is_split
+            )
+        return len(header) - (not header[-1].strip()) <= record.field_count <= len(header)
 
     def _split_fields(self, block: Array) -> tuple[pa.RecordBatch, list[_MalformedRecord]]:
         records: list[_MalformedRecord] = []
@@ -173,6 +201,13 @@ class RecordParser:
         has_data = np.ones(batch.num_rows, bool)
         has_data[rows] = False
         return has_data
+
+
+def has_split_text(header: list[str], records: list[list[str]]) -> bool:
+    """Return whether each record seems to have an unquoted delimiter, as in `Smith, Ann`."""
+    return not any(name.startswith(" ") for name in header) and all(
+        any(re.match(r" [^\W\d]", field) for field in record[1:]) for record in records
+    )
 
 
 def _check_block_end(block: Array, valid_end: int, cause: str) -> None:

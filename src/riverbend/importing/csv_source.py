@@ -16,7 +16,12 @@ import pyarrow as pa
 
 from riverbend.importing.compression import decompress_file
 from riverbend.importing.csv_quotes import NUMBERED_IDENTIFIER_PATTERN, QuoteChecker
-from riverbend.importing.csv_records import LINE_BREAK_PATTERN, RecordParser
+from riverbend.importing.csv_records import (
+    LINE_BREAK_PATTERN,
+    MAX_SAMPLE_BYTES,
+    RecordParser,
+    has_split_text,
+)
 from riverbend.importing.mapping import Mapping
 from riverbend.importing.sources import (
     RecordError,
@@ -32,8 +37,6 @@ from riverbend.system.errors import InvalidRequestError
 # Also the limit on the length of one record.
 BLOCK_BYTES = 32 << 20
 MAX_SOURCE_COLUMN_COUNT = 2_000
-# Below the longest field that the csv module accepts.
-_HEADER_SEARCH_BYTES = 120 << 10
 _HEADER_SEARCH_RECORD_COUNT = 100
 _DELIMITERS = ",;\t|"
 
@@ -54,7 +57,7 @@ class CsvSource:
         self.path = path
         self._encoding = mapping.get_encoding()
         with self._open_stream() as (_, stream):
-            content = stream.read(_HEADER_SEARCH_BYTES)
+            content = stream.read(MAX_SAMPLE_BYTES)
         self.header, self.delimiter, header_line = _find_header(
             path,
             content.decode(errors="replace"),
@@ -65,7 +68,7 @@ class CsvSource:
         self.first_position = header_line + 1
         line_breaks = re.finditer(LINE_BREAK_PATTERN.encode(), content)
         header_break = next(itertools.islice(line_breaks, header_line - 1, None), None)
-        if not header_break and len(content) == _HEADER_SEARCH_BYTES:
+        if not header_break and len(content) == MAX_SAMPLE_BYTES:
             raise InvalidRequestError(f"{path}: the header does not end in {len(content)} bytes")
         self._header_byte_count = header_break.end() if header_break else len(content)
         first_rows = content[self._header_byte_count :].decode(errors="replace")
@@ -154,18 +157,11 @@ def _count_fields(header: list[str], delimiter: str, first_rows: str) -> int:
     if len(header) not in field_counts:
         long_records = [record for record in records if len(record) == len(header) + 1]
         last_fields = {record[-1].strip() for record in long_records}
-        if last_fields == {""} and not _has_split_text(header, long_records):
+        if last_fields == {""} and not has_split_text(header, long_records):
             return len(header) + 1
         if len(header) - 1 in field_counts and not header[-1].strip():
             return len(header) - 1
     return len(header)
-
-
-def _has_split_text(header: list[str], records: list[list[str]]) -> bool:
-    """Return whether each record seems to have an unquoted delimiter, as in `Smith, Ann`."""
-    return not any(name.startswith(" ") for name in header) and all(
-        any(re.match(r" [^\W\d]", field) for field in record[1:]) for record in records
-    )
 
 
 def _transcode_stream(stream: Any, encoding: str) -> pa.NativeFile:

@@ -16,16 +16,21 @@ _UNKNOWN_ZONE_PATTERN = re.compile(
     r"(?<![A-Za-z])(?!(?:[AP]M|AT|UTC|GMT)\b)[A-Z]{2,5}\b"
     r"|(?i:\b(?:[a-z]{1,3}[sd]t|[cemw]et|mes?z)\b|[a-z]{2,}/[a-z_]+|(?:UTC|GMT) ?[+-]\d(?!\d))"
 )
+_HALF_PATTERN = re.compile(r"(?i)(?<![a-z])([ap])\.?m(?![a-z])")
+_LITERAL_OFFSET_PATTERN = re.compile(r"%[HI].*?([+-]\d\d(?::?\d\d)?)(?!\d)")
 
 
 class DateFormat:
     """The date_format of one column."""
 
-    def __init__(self, column: Column, date_format: str, first_year: int | None) -> None:
+    def __init__(
+        self, column: Column, date_format: str, first_year: int | None, is_utc: bool
+    ) -> None:
         """first_year starts the 100 years of %y. Without it, the range of column decides."""
         self._column = column
         self._format = date_format
         self._first_year = first_year
+        self._is_utc = is_utc
         self._compact_formats = re.findall(_ADJACENT_NUMBERS_PATTERN, date_format)
         self.has_time = "%H" in date_format or "%I" in date_format
         self._unknown_zone = _UNKNOWN_ZONE_PATTERN.search(re.sub("%.", " ", date_format))
@@ -61,11 +66,22 @@ class DateFormat:
                 "names a time zone without an unambiguous offset; export it with an offset such as "
                 "-05:00, or in the hospital's local time without a zone"
             )
-        if not parsed.tzinfo and (offset := re.search(r"[+-]\d\d(:?\d\d)?$", self._format)):
-            return parsed.isoformat() + offset[0]
-        if not parsed.tzinfo and re.search(r"(?i)UTC|GMT|[\d ]Z$", text):
-            return parsed.isoformat() + "Z"
-        return parsed.isoformat()
+        zone = "" if parsed.tzinfo else self._find_literal_zone(text)
+        # strptime also ignores %p beside %H, and AM or PM as a literal.
+        if half := _HALF_PATTERN.search(text):
+            is_afternoon = half[1] in "Pp" or parsed.hour > 12
+            parsed = parsed.replace(hour=parsed.hour % 12 + 12 * is_afternoon)
+        elif "%I" in self._format and (parsed.tzinfo or zone or self._is_utc):
+            raise AmbiguousValueError(
+                "has an hour from 1 to 12 (%I) without AM or PM, which decides its date in "
+                "time_zone; write %H in date_format, or export the half of the day"
+            )
+        return parsed.isoformat() + zone
+
+    def _find_literal_zone(self, text: str) -> str:
+        if offset := _LITERAL_OFFSET_PATTERN.search(self._format):
+            return offset[1]
+        return "Z" if re.search(r"(?i)UTC|GMT|[\d ]Z\b", text) else ""
 
     def _find_year(self, date: datetime.date) -> int:
         if self._first_year is not None:

@@ -48,13 +48,13 @@ class DateParser:
     def __init__(self, column: Column, evidence: Evidence, mapping: Mapping) -> None:
         self._column = column
         self._evidence = evidence
+        self._is_utc = column.name in mapping.utc_columns
         self._format = (
-            DateFormat(column, mapping.date_format, mapping.two_digit_year_start)
+            DateFormat(column, mapping.date_format, mapping.two_digit_year_start, self._is_utc)
             if mapping.date_format
             else None
         )
         self._time_zone = mapping.time_zone
-        self._is_utc = column.name in mapping.utc_columns
         # Whether time_zone is set, and has left a time without a zone unconverted.
         self.has_unconverted_times = False
 

@@ -4,6 +4,9 @@ Facts are summed over whole files, so the order of rows and the chunk boundaries
 A proof holds only in its own file, since another program may have written the next one. A decision
 from the absence or the frequency of values considers all files of the table, so that a division
 into files cannot reverse it.
+
+One patient's rows must not change how another's are read. So a further fact may turn a refusal into
+a reading or a reading into a refusal, but never one reading into another.
 """
 
 import functools

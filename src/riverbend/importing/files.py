@@ -8,14 +8,13 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from riverbend.importing.commit_logs import check_commit_logs
 from riverbend.importing.sources import UnreadableFileError, format_names
 from riverbend.model.schema import Schema
 from riverbend.system.errors import InvalidRequestError
 
 # Checksums, success markers and the lock files of spreadsheets.
 _HIDDEN_PREFIXES = (".", "_", "~$")
-# Beside these, some files hold rows that were deleted, replaced or never committed.
-_TRANSACTION_DIRECTORIES = ("_delta_log", ".hoodie", "_temporary")
 # What converting, compressing or copying a file appends to its name.
 _COPY_SUFFIX_PATTERN = re.compile(
     r"(\.(csv|tsv|txt|parquet|snappy|gz|bz2|xz|zst|zip)|~| ?\(\d+\)"
@@ -140,29 +139,36 @@ def _list_data_files(paths: Sequence[str | os.PathLike[str]]) -> list[DataFile]:
         raise InvalidRequestError("there is no file to import")
     visited_paths: set[Path] = set()
 
-    def walk_path(path: Path, partition_values: dict[str, str]) -> Iterator[DataFile]:
+    def walk_path(path: Path) -> Iterator[DataFile]:
         if not (path.is_file() or path.is_dir()):
             raise UnreadableFileError(f"{path} does not exist or is not a regular file")
         if path.resolve() in visited_paths:
             raise InvalidRequestError(f"{path} is listed twice, which would double its rows")
         visited_paths.add(path.resolve())
         if path.is_file():
-            yield DataFile(path, partition_values)
+            yield DataFile(path, _read_partition_values(path))
             return
-        name, separator, value = map(urllib.parse.unquote, path.name.partition("="))
-        if separator:
-            partition_values = partition_values | {name: "" if value == _HIVE_NULL else value}
         entries = list_directory(path)
         _check_copies(entries)
         for entry in entries:
-            yield from walk_path(entry, partition_values)
+            yield from walk_path(entry)
 
     files = []
     for path in paths:
-        if not (found_files := list(walk_path(Path(path), {}))):
+        if not (found_files := list(walk_path(Path(path)))):
             raise InvalidRequestError(f"the directory {path} has no file to import")
         files += found_files
     return files
+
+
+def _read_partition_values(path: Path) -> dict[str, str]:
+    """Return what the directories above path give, also those above the path that was named."""
+    values = {}
+    for directory_name in Path(os.path.abspath(path)).parent.parts:
+        name, separator, value = map(urllib.parse.unquote, directory_name.partition("="))
+        if separator:
+            values[name] = "" if value == _HIVE_NULL else value
+    return values
 
 
 def list_directory(directory: Path) -> list[Path]:
@@ -171,10 +177,7 @@ def list_directory(directory: Path) -> list[Path]:
         entries = sorted(directory.iterdir())
     except OSError as error:
         raise UnreadableFileError(f"cannot read {directory}: {error.strerror}") from None
-    for entry in entries:
-        if entry.name in _TRANSACTION_DIRECTORIES:
-            raise InvalidRequestError(
-                f"{directory} contains {entry.name}, so its files may hold deleted or uncommitted "
-                "rows; export the table as plain Parquet"
-            )
-    return [entry for entry in entries if not entry.name.startswith(_HIDDEN_PREFIXES)]
+    hidden_entries = [entry for entry in entries if entry.name.startswith(_HIDDEN_PREFIXES)]
+    data_entries = [entry for entry in entries if not entry.name.startswith(_HIDDEN_PREFIXES)]
+    check_commit_logs(data_entries, hidden_entries)
+    return data_entries

@@ -110,7 +110,11 @@ class NumberParser:
             return texts, separator
         if point := self._infer_separator():
             resolved = pc.replace_substring(texts, "," if point == "." else ".", "")
-            return pc.if_else(is_ambiguous, pc.replace_substring(resolved, ",", "."), texts), ""
+            resolved = pc.if_else(is_ambiguous, pc.replace_substring(resolved, ",", "."), texts)
+            # Without the patient who proves a decimal comma, 1.234 would have decimals.
+            is_contradicted = point == "," and self._expects_point
+            is_ambiguous = pc.and_(is_ambiguous, pc.match_substring(texts, "."))
+            texts, is_ambiguous = resolved, pc.and_(is_ambiguous, is_contradicted)
         cause = 'has a thousands separator or three decimals; set decimal_separator to "." or ","'
         return problems.reject_texts(texts, is_ambiguous, cause, is_ambiguous=True), ""
 
@@ -221,6 +225,8 @@ def remove_trailing_zeros(texts: pa.Array) -> pa.Array:
 
 def parse_boolean(text: str) -> int:
     """Return the stored value of text."""
-    if text.lower() not in _BOOLEAN_VALUES:
+    # pandas writes a column of Booleans with missing values as floats.
+    spelling = re.sub(r"(?<=^[01])[.,]0+$", "", text.lower())
+    if spelling not in _BOOLEAN_VALUES:
         raise ValueError("is not true, false, yes, no, 1 or 0")
-    return _BOOLEAN_VALUES[text.lower()]
+    return _BOOLEAN_VALUES[spelling]

@@ -7,9 +7,13 @@ from collections.abc import Callable
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from riverbend.importing.distinct_values import Problems
+from riverbend.importing.distinct_values import Problems, match_texts
 from riverbend.importing.numbers import normalize_number
-from riverbend.importing.texts import fold_text
+from riverbend.importing.texts import compose_text, fold_text
+
+# In open text, the case of so few letters can tell units and elements apart, as in mm and mM.
+_SYMBOL_PATTERN = r"\pL{1,3}"
+_SODIUM = "Na"
 
 
 class Replacements:
@@ -19,7 +23,7 @@ class Replacements:
         self, replacements: dict[str, str], decimal_separator: str, date_keys: dict[str, str]
     ) -> None:
         """date_keys holds the normalized spelling of each key that may be a date."""
-        self._exact = _index_keys(replacements, str.strip)
+        self._exact = _index_keys(replacements, lambda key: compose_text(key.strip()))
         self._folded = _index_keys(replacements, lambda key: _fold_key(key.strip()))
         self._numeric = _index_keys(
             replacements, lambda key: _normalize_numeric_key(key.strip(), decimal_separator)
@@ -31,14 +35,28 @@ class Replacements:
         self.has_numbers = len(self._numeric[0]) > 0
 
     def find_replacements(
-        self, texts: pa.Array, numbers: pa.Array | None, dates: pa.Array | None, problems: Problems
+        self,
+        texts: pa.Array,
+        numbers: pa.Array | None,
+        dates: pa.Array | None,
+        problems: Problems,
+        is_literal: pa.Array | None,
     ) -> pa.Array:
-        """Return each text's replacement or NULL. numbers and dates hold the normalized texts."""
+        """Return each text's replacement or NULL. numbers and dates hold the normalized texts.
+
+        is_literal is None unless texts are open text. There a symbol matches only in its own case,
+        and is refused if it matches in another, unless is_literal says that it is meant as written.
+        """
+        folded = _fold_texts(texts)
+        if is_literal is not None:
+            is_symbol = match_texts(texts, _SYMBOL_PATTERN)
+            self._reject_symbols(texts, folded, pc.and_not(is_symbol, is_literal), problems)
+            folded = pc.if_else(is_symbol, None, folded)
         found = pa.nulls(len(texts), pa.string())
         is_match = found.is_valid()
         for (keys, replacements), spellings in (
             (self._exact, texts),
-            (self._folded, _fold_texts(texts)),
+            (self._folded, folded),
             (self._numeric, numbers),
             (self._dates, dates),
         ):
@@ -50,6 +68,21 @@ class Replacements:
         cause = "matches several keys of the mapping's [values]; add its exact spelling there"
         is_ambiguous = pc.and_(is_match, found.is_null())
         return problems.reject_texts(found, is_ambiguous, cause, is_ambiguous=True)
+
+    def _reject_symbols(
+        self, texts: pa.Array, folded: pa.Array, is_checked: pa.Array, problems: Problems
+    ) -> None:
+        keys, replacements = self._folded
+        is_variant = pc.and_not(pc.is_in(folded, keys), pc.is_in(texts, self._exact[0]))
+        is_unchanged = pc.equal(replacements.take(pc.index_in(folded, keys)), texts)
+        is_exempt = pc.or_(is_unchanged.fill_null(False), pc.equal(texts, _SODIUM))
+        cause = (
+            "matches an entry of null_values or [values] only in another letter case, which may "
+            "be another symbol; in a mapping, add its exact spelling there, or list the column in "
+            "verbatim_columns"
+        )
+        is_ambiguous = pc.and_not(pc.and_(is_checked, is_variant), is_exempt)
+        problems.reject_texts(texts, is_ambiguous, cause, is_ambiguous=True)
 
 
 def _index_keys(

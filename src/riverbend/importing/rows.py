@@ -194,19 +194,23 @@ class _FileReader:
                     file.path, source_names, optional_names, mapping, schema.privacy_unit
                 )
             )
-        self.data_file = file
+        used_values = {
+            name: text for name, text in defaults.items() if name not in self.source.column_indexes
+        }
+        self.data_file = DataFile(file.path, used_values)
         self.converters: dict[str, ColumnConverter] = {}
         self.has_na_marker = functools.cache(self._find_na_marker)
         self._schema = schema
         self._mapping = mapping
-        self._constant_texts = {name: str(value) for name, value in mapping.constants.items()} | {
-            name: text for name, text in defaults.items() if name not in self.source.column_indexes
-        }
+        self._constant_texts = {name: str(value) for name, value in mapping.constants.items()}
+        self._constant_texts |= used_values
         self._evidence = {
             name: Evidence(table, functools.partial(self._list_column_readers, name))
             for name, table in evidence.items()
         }
         unused_names = list_unused_names(self.source.header, self.source.column_indexes)
+        known_names = {normalize_name(name) for names in source_names.values() for name in names}
+        unused_names += [n for n in file.partition_values if normalize_name(n) not in known_names]
         self.notes = [f"ignored the columns {format_names(unused_names)}"] if unused_names else []
         if names := [name for name in mapping.constants if name in self.source.column_indexes]:
             self.notes.append(f"read the columns {format_names(names)} in place of their constants")

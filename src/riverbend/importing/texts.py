@@ -21,6 +21,8 @@ from riverbend.model.codes import FLOAT_INTEGER_PATTERN, LETTER_CODE_PATTERN, li
 from riverbend.model.schema import Column
 from riverbend.system.errors import InvalidRequestError
 
+# Spaces, and the invisible characters that copying leaves around a value.
+_PADDING_PATTERN = r"[\t\r\n\pZ\p{Cf}]+"
 # ICD-9 has codes such as 250.0, but none with more digits before the point.
 _LONG_FLOAT_INTEGER_PATTERN = r"(-?[1-9]\d{3,})[.,]0+"
 _THOUSANDS_PATTERN = r"-?[1-9]\d{0,2}([.,]\d{3})+"
@@ -70,11 +72,6 @@ class TextParser:
                 "it as text, or list the column in verbatim_columns",
                 is_ambiguous=True,
             )
-        is_ascii = pc.string_is_ascii(texts)
-        composed = problems.parse_texts(
-            pc.if_else(is_ascii, None, texts), _compose_text, pa.string()
-        )
-        texts = pc.coalesce(composed, texts)
         is_open = not self._column.pattern or self._column.import_rules.allows_other_text
         if is_open and self._is_verbatim:
             return texts
@@ -114,10 +111,12 @@ class TextParser:
         if not is_ambiguous.true_count:
             return restored
         facts = self._evidence.count_facts(_list_code_facts)
+        fractions = pa.array(list(facts), pa.string())
+        is_float = pc.and_(is_ambiguous, pc.is_in(_get_fractions(texts), fractions))
+        # With both proofs a value stays ambiguous, or one patient's code could switch its reading.
         if facts[_DOTTED_CODE]:
-            return restored
-        if facts and not self._evidence.table.count_facts(_list_code_facts)[_DOTTED_CODE]:
-            is_float = pc.and_(is_ambiguous, pc.is_in(_get_fractions(texts), pa.array(list(facts))))
+            is_ambiguous = is_float
+        elif facts and not self._evidence.table.count_facts(_list_code_facts)[_DOTTED_CODE]:
             restored = pc.if_else(
                 is_float, _remove_fraction(texts, FLOAT_INTEGER_PATTERN), restored
             )
@@ -217,9 +216,28 @@ def index_spellings(values: tuple[str, ...]) -> dict[str, str]:
     return unique | {value: value for value in values}
 
 
+def normalize_texts(texts: pa.Array) -> pa.Array:
+    """Return texts without padding, in Unicode's form NFC."""
+    if not pc.string_is_ascii(texts).false_count:
+        return pc.ascii_trim(texts, " \t\r\n")
+    pattern = f"^{_PADDING_PATTERN}|{_PADDING_PATTERN}$"
+    return compose_texts(pc.replace_substring_regex(texts, pattern, ""))
+
+
+def compose_texts(texts: pa.Array) -> pa.Array:
+    """Return texts in Unicode's form NFC."""
+    others = pc.if_else(pc.string_is_ascii(texts), None, texts)
+    return pc.coalesce(Problems().parse_texts(others, compose_text, pa.string()), texts)
+
+
+def compose_text(text: str) -> str:
+    """Return text in Unicode's form NFC."""
+    return unicodedata.normalize("NFC", text)
+
+
 def fold_text(text: str) -> str:
     """Return text without differences of case and Unicode composition."""
-    return _compose_text(text).casefold()
+    return compose_text(text).casefold()
 
 
 def _reject_labels(texts: pa.Array, evidence: Evidence, problems: Problems) -> pa.Array:
@@ -264,10 +282,6 @@ def _reject_rounded_numbers(texts: pa.Array, evidence: Evidence, problems: Probl
         cause += ", which drops digits and merges values; export it as text"
         texts = problems.reject_texts(texts, match_texts(texts, pattern), cause, is_ambiguous=True)
     return texts
-
-
-def _compose_text(text: str) -> str:
-    return unicodedata.normalize("NFC", text)
 
 
 def _remove_fraction(texts: pa.Array, pattern: str) -> pa.Array:

@@ -136,6 +136,8 @@ class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     tie_order: tuple[str, ...] = ()
     # Of the whole dataset: whether SQL may compare identifiers of different names.
     compares_identifiers: bool = True
+    # What the operator gave, if the rows refuted one of its keys. The next import starts from it.
+    declared_schema: "Schema | None" = None
 
     @property
     def name(self) -> str:

@@ -83,7 +83,8 @@ class BlockEncoder:
         if is_checked and (spellings := find_similar_identifiers(patient_ids)):
             raise InvalidRequestError(
                 f"{self._unit} has both {' and '.join(map(quote_value, spellings))}, which may be "
-                "one patient, whose privacy loss would then double. Export one spelling, or list "
+                "one patient, whose privacy loss would then double. They differ only in case, "
+                "number format or Unicode variants of characters. Export one spelling, or list "
                 "the column in a mapping's verbatim_columns if they are two."
             )
         patients = _split_like(ranks, arrays)
@@ -121,7 +122,8 @@ class BlockEncoder:
             )
             raise InvalidRequestError(
                 f"one patient has both {first} and {second}, which may be one identifier that no "
-                "join would match. Export one spelling, or list the columns in a mapping's "
+                "join would match. They differ only in case, number format or Unicode variants of "
+                "characters. Export one spelling, or list the columns in a mapping's "
                 "verbatim_columns if they are two."
             )
 

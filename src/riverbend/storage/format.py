@@ -64,7 +64,7 @@ FORMAT_VERSION = 4
 # Each version only adds to the previous one.
 _READABLE_VERSIONS = (1, 2, 3, 4)
 # Increment this with each correction after which an accepted file gives other stored values.
-IMPORTER_VERSION = 4
+IMPORTER_VERSION = 5
 MANIFEST_NAME = "manifest.json"
 SEGMENT_ROW_COUNT = 8_000_000
 ARRAY_ALIGNMENT = 64

@@ -3,6 +3,9 @@
 Neither depends on the other patients or on the column's Arrow type.
 """
 
+import re
+import unicodedata
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -11,6 +14,13 @@ from riverbend.storage.arrow_columns import Array, pad_texts
 from riverbend.storage.sorting import mark_changes, rank_integers, sort_rows
 
 _INTEGER_PATTERN = r"^(0|-?[1-9][0-9]{0,18})$"
+# Format characters, the combining grapheme joiner and variation selectors.
+_INVISIBLE_PATTERN = r"[\p{Cf}\x{34F}\x{FE00}-\x{FE0F}\x{E0100}-\x{E01EF}]"
+_DASH_PATTERN = r"[\p{Pd}\x{2212}]"
+# An integer with a sign, leading zeros, thousands separators or a fraction of zeros.
+_FORMATTED_INTEGER_PATTERN = (
+    r"^(?P<sign>[+-]?)(?P<digits>\d+|[1-9]\d{0,2}(?:[,.' \x{2019}]\d{3})+)(?:[.,]0*)?$"
+)
 _SERIAL_NUMBER_PATTERN = r"^[^0-9]*0*(?P<number>[0-9]{1,19})$"
 
 
@@ -41,8 +51,9 @@ def hash_identifiers(identifiers: pa.Array) -> Array:
     if pa.types.is_integer(identifiers.type):
         return mix_bits(np.abs(identifiers.to_numpy()).astype(np.uint64) + np.uint64(1))
     encoded = identifiers.dictionary_encode()
-    numbers = pc.struct_field(pc.extract_regex(encoded.dictionary, _SERIAL_NUMBER_PATTERN), 0)
-    keys = pc.coalesce(numbers.cast(pa.uint64()), hash_texts(_fold_identifiers(encoded.dictionary)))
+    texts = _fold_identifiers(encoded.dictionary)
+    numbers = pc.struct_field(pc.extract_regex(texts, _SERIAL_NUMBER_PATTERN), 0)
+    keys = pc.coalesce(numbers.cast(pa.uint64()), hash_texts(texts))
     return mix_bits(keys.to_numpy() + np.uint64(1)).take(np.asarray(encoded.indices))
 
 
@@ -63,7 +74,7 @@ def _mark_integers(texts: pa.Array) -> Array:
 
 
 def find_similar_identifiers(identifiers: pa.Array) -> list[str]:
-    """Return two of the distinct identifiers that differ only in case or leading zeros, if any do.
+    """Return two of the distinct identifiers that _fold_identifiers makes equal, if any exist.
 
     Such identifiers have equal hashes.
     """
@@ -84,10 +95,9 @@ def find_spelling_conflict(identifiers: pa.Array, patients: Array, is_checked: A
     encoded = identifiers.dictionary_encode()
     texts = encoded.dictionary
     if not is_checked.all():
-        # A verbatim column keeps the punctuation of UUIDs and floats, which the others lose.
+        # A verbatim column keeps the punctuation of UUIDs, which the others lose.
         is_uuid = pc.match_substring_regex(texts, r"^\{?(-?[[:xdigit:]]{4}){8}\}?$")
         digits = pc.replace_substring(pc.ascii_trim(texts, "{}"), "-", "")
-        texts = pc.replace_substring_regex(texts, r"^(-?\d+)[.,]0+$", r"\1")
         texts = pc.if_else(is_uuid, digits, texts)
     folded = _fold_identifiers(texts).dictionary_encode()
     if len(folded.dictionary) == len(texts):
@@ -103,7 +113,31 @@ def find_spelling_conflict(identifiers: pa.Array, patients: Array, is_checked: A
 
 
 def _fold_identifiers(texts: pa.Array) -> pa.Array:
-    return pc.if_else(pc.ascii_is_decimal(texts), pc.ascii_ltrim(texts, "0"), pc.utf8_lower(texts))
+    """Return texts without differences of case, number format and Unicode variants."""
+    # A spreadsheet marks a number as text with an apostrophe.
+    texts = pc.ascii_ltrim(pc.ascii_lower(_fold_unicode(texts)), "'")
+    is_formatted = pc.match_substring_regex(texts, _FORMATTED_INTEGER_PATTERN)
+    parts = pc.extract_regex(texts.filter(is_formatted), _FORMATTED_INTEGER_PATTERN)
+    signs = pc.ascii_ltrim(parts.field("sign"), "+")
+    digits = pc.replace_substring_regex(parts.field("digits"), r"\D", "")
+    digits = pc.ascii_lpad(pc.ascii_ltrim(digits, "0"), 1, "0")
+    integers = pc.binary_join_element_wise(signs, digits, pa.scalar("", texts.type))
+    return pc.replace_with_mask(texts, is_formatted, integers)
+
+
+def _fold_unicode(texts: pa.Array) -> pa.Array:
+    is_other = pc.invert(pc.string_is_ascii(texts))
+    if not is_other.true_count:
+        return texts
+    others = pc.replace_substring_regex(texts.filter(is_other), _INVISIBLE_PATTERN, "")
+    folded = pa.array(map(_fold_unicode_text, others.to_pylist()), texts.type)
+    folded = pc.replace_substring_regex(folded, _DASH_PATTERN, "-")
+    return pc.replace_with_mask(texts, is_other, folded)
+
+
+def _fold_unicode_text(text: str) -> str:
+    text = unicodedata.normalize("NFKC", unicodedata.normalize("NFKD", text).casefold())
+    return re.sub(r"[^\D0-9]", lambda digit: str(int(digit[0])), text)
 
 
 def rank_identifiers(identifiers: pa.Array) -> Array:

@@ -152,7 +152,10 @@ def write_snapshot(
             if on_progress:
                 on_progress(sum(item.segment.row_count for item in segments), total_row_count)
         patients = [item for written in segments for item in written.conflicting_patients]
-        layout = dataclasses.replace(layout, schema=verify_comparisons(verified_schema, patients))
+        verified_schema = verify_comparisons(verified_schema, patients)
+        if verified_schema != schema:
+            verified_schema = msgspec.structs.replace(verified_schema, declared_schema=schema)
+        layout = dataclasses.replace(layout, schema=verified_schema)
         return publish_snapshot(staging_directory, layout, segments)
 
 

@@ -17,7 +17,7 @@ StructType = TypeVar("StructType", bound=msgspec.Struct)
 MAX_FILE_BYTES = 256 * 1024
 
 # tomllib needs time and memory that are quadratic in the number of parts of a key.
-_KEY_PART = r"""(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')"""
+_KEY_PART = r"""(?:[\w-]++|"(?>[^"\\\n]|\\.)*+"|'[^'\n]*+')"""
 _LONG_DOTTED_KEY_PATTERN = re.compile(rf"(?:\.[ \t]*+{_KEY_PART}[ \t]*+){{32}}")
 
 

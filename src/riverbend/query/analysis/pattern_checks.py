@@ -27,7 +27,7 @@ _REGEXP_TOKEN_PATTERN = re.compile(
     r"\{(?P<counts>[0-9]{1,9}(?:,[0-9]{0,9})?)\}"
     r"|(?P<skipped>[*+?]|\(\?[a-zA-Z-]*\)|\\Q\\E)"
     r"|\\Q.*?(?:\\E|\Z)|\\[pPx]\{[^}]*\}|\\[pP]?."
-    r"|\[\^?+\]?+(?:\[:\^?[a-z]+:\]|\\.|[^\]])*+\]?|.",
+    r"|\[\^?+\]?+(?>\[:\^?[a-z]+:\]|\\.|[^\]])*+\]?|.",
     re.DOTALL,
 )
 # A class such as \pL compiles to about as many instructions as this many bytes of a pattern.

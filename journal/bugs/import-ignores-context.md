@@ -1,0 +1,16 @@
+# An import ignored PM, an offset, a directory's value or a commit log
+
+Found by independent model testers of clients, import and earlier leads.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `01:30 PM` under `%H:%M %p %z` moved to the day before | `strptime` ignores `%p` without `%I`, and a literal PM | The text's half of the day applies. `%I` without one is refused if a zone makes it decide the date. |
+| A literal `+0000` before the year was ignored | Only the format's end was searched | Everything after the hour is searched. |
+| A constant replaced `visit_type=emergency` for files that a glob named | Only directories below a named path gave values | Every directory of the path does. |
+| Equal files under `export_date=1` and `export_date=2` doubled all rows | Any directory value told files apart | Only one that a column takes does, and the others are listed as ignored. |
+| 160 rows for 100 beside `_spark_metadata` or `_committed_111` | Neither log was known | The first is refused. The second is read, since every ordinary Databricks export has it. |
+| Booleans `1.0` and `0.0` were refused | Only `1` and `0` were known | A fraction of zeros is removed. |
+
+The commit files follow the tester's handwritten imitation, and no Databricks export was available.
+
+**Tests.** `tests/data/test_import_spellings.py`.

@@ -1,0 +1,171 @@
+"""Spellings that programs write for symbols, identifiers, errors, Booleans and times."""
+
+import json
+
+import pytest
+
+from riverbend.importing.importer import import_files
+from riverbend.importing.mapping import Mapping
+from riverbend.system.errors import InvalidRequestError
+from tests.data.exports import create_value_schema, import_export, import_values
+from tests.data.samples import read_snapshot
+
+TEXT = '"text", nullable = true'
+DATE = '"date", min = 2000-01-01, max = 2030-12-31'
+
+
+def create_csv(*values):
+    return "person,value\n" + "".join(f'{n},"{value}"\n' for n, value in enumerate(values, 1))
+
+
+@pytest.mark.parametrize("declaration", [TEXT, f"{TEXT}, verbatim = true"])
+@pytest.mark.parametrize("mapping", ['null_values = ["NA"]', '[values.value]\nNA = ""'])
+def test_sodium_is_no_missing_value(tmp_path, declaration, mapping):
+    values = import_values(tmp_path, declaration, create_csv("Na", "NA", "K"), mapping)
+    assert values == ["K", "Na", "None"]
+
+
+@pytest.mark.parametrize(
+    ("mapping", "remedy"),
+    [
+        ('null_values = ["ND"]', 'verbatim_columns = ["value"]\nnull_values = ["ND"]'),
+        ('null_values = ["ND"]', 'null_values = ["ND"]\n[values.value]\nNd = "Nd"'),
+        ('[values.value]\nND = ""', '[values.value]\nND = ""\nNd = "Nd"'),
+    ],
+)
+def test_a_symbol_that_matches_only_in_another_case_is_ambiguous(tmp_path, mapping, remedy):
+    content = create_csv("Nd", "ND")
+    with pytest.raises(InvalidRequestError, match=r"'Nd' .*another letter case"):
+        import_values(tmp_path, TEXT, content, mapping)
+    assert import_values(tmp_path, TEXT, content, remedy) == ["Nd", "None"]
+
+
+def test_a_word_matches_in_any_case(tmp_path):
+    content = create_csv("Unknown", "K")
+    assert import_values(tmp_path, TEXT, content, 'null_values = ["unknown"]') == ["K", "None"]
+
+
+@pytest.mark.parametrize(
+    "spellings",
+    [
+        *(
+            ("1234500", other)
+            for other in (
+                *("1234500.", "+1234500", "+0001234500.", "1,234,500.00", "1.234.500,00"),
+                *("1 234 500", "1\u202f234\u202f500", "1'234'500", "'1234500", "'01234500"),
+            )
+        ),
+        ("-1234", "-1 234"),
+        ("-7", "-007"),
+        ("1A7B", "'1A7B"),
+    ],
+)
+def test_one_identifier_in_two_number_formats_is_refused(tmp_path, spellings):
+    schema = create_value_schema(tmp_path, '"identifier"')
+    others = "".join(f"{person},1\n" for person in range(100, 400))
+    files = {f"{n}.csv": f'person,value\n"{text}",1\n' for n, text in enumerate(spellings)}
+    with pytest.raises(InvalidRequestError, match=r"may be one patient.*verbatim_columns"):
+        import_export(tmp_path, schema, files | {"2.csv": f"person,value\n{others}"})
+    content = "person,value\n" + "".join(f'1,"{text}"\n' for text in spellings)
+    with pytest.raises(InvalidRequestError, match="may be one identifier"):
+        import_export(tmp_path, schema, content)
+    assert import_export(tmp_path, schema, files["1.csv"]).row_count == 1
+
+
+@pytest.mark.parametrize("space", "\u3000\u2009\u2003")
+def test_unicode_spaces_pad_codes_and_missing_values(tmp_path, space):
+    content = create_csv(f"I10{space}", space, f"{space}NULL")
+    assert import_values(tmp_path, TEXT, content) == ["I10", "None", "None"]
+
+
+@pytest.mark.parametrize(
+    "error",
+    ["#REF!", "#VALUE!", "#NULL!", "#DIV/0!", "#NAME?", "#WERT!", "#NV", "#####", "Err:502", ".A"],
+)
+def test_an_error_value_is_no_code_and_no_patient(tmp_path, error):
+    content = create_csv("99213", error)
+    for declaration in (TEXT, f"{TEXT}, verbatim = true"):
+        with pytest.raises(InvalidRequestError, match=r"error value.*null_values"):
+            import_values(tmp_path, declaration, content)
+    with pytest.raises(InvalidRequestError, match="error value"):
+        import_values(tmp_path, TEXT, f"person,value\n1234501B,a\n{error},a\n")
+    mapping = f'null_values = ["{error}"]'
+    assert import_values(tmp_path, TEXT, content, mapping) == ["99213", "None"]
+    assert error in import_values(tmp_path, TEXT, content, 'verbatim_columns = ["value"]')
+
+
+def test_a_boolean_may_be_written_as_a_float(tmp_path):
+    content = create_csv("1.0", "0.0", "", "1,00")
+    values = import_values(tmp_path, '"boolean", nullable = true', content)
+    assert values == ["False", "None", "True", "True"]
+
+
+@pytest.mark.parametrize(
+    ("text", "date_format", "expected"),
+    [
+        ("02/01/2024 01:30 PM +0000", "%m/%d/%Y %H:%M %p %z", "2024-02-01"),
+        ("02/01/2024 13:30 PM +0000", "%m/%d/%Y %H:%M %p %z", "2024-02-01"),
+        ("02/01/2024 12:30 AM +0000", "%m/%d/%Y %H:%M %p %z", "2024-01-31"),
+        ("02/01/2024 01:30 PM +0000", "%m/%d/%Y %I:%M PM %z", "2024-02-01"),
+        ("Feb 02 01:30:00 +0000 2024", "%b %d %H:%M:%S +0000 %Y", "2024-02-01"),
+        ("01:30 -08:00 2024-02-02", "%H:%M -08:00 %Y-%m-%d", "2024-02-02"),
+        ("01:30Z 2024-02-02", "%H:%MZ %Y-%m-%d", "2024-02-01"),
+        ("2024-02-02-01-30", "%Y-%m-%d-%H-%M", "2024-02-02"),
+        ("2024-02-02 01-00", "%Y-%m-%d %H-%M", "2024-02-02"),
+    ],
+)
+def test_date_format_applies_the_half_of_the_day_and_an_offset(
+    tmp_path, text, date_format, expected
+):
+    mapping = f'date_format = "{date_format}"\ntime_zone = "America/New_York"'
+    assert import_values(tmp_path, DATE, create_csv(text), mapping) == [expected]
+
+
+def test_an_hour_of_12_without_its_half_is_refused_only_if_it_decides_the_date(tmp_path):
+    mapping = 'date_format = "%m/%d/%Y %I:%M"\ntime_zone = "America/New_York"'
+    content = create_csv("02/01/2024 01:30")
+    assert import_values(tmp_path, DATE, content, mapping) == ["2024-02-01"]
+    with pytest.raises(InvalidRequestError, match="AM or PM"):
+        import_values(tmp_path, DATE, content, f'{mapping}\nutc_columns = ["value"]')
+
+
+@pytest.mark.parametrize("path", ["export/value=a/part.csv", "export/value=a/year=2024"])
+def test_a_named_file_has_the_values_of_its_parent_directories(tmp_path, path):
+    file_path = tmp_path / path if path.endswith(".csv") else tmp_path / path / "part.csv"
+    file_path.parent.mkdir(parents=True)
+    file_path.write_text("person\n1\n")
+    schema, mapping = create_value_schema(tmp_path, TEXT), Mapping(constants={"value": "b"})
+    report = import_files([tmp_path / path], schema, tmp_path, mapping=mapping)
+    assert read_snapshot(tmp_path, report.snapshot_id)["value"].to_pylist() == ["a"]
+
+
+def test_a_directory_that_names_no_column_does_not_tell_equal_files_apart(tmp_path):
+    files = {f"run={number}/part.csv": create_csv("a", "b") for number in (1, 2)}
+    with pytest.raises(InvalidRequestError, match="would double their rows"):
+        import_values(tmp_path, TEXT, files)
+    files["run=2/part.csv"] = create_csv("a", "c")
+    report = import_export(tmp_path, create_value_schema(tmp_path, TEXT), files)
+    assert any(note.endswith("ignored the columns 'run'") for note in report.notes)
+
+
+@pytest.mark.parametrize(
+    "logs",
+    [
+        {"_spark_metadata/0": "v1"},
+        {"_committed_1": json.dumps({"added": ["part-1"], "removed": []}), "_started_2": ""},
+        {
+            "_committed_1": json.dumps({"added": ["part-1"], "removed": []}),
+            "_committed_2": json.dumps({"added": ["part-2"], "removed": ["part-1"]}),
+        },
+        {"_started_1": ""},
+    ],
+)
+def test_files_that_spark_has_not_committed_are_refused(tmp_path, logs):
+    files = {"part-1": create_csv("a"), "part-2": create_csv("b")}
+    with pytest.raises(InvalidRequestError, match="committed"):
+        import_values(tmp_path, TEXT, files | logs)
+    log = json.dumps({"added": list(files), "removed": []})
+    assert import_values(tmp_path, TEXT, files | {"_started_1": "", "_committed_1": log}) == [
+        "a",
+        "b",
+    ]
