@@ -47,7 +47,7 @@ def test_integers_keep_their_order_although_one_is_also_in_a_column_of_text(tmp_
 @pytest.mark.parametrize("schema", [SCHEMA, SEVERAL_TABLES])
 def test_conflicting_orders_are_both_kept(tmp_path, schema):
     snapshot = write_patients([CONFLICTING_ROWS] * 2, schema, tmp_path)
-    assert snapshot.schema == replace(schema, compares_identifiers=False)
+    assert snapshot.schema == replace(schema, compares_identifiers=False, declared_schema=schema)
     assert sum_over_patients("arg_min(age, visit_id)", snapshot) == 2
     assert sum_over_patients("arg_min(age, claim_id)", snapshot) == 40
 

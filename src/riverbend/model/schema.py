@@ -268,6 +268,7 @@ def validate_schema(schema: Schema) -> None:
         (),
         tables=schema.tables,
         compares_identifiers=schema.compares_identifiers,
+        declared_schema=schema.declared_schema,
     ):
         raise InvalidRequestError("with [tables], the keys of a table belong under [tables.NAME]")
     if not len(schema.tables) == len({table.table for table in schema.tables}) <= MAX_TABLE_COUNT:
