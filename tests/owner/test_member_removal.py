@@ -104,7 +104,7 @@ def test_an_import_counts_the_copies_again_after_a_concurrent_removal(monkeypatc
     snapshots.list_snapshot_ids = lambda: {entry.snapshot_id}
     peers.list_peers = lambda: [
         mock.Mock(
-            endpoint=member,
+            endpoint=mock.Mock(peer_name=member.name),
             status=mock.Mock(snapshot_ids={entry.snapshot_id} if member.name in "bc" else set()),
         )
         for member in members[1:]
@@ -115,3 +115,13 @@ def test_an_import_counts_the_copies_again_after_a_concurrent_removal(monkeypatc
     call = PublishDataset(bytes(16), entry.dataset, entry.snapshot_id, 1)
     with pytest.raises(riverbend.UnavailableError, match="only 2 of the 4 replicas"):
         asyncio.run(api._publish_dataset(mock.Mock(group=entry.dataset.split("/")[0]), call))
+
+
+def test_a_replacements_rows_do_not_count_for_the_dead_member_at_its_address():
+    members = [Member(name, "shared:1", "shared:2") for name in ("dead", "new")]
+    replica, peers = mock.AsyncMock(members=members), mock.AsyncMock()
+    endpoint = mock.Mock(address="shared:1", peer_name="new")
+    peers.list_peers = lambda: [mock.Mock(endpoint=endpoint, status=mock.Mock(snapshot_ids={"id"}))]
+    api = DatasetApi("own", None, replica, mock.Mock(), peers, None, None)
+    ids_by_name = asyncio.run(api._list_copies())
+    assert (ids_by_name["dead"], ids_by_name["new"]) == (None, {"id"})

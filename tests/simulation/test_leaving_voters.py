@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from riverbend.consensus import messages
 from riverbend.consensus.election import get_majority
 from riverbend.consensus.file_quorum import UNAPPLIED_INDEX, compute_file_quorum
 from riverbend.consensus.records import Membership
@@ -72,3 +73,44 @@ def test_a_removal_that_would_be_refused_leaves_no_mark():
     scenario = Scenario(3)
     assert "needs 3 voting members" in str(announce_removal(scenario, scenario.replicas[1]))
     assert [item.membership_index for item in collect_quorums(scenario)] == [0]
+
+
+def test_a_removal_is_refused_if_two_other_voters_have_just_failed():
+    scenario = Scenario(5)
+    leader, subject, _, *failed = scenario.replicas
+    for replica in failed:
+        replica.crash()
+    scenario.run_for(0.1)
+    assert "no majority" in str(announce_removal(scenario, leader, subject.name))
+    assert not leader.node.core.log.memberships[-1].leaving_name
+
+
+def test_a_delayed_duplicate_of_a_refused_removal_has_no_effect():
+    scenario = Scenario(5)
+    leader, subject, sender, *failed = scenario.replicas
+    for replica in failed:
+        replica.crash()
+    scenario.run_for(3)
+    requests = []
+
+    def record_request(_sender, _receiver, message):
+        if isinstance(message, messages.MembershipRequest):
+            requests.append(message)
+
+    scenario.network.should_hold = record_request
+    assert isinstance(announce_removal(scenario, sender, subject.name), ConflictError)
+    for replica in failed:
+        replica.start()
+    scenario.group.wait_until_converged()
+    leader.receive_message(sender.name, requests[0])
+    scenario.run_for(5)
+    assert not leader.node.core.log.memberships[-1].leaving_name
+
+
+def test_an_addition_cancels_a_removal_that_has_not_arrived_yet():
+    scenario = Scenario(5)
+    core = scenario.replicas[0].node.core
+    member, known_index = core.members[-1], core.commit_index
+    assert change_membership(scenario, member.name, member, known_index) is None
+    assert isinstance(change_membership(scenario, member.name, None, known_index), ConflictError)
+    assert member in core.members

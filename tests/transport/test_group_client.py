@@ -252,3 +252,28 @@ def test_a_callers_own_stall_causes_no_hedge(start_group):
             await call
 
     asyncio.run(check())
+
+
+def test_a_ping_that_has_waited_through_a_cut_does_not_become_the_round_trip(identities):
+    async def measure_round_trip():
+        target = endpoint.Endpoint("127.0.0.1:1", identities[1], "hub")
+        loop = asyncio.get_running_loop()
+        target.watch_silence().set_result(None)
+        ping = target._ping = loop.create_future()
+        target._ping_time = loop.time() - 7
+        ping.set_result(b"")
+        target._finish_ping(None, ping)
+        return target.round_trip_seconds
+
+    assert asyncio.run(measure_round_trip()) == endpoint.PING_TIMEOUT_SECONDS
+
+
+def test_another_node_at_a_members_address_does_not_answer_for_it(start_group, identities):
+    async def check():
+        async with start_group() as (_, current, _):
+            target = endpoint.Endpoint(current.address, identities[1], "hub", "", "hub-3")
+            with pytest.raises(UnavailableError, match="is hub-1, expected hub-3"):
+                await target.call(Vouch(), 30)
+            assert not current.calls
+
+    asyncio.run(check())

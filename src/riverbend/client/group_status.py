@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from riverbend.protocol.calls import NodeStatus
-from riverbend.protocol.replica_status import REPLACEMENT_ADVICE
+from riverbend.protocol.replica_status import REPLACEMENT_ADVICE, MemberStatus
 
 _UNREACHABLE_PROBLEM = (
     "It does not answer. Start it, or run `riverbend node check` on its machine; it then catches "
@@ -22,10 +22,17 @@ def describe_group(statuses: Mapping[str, NodeStatus | None]) -> list[dict[str, 
     view = max(
         views, key=lambda item: (item.term, item.role == "leader", item.commit_index), default=None
     )
-    members = {member.address: member for member in view.members} if view else {}
+    members: list[tuple[str, MemberStatus | None]]
+    members = [(member.address, member) for member in view.members] if view else []
+    if not (view and view.leader):
+        listed_addresses = {address for address, _ in members}
+        members += [(address, None) for address in statuses if address not in listed_addresses]
     rows = []
-    for address in members if view and view.leader else {**members, **statuses}:
-        member, status = members.get(address), statuses.get(address)
+    for address, member in members:
+        status = statuses.get(address)
+        if member and status and status.replica.name != member.name:
+            # A replacement has taken this member's address.
+            status = None
         row: dict[str, Any] = {
             "name": member and member.name,
             "address": address,

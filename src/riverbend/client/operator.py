@@ -1,6 +1,7 @@
 """The calls of operators and of the consortium's admin."""
 
 import asyncio
+import collections
 import contextlib
 import itertools
 import os
@@ -277,14 +278,20 @@ class OperatorClient(BaseClient):
         self._get_hospital()
         statuses = await self.get_group_status()
         members = (m for status in filter(None, statuses.values()) for m in status.replica.members)
-        names = {member.address: member.name for member in members}
+        names_by_address = collections.defaultdict(set)
+        for member in members:
+            names_by_address[member.address].add(member.name)
 
         async def list_copies(address: str) -> list[SnapshotCopy]:
-            if statuses[address]:
+            copies, silent_names = [], names_by_address[address] or {address}
+            if status := statuses[address]:
                 with contextlib.suppress(UnavailableError):
                     call = ListSnapshots()
-                    return await self._call_node(call, address, self.group, _CHECK_TIMEOUT_SECONDS)
-            return [SnapshotCopy(names.get(address, address), None, "unreachable")]
+                    copies = await self._call_node(
+                        call, address, self.group, _CHECK_TIMEOUT_SECONDS
+                    )
+                    silent_names = names_by_address[address] - {status.replica.name}
+            return copies + [SnapshotCopy(name, None, "unreachable") for name in silent_names]
 
         copies = itertools.chain(*await asyncio.gather(*map(list_copies, statuses)))
         return sorted(copies, key=lambda item: (item.replica, item.state))

@@ -84,8 +84,12 @@ class Leadership:
         self._has_new_reads = False
         # The round, requester and request id of each unconfirmed read.
         self._reads: deque[tuple[int, str, int]] = deque()
-        self._membership_requests: dict[tuple[str, int], tuple[messages.MembershipRequest, float]]
-        self._membership_requests = {}
+        # By sender and request id: the request, and the times of its first and last receipt.
+        self._membership_requests: dict[
+            tuple[str, int], tuple[messages.MembershipRequest, float, float]
+        ] = {}
+        # By the same key. A delayed duplicate of a refused request must be refused too.
+        self._membership_refusals: dict[tuple[str, int], str] = {}
         self._transfer_deadline: float | None = None
         self._transfer_name: str | None = None
         self._has_sent_timeout_now = False
@@ -161,7 +165,9 @@ class Leadership:
             self._has_new_reads = True
             self._reads.append((self._read_round + 1, sender, message.request_id))
         elif isinstance(message, messages.MembershipRequest):
-            self._membership_requests[sender, message.request_id] = (message, self._core.clock.now)
+            key, now = (sender, message.request_id), self._core.clock.now
+            _, first_time, _ = self._membership_requests.get(key, (None, now, now))
+            self._membership_requests[key] = (message, first_time, now)
         elif progress := self.followers.get(sender):
             self._observe_follower(sender, progress, message)
             if isinstance(message, messages.AppendAccepted):
@@ -511,19 +517,23 @@ class Leadership:
     def _advance_membership(self) -> None:
         core = self._core
         joiners: dict[str, Member] = {}
-        for key, (request, receipt_time) in list(self._membership_requests.items()):
+        for key, (request, first_time, receipt_time) in list(self._membership_requests.items()):
             membership_index = core.log.memberships[-1].index
             if not core.clock.is_recent(receipt_time, _MEMBERSHIP_EXPIRY_SECONDS):
                 del self._membership_requests[key]
             elif not self._can_change_membership() or self._is_awaiting_growth():
                 continue
-            elif (error := self._get_membership_outcome(request)) is not None:
+            elif (
+                error := self._membership_refusals.get(key) or self._get_membership_outcome(request)
+            ) is not None:
                 del self._membership_requests[key]
+                if error:
+                    self._membership_refusals[key] = error
                 core.send(key[0], messages.MembershipResponse(key[1], membership_index, error))
             elif request.membership_index != membership_index:
                 del self._membership_requests[key]
             elif request.is_announcement:
-                if self._keeps_majority_without(request.name):
+                if self._keeps_majority_without(request.name, first_time):
                     self._change_members(core.members, leaving_name=request.name)
             elif request.new_member is None:
                 self._remove_member(request.name)
@@ -544,7 +554,10 @@ class Leadership:
         existing = next((item for item in core.members if item.name == request.name), None)
         is_leaving = core.log.memberships[-1].leaving_name == request.name
         if request.is_announcement if is_leaving else existing == request.new_member:
-            return ""
+            # An addition of a member also cancels a delayed removal, which takes a new membership.
+            known_index = -1 if request.known_index is None else request.known_index
+            is_unchanged = core.log.memberships[-1].index <= known_index <= core.commit_index
+            return None if request.new_member and is_unchanged else ""
         if request.known_index is not None and request.known_index < core.log.memberships[-1].index:
             return "the members have changed since this call started; see `riverbend group status`"
         if request.new_member is None:
@@ -597,9 +610,11 @@ class Leadership:
             "disk, and accepts no further voter"
         )
 
-    def _keeps_majority_without(self, name: str) -> bool:
-        core = self._core
-        remaining_names = {core.name, *self.get_successors()} - {name}
+    def _keeps_majority_without(self, name: str, min_contact_time: float = -math.inf) -> bool:
+        """min_contact_time excludes a voter that has just failed, and still seems reachable."""
+        core, followers = self._core, self.followers
+        names = [n for n in self.get_successors() if followers[n].contact_time >= min_contact_time]
+        remaining_names = {core.name, *names} - {name}
         return len(remaining_names) >= get_majority(len(set(core.voter_names) - {name}))
 
     def _remove_member(self, name: str) -> None:

@@ -266,6 +266,10 @@ class Replica:
         """Bring a running replica that has joining = true up to date, then make it a member."""
         if all(item.name != member.name for item in self.members):
             await self.check_reachable(member)
+        elif member in self.members:
+            # The log has the addresses at the time of the member's addition.
+            logged_members = (item for item in self._node.core.members if item.name == member.name)
+            member = next(logged_members, member)
         change_membership = self._node.change_membership
         await self._submit(
             partial(
@@ -316,7 +320,13 @@ class Replica:
                 raise ConflictError(f"another change has cancelled the removal of {name}")
             known_index = membership.index
             await check_copies(name)
-        await self._submit(partial(request, known_index=known_index))
+        try:
+            await self._submit(partial(request, known_index=known_index))
+        except ConflictError as error:
+            if node.core.log.memberships[-1].leaving_name != name:
+                raise
+            # A refusal would promise that the call has had no effect.
+            raise UnavailableError(f"the removal of {name} is incomplete: {error}") from None
 
     async def vouch(self, operator_name: str, running_names: Collection[str] = ()) -> None:
         """Make this recovering replica active, on an operator's word that its disk is current."""

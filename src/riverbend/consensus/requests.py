@@ -161,10 +161,11 @@ class RequestTracker:
         elif isinstance(message, messages.ReadResponse):
             self._answer_query(message.request_id, message.read_index)
         elif isinstance(message, messages.MembershipResponse):
-            if message.error:
-                self._complete_query(message.request_id, ConflictError(message.error))
-            else:
+            if not message.error:
                 self._answer_query(message.request_id, message.index)
+            elif message.term >= self._core.term:
+                # Otherwise a later leader may have got the request too.
+                self._complete_query(message.request_id, ConflictError(message.error))
 
     def _answer_query(self, request_id: int, index: int) -> None:
         query = self._queries.get(request_id)

@@ -97,12 +97,12 @@ class DatasetApi:
         """Return each member's verified snapshots, or None if it does not answer."""
         await self._replica.read_barrier()
         await self._peers.refresh_statuses()
-        ids_by_address = {
-            peer.endpoint.address: peer.status.snapshot_ids
+        ids_by_peer = {
+            peer.endpoint.peer_name: peer.status.snapshot_ids
             for peer in self._peers.list_peers()
             if peer.status
         }
-        ids_by_name = {m.name: ids_by_address.get(m.address) for m in self._replica.members}
+        ids_by_name = {m.name: ids_by_peer.get(m.name) for m in self._replica.members}
         return ids_by_name | {self._name: self._snapshots.list_snapshot_ids()}
 
     def _check_copies(

@@ -58,8 +58,10 @@ class Peers:
 
     def list_peers(self) -> list[Peer]:
         """Return the current members other than this replica."""
-        config = self._config
-        addresses = [m.address for m in self._replica.members if m.name != config.name]
+        members, own_name = self._replica.members, self._config.name
+        # This replica may have the address of the dead member that it replaces.
+        own_addresses = [m.address for m in members if m.name == own_name]
+        addresses = [m.address for m in members if m.address not in own_addresses]
         for address in self._peers.keys() - set(addresses):
             self._peers.pop(address).endpoint.close()
         for address in set(addresses) - self._peers.keys():

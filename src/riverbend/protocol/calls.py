@@ -60,12 +60,20 @@ class AddMember(Call[None], frozen=True):
     member: Member
     known_index: Count | None = None
 
+    def is_refusal_final(self, error: BaseException) -> bool:
+        # No log records the refusal, and another copy may find the new replica reachable.
+        return False
+
 
 class RemoveMember(Call[None], frozen=True):
     """Remove a replica from the group, unless the members have changed after known_index."""
 
     name: Name
     known_index: Count | None = None
+
+    def is_refusal_final(self, error: BaseException) -> bool:
+        # No log records the refusal, and another copy may find more voters reachable.
+        return False
 
 
 class Vouch(Call[None], frozen=True):

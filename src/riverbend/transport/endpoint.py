@@ -46,10 +46,23 @@ def compute_lag_extension(lag_seconds: float) -> float:
 
 
 class Endpoint:
-    """One address, with a connection that is opened on demand."""
+    """One address, with a connection that is opened on demand.
 
-    def __init__(self, address: str, credentials: Credentials, group: str, proxy: str = "") -> None:
+    With expected_name, another node of the group at that address counts as no answer.
+    """
+
+    def __init__(
+        self,
+        address: str,
+        credentials: Credentials,
+        group: str,
+        proxy: str = "",
+        expected_name: str = "",
+    ) -> None:
         self.address = address
+        # The node of the last connection. A replacement may have the address of a dead member.
+        self.peer_name = ""
+        self._expected_name = expected_name
         # When the replica last sent its revocation list, or said that it has no newer one.
         self.list_check_time = -math.inf
         # When the last dial got its socket connected.
@@ -234,6 +247,10 @@ class Endpoint:
             self.has_declined = self._is_dial_optional is not None
             # A call may have come to need the connection meanwhile.
             return None if self.has_declined else await self._dial()
+        self.peer_name = name = connection.peer.name
+        if self._expected_name not in ("", name):
+            connection.close()
+            raise UnavailableError(f"{self.address} is {name}, expected {self._expected_name}")
         self._connection = connection
         # A slow handshake does not count against the first call's hedge delay.
         connection.progress_notice_time = self._call_time = loop.time()
@@ -261,9 +278,14 @@ class Endpoint:
     def _finish_ping(self, connection: Connection, ping: "asyncio.Future[bytes]") -> None:
         if ping.exception() or ping is not self._ping:
             return
-        self._clear_ping()
         now = ping.get_loop().time()
-        self.round_trip_seconds = max(now - self._ping_time, self.round_trip_seconds / 2)
+        sample_seconds = now - self._ping_time
+        if self._silence and self._silence.done():
+            # An overdue ping may have waited through a cut or a pause, which says nothing about
+            # the link. So only repeated ones raise the estimate beyond the first one's timeout.
+            sample_seconds = min(sample_seconds, self._compute_ping_timeout())
+        self._clear_ping()
+        self.round_trip_seconds = max(sample_seconds, self.round_trip_seconds / 2)
         self._drain_time = min(self._drain_time, now + _MAX_PING_DELAY_SECONDS)
         credentials = self._credentials
         # The hub's own log is the source of the list.
@@ -277,6 +299,9 @@ class Endpoint:
             self.enforce_revocations()
         self.list_check_time = now
         self._postpone_silence_check()
+
+    def _compute_ping_timeout(self) -> float:
+        return PING_TIMEOUT_SECONDS + _DELAY_FACTOR * self.round_trip_seconds
 
     def _postpone_silence_check(self) -> None:
         """Check now, which saves a wake-up if the replica has answered since the timer was set."""
@@ -305,8 +330,7 @@ class Endpoint:
                 self._schedule_silence_check(ping_time - now)
                 return
             self._send_ping(connection, checks_health=True)
-        timeout_seconds = PING_TIMEOUT_SECONDS + _DELAY_FACTOR * self.round_trip_seconds
-        deadline = max(self._ping_drain_time, silence_start_time) + timeout_seconds
+        deadline = max(self._ping_drain_time, silence_start_time) + self._compute_ping_timeout()
         deadline = max(deadline, self.get_transfer_expiry_time())
         if now < deadline:
             self._schedule_silence_check(deadline - now)

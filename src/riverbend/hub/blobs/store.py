@@ -169,7 +169,7 @@ class BlobStore:
                 self.peers.pop(name).endpoint.close()
         for name, address in store_map.addresses.items():
             if name != self._config.name and name not in self.peers:
-                arguments = (address, self._credentials, HUB_GROUP, self._config.peer_proxy)
+                arguments = (address, self._credentials, HUB_GROUP, self._config.peer_proxy, name)
                 peer = PeerStore(self._credentials, functools.partial(Endpoint, *arguments))
                 # The first write would otherwise wait for a handshake.
                 peer.endpoint.start_dial()
