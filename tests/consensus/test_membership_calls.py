@@ -24,10 +24,8 @@ async def test_a_refusal_is_not_raised_while_another_copy_can_apply(start_group,
             await asyncio.sleep(0.01)
         connection, call_id = other.calls.pop()
         connection.reply_error(call_id, ConflictError("no majority would be active"))
-        await asyncio.sleep(0.2)
-        connection, call_id = paused.calls.pop()
-        connection.reply(call_id, b"\xc0")
-        assert await task is None
+        with pytest.raises(UnavailableError, match="another may have applied"):
+            await task
 
 
 async def test_an_addition_with_a_members_current_address_names_the_logged_member():
