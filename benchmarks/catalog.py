@@ -3,15 +3,13 @@
 Usage: python -m benchmarks.catalog [--rows ROWS] [--scale FACTOR] [--seed SEED]
 
 The accountant is the default, and the catalog takes a tenth of the budget. --scale multiplies the
-budget, which gives the relative noise of that many times the rows. A count is useful if its margin
-plus its bias is within 10% of the exact count, which DuckDB computes over all conditions.
+budget, which gives the relative noise of that many times the rows. A count is useful if half of its
+interval is within 10% of the exact count, which DuckDB computes over all conditions.
 """
 
 import argparse
-import importlib.resources
 import tempfile
 import time
-import tomllib
 from pathlib import Path
 
 import duckdb
@@ -24,16 +22,13 @@ from riverbend.engine.synthetic import create_synthetic_snapshot, generate_batch
 from riverbend.protocol.schema import load_default_schema
 
 _YEAR = 2025
-_SOURCE = (importlib.resources.files("riverbend.library") / "visits/conditions.toml").read_text()
-_MAX_CONDITION_COUNT = tomllib.loads(_SOURCE)["max_rows_per_patient"]
 _EXACT_CELLS = f"""
 SELECT condition, least(age // 10 * 10, 80) AS age_band, sex,
        greatest({_YEAR} - year(last_date), 0) AS years_ago,
-       count(*) AS n, count_if(recency_rank <= {_MAX_CONDITION_COUNT}) AS kept_count
+       count(*) AS n
 FROM (
     SELECT left(diagnosis_code::TEXT, 3) AS condition, max(age) AS age,
-           arg_max(sex::TEXT, admit_date) AS sex, max(admit_date) AS last_date,
-           row_number() OVER (PARTITION BY patient_id ORDER BY last_date DESC) AS recency_rank
+           arg_max(sex::TEXT, admit_date) AS sex, max(admit_date) AS last_date
     FROM visits GROUP BY patient_id, condition
 ) GROUP BY ALL
 """
@@ -96,22 +91,18 @@ def measure_queries(
     with cluster.connect(cluster.researchers[1]) as reader:
         records = []
         for condition in filters:
-            query = f"SELECT sum(n), sum(kept_count) FROM cells WHERE {condition}"
-            ((exact_count, kept_count),) = database.sql(query).fetchall()
+            query = f"SELECT sum(n) FROM cells WHERE {condition}"
+            ((exact_count,),) = database.sql(query).fetchall()
             if exact_count:
                 started_at = time.perf_counter()
                 sql = f"SELECT sum(n) AS n FROM cells WHERE {condition}"
                 low, high = reader.query_catalog(request_id, sql).intervals[0]["n"]
-                records.append(
-                    (time.perf_counter() - started_at, low, high, exact_count, kept_count)
-                )
-        seconds, lows, highs, exact, kept = np.array(records, float).T
-        is_useful = (highs - lows) / 2 + exact - kept <= 0.1 * exact
+                records.append((time.perf_counter() - started_at, low, high, exact_count))
+        seconds, lows, highs, exact = np.array(records, float).T
+        is_useful = (highs - lows) / 2 <= 0.1 * exact
         print(f"{len(records)} counts: {is_useful.mean():.1%} useful")
         print(f"median margin {np.median(highs - lows) / 2:,.0f}, count {np.median(exact):,.0f}")
-        print(f"median bias {np.median(1 - kept / exact):.2%}")
-        for label, counts in (("the catalog's definition", kept), ("all conditions", exact)):
-            print(f"coverage of {label}: {np.mean((lows <= counts) & (counts <= highs)):.1%}")
+        print(f"coverage {np.mean((lows <= exact) & (exact <= highs)):.1%}")
         times = np.percentile(seconds[1:], [50, 99, 100]).round(3)
         print(f"first count {seconds[0]:.2f} s; then p50, p99 and maximum {times} s")
         for label, sql in _OTHER_QUERIES.items():

@@ -247,3 +247,13 @@ def test_a_double_loss_withholds_cells_until_a_new_approval(create_cluster, tmp_
             for client in (reader, new_reader):
                 assert client.query_catalog(renewed_id, TOTAL).rows == expected
                 assert_withheld(client, revoked_id)
+
+
+def test_a_run_on_some_datasets_names_the_other_hospitals(create_cluster):
+    cluster = create_cluster(hospital_count=2)
+    request_id = integrate_request(cluster, catalog=True)
+    with cluster.connect("rika") as rika:
+        assert rika.execute_run(request_id, datasets=cluster.datasets[1:]).is_published
+        result = rika.query_catalog(request_id, TOTAL)
+        assert (result.state, result.excluded) == ("incomplete", {"hospital-01": "not_asked"})
+        assert rika.query_catalog(request_id, TOTAL, cluster.datasets[:1]).state == "failed"

@@ -3,7 +3,9 @@
 import datetime
 import functools
 import itertools
+import tomllib
 from decimal import Decimal
+from importlib.resources import files
 
 import duckdb
 import numpy as np
@@ -14,11 +16,12 @@ from riverbend.client.catalog_cells import CatalogCells, CatalogResult
 from riverbend.client.models import Run
 from riverbend.model.catalog_columns import map_catalog_columns
 from riverbend.model.request_file import load_request_draft
+from riverbend.model.schema import load_schema
 from riverbend.privacy.sensitivity import compute_noise_scales
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.schema import load_default_schema
 from riverbend.protocol.values import Draw
-from riverbend.query.cell_queries import list_identifying_keys
+from riverbend.query.cell_queries import analyze_catalog_keys, compile_cell_query
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.errors import InvalidRequestError
 
@@ -42,14 +45,17 @@ def compile_catalog(sql, noise="laplace"):
     draft, schema = load_request_draft(source), load_default_schema()
     release = compile_statistic(draft.statistic, schema).release
     request = RequestDocument(author="rika", draft=draft, release=release, columns_read=())
-    return request, list_identifying_keys(draft.statistic, [schema])
+    return request, analyze_catalog_keys(draft.statistic, release.tables[0], [schema])
 
 
 class RandomCatalog:
     """Two hospitals with fixed random cells, and noise that depends on seed."""
 
-    def __init__(self, sql, epsilon=NO_NOISE, seed=0, noise="laplace", cutoff_count=0):
+    def __init__(
+        self, sql, epsilon=NO_NOISE, seed=0, noise="laplace", cutoff_count=0, is_open=False
+    ):
         request, keys = compile_catalog(sql, noise)
+        keys = keys if is_open else keys._replace(open_keys=())
         release, table = request.release, request.release.tables[0]
         fields = {"parameters": {}, "datasets": [], "epsilon": Decimal(1), "deadline_seconds": 1}
         now = datetime.datetime.now(datetime.UTC)
@@ -90,8 +96,7 @@ class RandomCatalog:
         "SELECT sum(n) FROM cells WHERE code LIKE 'E1%' AND band BETWEEN 20 AND 60 AND is_high",
         "SELECT sum(n) FROM cells WHERE is_high IS NULL OR NOT is_high",
         "SELECT sum(n) FROM cells WHERE code = 'E11' OR sex = 'F'",
-        "SELECT sum(n) FROM cells WHERE code LIKE 'absent%'",
-        "SELECT sex, sum(n) FROM cells WHERE band > 200 GROUP BY sex",
+        "SELECT sum(n) FROM cells WHERE code IS NULL",
         "SELECT sum(n) FROM cells WHERE n > 5000",
         "SELECT sum(n) FILTER (sex = 'F' AND band = 0), count(*) FILTER (band = 20) FROM cells",
         "SELECT sum(n) FILTER (sex = 'F'), sum(n) FROM cells WHERE band = 0",
@@ -218,6 +223,16 @@ def test_a_catalog_has_plain_cells(suffix):
         "SELECT code, sum(n) FROM cells WHERE code IN ('W19', 'E11') GROUP BY code",
         "SELECT sum(n) FILTER (band = 65) FROM cells",
         "SELECT code AS c, sum(n) FROM cells GROUP BY c HAVING 'e11' = c",
+        "SELECT sum(n) FROM cells WHERE code LIKE 'E11.%'",
+        "SELECT sex, sum(n) FROM cells WHERE band > 200 GROUP BY sex",
+        "SELECT sum(CASE WHEN code = 'E11' AND band >= 90 THEN n ELSE 0 END) FROM cells",
+        "SELECT sum(n) FROM cells WHERE band BETWEEN 25 AND 35",
+        "SELECT sum(n) FROM cells WHERE band = 65.0",
+        "SELECT sum(n) FROM cells WHERE lower(sex) = 'female'",
+        "SELECT sum(n) FROM cells WHERE code = 'E11' OR code LIKE 'W%'",
+        "SELECT n * (band > 80)::INT FROM cells",
+        "SELECT sum(n) FROM (SELECT left(code, 1) AS chapter, n FROM cells) WHERE chapter = 'W'",
+        "SELECT sum(n) FROM cells JOIN (VALUES ('E11'), ('W19')) v(c) ON code = c",
     ],
 )
 def test_a_value_without_a_cell_is_refused(sql):
@@ -228,3 +243,71 @@ def test_a_value_without_a_cell_is_refused(sql):
 def test_a_subtraction_does_not_hide_overlapping_patients():
     with pytest.raises(InvalidRequestError, match="adds counts of distinct patients"):
         RandomCatalog(PATIENTS).query("SELECT sum(n - 1) FROM cells")
+
+
+@pytest.mark.parametrize(
+    ("sql", "keys"),
+    [
+        ("SELECT sum(n) AS x FROM cells", "code and band"),
+        ("SELECT sum(n) AS x FROM cells WHERE code LIKE 'E1%' AND band = 20", "code"),
+        ("SELECT sum(n) AS x FROM cells WHERE code <> 'E11' AND band IN (0, 20)", "code"),
+        ("SELECT sum(n) AS x FROM cells GROUP BY code", "band"),
+        ("SELECT sum(n) AS x FROM cells GROUP BY left(code, 1), band", "code"),
+        ("SELECT n / sum(n) OVER (PARTITION BY band) AS x FROM cells", "code"),
+        ("SELECT (SELECT sum(n) FROM cells WHERE code = c.code) AS x FROM cells c", "band"),
+        ("SELECT sum(n) AS x FROM cells GROUP BY code, band", ""),
+        ("SELECT sum(n) AS x FROM cells WHERE code IN ('E10', 'E11') GROUP BY band", ""),
+        ("SELECT sum(n) FILTER (code = 'E10' OR code = 'E11') AS x FROM cells GROUP BY band", ""),
+        ("SELECT sum(CASE WHEN code = 'E11' THEN n ELSE 0 END) AS x FROM cells GROUP BY band", ""),
+        ("SELECT sum(n) AS x FROM cells JOIN (VALUES ('E11')) v(c) ON code = c GROUP BY band", ""),
+        ("SELECT sum(a.n) AS x FROM cells a JOIN cells USING (code, band) GROUP BY code, band", ""),
+    ],
+)
+def test_a_total_across_keys_that_lack_cells_is_open_above(sql, keys):
+    result = RandomCatalog(VISITS, is_open=True).query(sql)
+    notices = [text for text in result.cutoff_notices if "only some values" in text]
+    assert [f"values of {keys}," in text for text in notices] == [True] * bool(keys)
+    assert (result.intervals[0]["x"][1] > result.noise_intervals[0]["x"][1]) == bool(keys)
+
+
+def test_a_ranking_across_keys_that_lack_cells_has_a_notice():
+    sql = "SELECT code, sum(n) AS x FROM cells WHERE band = 0 GROUP BY 1 ORDER BY x DESC LIMIT 2"
+    result = RandomCatalog(VISITS, is_open=True).query(sql)
+    assert result.cutoff_notices[-1].startswith("The choice and order of rows: may be biased")
+
+
+def test_the_interval_of_a_patient_count_covers_those_who_were_cut_off():
+    catalog = RandomCatalog(PATIENTS, cutoff_count=100)
+    result = catalog.query("SELECT sum(n) AS x, sum(2 * n) AS y FROM cells WHERE code = 'E11'")
+    x, y = result.rows[0].values()
+    assert result.intervals == [{"x": (x, x + 200), "y": (y, np.inf)}]
+
+
+@pytest.mark.parametrize("schema_name", ["visits", "omop"])
+def test_the_starter_catalog_counts_the_patients_with_too_many_conditions(schema_name):
+    release = compile_starter_catalog(schema_name)[0]
+    assert [item.affected_columns for item in release.cutoff_components] == [("n",)]
+
+
+def compile_starter_catalog(schema_name):
+    text = (files("riverbend.library") / schema_name / "conditions.toml").read_text()
+    draft = load_request_draft(tomllib.loads(text) | {"datasets": [f"a/{schema_name}"]})
+    schema = load_schema(schema_name)
+    release = compile_statistic(draft.statistic, schema).release
+    return release, analyze_catalog_keys(draft.statistic, release.tables[0], [schema])
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT * FROM cells WHERE condition = 'E11'
+        UNION ALL SELECT * FROM cells WHERE condition IN ('I10', 'I11')""",
+        "FROM cells WHERE condition LIKE 'E1%' UNION ALL FROM cells WHERE sex = 'F'",
+        "SELECT * FROM cells JOIN (VALUES ('E11'), ('I10'), ('J45')) v(c) ON condition = c",
+    ],
+)
+def test_the_limit_on_rows_applies_to_the_selected_cells(sql):
+    release, keys = compile_starter_catalog("visits")
+    assert compile_cell_query(sql, release, keys).release.columns
+    with pytest.raises(InvalidRequestError, match="more than 250000 rows"):
+        compile_cell_query("SELECT n FROM cells UNION ALL SELECT n FROM cells", release, keys)

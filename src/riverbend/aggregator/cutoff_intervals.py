@@ -46,6 +46,51 @@ def widen_biased_intervals(
     return widened
 
 
+def bound_patient_totals(
+    release: ReleaseSpec,
+    counts: Sequence[CutoffCount],
+    noise_intervals: list[dict[str, Any]],
+    intervals: list[dict[str, Any]],
+) -> list[dict[str, Any]]:
+    """Return intervals in which a count of patients ends where all that were cut off add to it.
+
+    The caller must have proved that no sum in release counts a patient twice.
+    """
+    totals, bounded = _find_patient_totals(release), [dict(row) for row in intervals]
+    for column in (item for item in release.columns if item.source in totals):
+        highs: dict[tuple[str, str], int] = {}
+        for count in (item for item in counts if item.is_detected and column.name in item.columns):
+            key = count.cause, count.description
+            highs[key] = max(highs.get(key, 0), count.high)
+        for row, noise_row in zip(bounded, noise_intervals, strict=True):
+            if highs and (interval := row.get(column.name)):
+                row[column.name] = interval[0], noise_row[column.name][1] + sum(highs.values())
+    return bounded
+
+
+def _find_patient_totals(release: ReleaseSpec) -> set[Expression | None]:
+    """Return the columns that are one count of distinct patients, or a plain sum of such."""
+    totals: set[Expression | None] = set()
+    is_plain = True
+    for node in reversed(list(walk_relation(release.output))):
+        is_plain &= isinstance(node, Scan | Project | Group)
+        if isinstance(node, Scan):
+            table = release.tables[node.table_index]
+            kinds = {m.name: table.components[m.component_indexes[0]].kind for m in table.measures}
+            pairs = zip(node.sources, node.columns, strict=True)
+            totals.update(item for name, item in pairs if kinds.get(name) == "patient_count")
+        elif isinstance(node, Project | UnionAll):
+            totals.update(
+                [item for item, sources in list_column_sources(node) if totals >= {*sources}]
+            )
+        elif isinstance(node, Group) and is_plain:
+            sums = (
+                item for item in node.aggregates if item.function == "sum" and not item.condition
+            )
+            totals.update([item.output for item in sums if item.argument in totals])
+    return totals
+
+
 def _find_increasing_totals(release: ReleaseSpec) -> set[Expression | None]:
     """Return the columns that further rows of a patient cannot lower."""
     totals: set[Expression | None] = set()

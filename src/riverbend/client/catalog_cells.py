@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from riverbend.aggregator.cell_reduction import CellReduction, Integers
 from riverbend.aggregator.combine import CombinedTable, build_table, read_columns
-from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
+from riverbend.aggregator.cutoff_intervals import bound_patient_totals, widen_biased_intervals
 from riverbend.aggregator.cutoffs import (
     CutoffCount,
     combine_cutoff_counts,
@@ -26,8 +26,7 @@ from riverbend.protocol.closures import DELIVERED, derive_final_state
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import Signed
 from riverbend.protocol.values import Draw
-from riverbend.query.analysis.cell_overlaps import KeySet
-from riverbend.query.cell_queries import CellQuery, compile_cell_query
+from riverbend.query.cell_queries import CatalogKeys, CellQuery, compile_cell_query
 from riverbend.views.blocks import Block
 from riverbend.views.formatting import make_unique_header
 from riverbend.views.markup import render_notebook
@@ -47,12 +46,12 @@ class CatalogCells:
         request: RequestDocument,
         run: Run,
         signed_run: Signed,
-        identifying_keys: Sequence[KeySet],
+        keys: CatalogKeys,
     ) -> None:
         self.request = request
         self.run = run
         self.signed_run = signed_run
-        self.identifying_keys = identifying_keys
+        self.keys = keys
         self.partials: dict[str, _Partial] = {}
 
     def add_partial(self, owner: str, draw: Draw) -> None:
@@ -76,7 +75,7 @@ class CatalogResult(ResultTable):
         self.excluded = {owner: item for owner, item in answers.items() if item != DELIVERED}
         self.contributors = [owner for owner in answers if owner not in self.excluded]
         self._partials = {owner: cells.partials[owner] for owner in self.contributors}
-        self._query = compile_cell_query(sql, self.request.release, cells.identifying_keys)
+        self._query = compile_cell_query(sql, self.request.release, cells.keys)
         self._reduction = CellReduction(self._query.release)
         self._release = self._reduction.release
         self.columns = [column.name for column in self._release.columns]
@@ -94,6 +93,7 @@ class CatalogResult(ResultTable):
         self._omission_notices = list_omission_notices(self.request.release, counts, epsilons)
         self._version_notices = []
         self.cutoff_notices = self._omission_notices + list_cutoff_notices(self.cutoff_counts)
+        self.cutoff_notices += _list_key_notices(self._query)
         self.cutoff_notices += list_text_notices(self.rows, self.intervals)
 
     def _combine_cutoff_counts(self, owners: Sequence[str]) -> list[CutoffCount]:
@@ -120,7 +120,11 @@ class CatalogResult(ResultTable):
         counts = [*self.cutoff_counts, *self._combine_cutoff_counts(owners)]
         self.rows += (labels | row for row in table.rows)
         self.noise_intervals += table.intervals
-        self.intervals += widen_biased_intervals(self._release, counts, table.intervals)
+        intervals = widen_biased_intervals(self._release, counts, table.intervals)
+        intervals = bound_patient_totals(self._release, counts, table.intervals, intervals)
+        # No count of these patients was released, so any number of them may be missing.
+        missing = CutoffCount("keys", "", self._query.incomplete_columns, 0, 0, 0, True)
+        self.intervals += widen_biased_intervals(self._release, [missing], intervals)
 
     @functools.cached_property
     def rows_by_owner(self) -> dict[str, list[dict[str, Any]]]:
@@ -150,6 +154,16 @@ class CatalogResult(ResultTable):
             f"CatalogResult(row_count={len(self.rows)}, "
             f"contributor_count={len(self.contributors)}, excluded={self.excluded!r})"
         )
+
+
+def _list_key_notices(query: CellQuery) -> list[str]:
+    subject = ", ".join(query.incomplete_columns) or "The choice and order of rows"
+    names = " and ".join(query.crossed_keys)
+    notice = (
+        f"{subject}: may be biased. The catalog's keys have cells for only some values of {names}, "
+        "and the rows with other values are in no total or rank. Select values with = or IN."
+    )
+    return [notice] if names else []
 
 
 def _list_affected_columns(query: CellQuery, count: CutoffCount) -> tuple[str, ...]:

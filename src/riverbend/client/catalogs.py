@@ -63,7 +63,7 @@ class CatalogSummary(msgspec.Struct, frozen=True, kw_only=True):
 def _list_answers(row: CatalogRow, run: models.Run, datasets: Sequence[str]) -> dict[str, str]:
     """Return DELIVERED for each of datasets whose cells are served, or else the reason."""
     return {
-        name: run.owners[get_owner(name)] if consent == "approved" else consent
+        name: run.owners.get(get_owner(name), "not_asked") if consent == "approved" else consent
         for name in datasets
         if (consent := row.consents.get(name) or "unknown")
     }
@@ -200,12 +200,13 @@ class CatalogClient(ResearcherClient):
 
     async def _create_cells(self, row: CatalogRow) -> "CatalogCells":
         from riverbend.client.catalog_cells import CatalogCells
-        from riverbend.query.cell_queries import list_identifying_keys
+        from riverbend.query.cell_queries import analyze_catalog_keys
 
         run, status = await self._fetch_run(row)
         request = await self.get_request_document(run.request_id)
         schemas = {dataset.schema for dataset in await self.list_datasets(run.datasets)}
-        keys = await asyncio.to_thread(list_identifying_keys, request.draft.statistic, schemas)
+        statistic, table = request.draft.statistic, request.release.tables[0]
+        keys = await asyncio.to_thread(analyze_catalog_keys, statistic, table, schemas)
         return CatalogCells(request, run, status.run, keys)
 
     async def _load_cells(
@@ -217,8 +218,8 @@ class CatalogClient(ResearcherClient):
             cells = await self._create_cells(row)
             byte_count = 8 * cells.request.release.value_count * len(cells.run.datasets)
             self._cells.store_value(catalog, cells, byte_count)
-        datasets = cells.run.datasets if datasets is None else datasets
-        if unknown_names := set(datasets).difference(cells.run.datasets):
+        datasets = cells.request.draft.datasets if datasets is None else datasets
+        if unknown_names := set(datasets).difference(cells.request.draft.datasets):
             raise InvalidRequestError(
                 f"dataset {quote_value(min(unknown_names))} is not one of the catalog's datasets"
             )

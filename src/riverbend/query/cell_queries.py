@@ -1,33 +1,30 @@
 """Compiles SQL over the released cells of a catalog to an output plan."""
 
 import contextlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 from riverbend.model.catalog_columns import map_catalog_columns
 from riverbend.model.expressions import (
     BOOLEAN,
     Column,
-    Constant,
-    Expression,
-    Operation,
-    decode_value,
-    list_distinct_nodes,
 )
-from riverbend.model.relations import Relation, Scan, list_column_sources, walk_relation
+from riverbend.model.relations import walk_relation
 from riverbend.model.release import CellTable, Key, Measure, ReleaseSpec
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, check_count, validate_statistic
 from riverbend.query import limits
 from riverbend.query.analysis.cell_overlaps import KeySet, OverlapCheck, find_identifying_keys
+from riverbend.query.analysis.key_selections import check_key_selections
 from riverbend.query.analysis.noise_flow import NoiseFlow
+from riverbend.query.analysis.open_keys import OpenKeyAnalysis
 from riverbend.query.binder.cell_tables import scan_cell_table
 from riverbend.query.binder.scopes import SINGLE_ROW, BoundQuery, Compilation, Field
 from riverbend.query.compiler import bind_statistic, build_release, optimize_output
+from riverbend.query.optimizer.passes import push_filters
 from riverbend.query.plan import Aggregation, Sample
 from riverbend.query.presence_counts import check_full_join_keys
 from riverbend.query.refusals import RefusalError
-from riverbend.query.rewriting import list_expressions
 from riverbend.query.syntax.parsing import parse_sql
 from riverbend.system.errors import InvalidRequestError
 
@@ -40,23 +37,37 @@ class CellQuery(NamedTuple):
     release: ReleaseSpec
     # For each output column, the catalog's noised columns from which it derives.
     column_sources: dict[str, set[str]]
+    # The catalog's columns whose keys lack cells that could change the rows or these columns.
+    crossed_keys: list[str]
+    incomplete_columns: tuple[str, ...]
 
 
-def list_identifying_keys(statistic: Statistic, schemas: Iterable[Schema]) -> list[KeySet]:
-    """Return the sets of keys that are identifying with each schema that accepts a catalog."""
+class CatalogKeys(NamedTuple):
+    """What a catalog's SQL and its datasets' schemas prove about its keys."""
+
+    identifying_keys: Sequence[KeySet]
+    # The names of the keys of which a row can have a value without a cell.
+    open_keys: Collection[str]
+
+
+def analyze_catalog_keys(
+    statistic: Statistic, table: CellTable, schemas: Iterable[Schema]
+) -> CatalogKeys:
+    """Return what holds with each of schemas that accepts the catalog, whose cells table has."""
     limits.raise_recursion_limit()
-    results = []
+    results, open_keys = [], set[str]()
     for schema in schemas:
         with contextlib.suppress(InvalidRequestError):
             _, compilation, _ = bind_statistic(statistic, parse_sql(statistic.sql), schema)
             for _, aggregation in compilation.aggregations.values():
                 results.append(set(find_identifying_keys(aggregation, compilation.cardinalities)))
-    return sorted(set.intersection(*results), key=sorted) if results else []
+                open_keys.update(aggregation.open_keys)
+    if not results:
+        return CatalogKeys([], {key.name for key in table.keys if statistic.keys})
+    return CatalogKeys(sorted(set.intersection(*results), key=sorted), open_keys)
 
 
-def compile_cell_query(
-    sql: str, catalog: ReleaseSpec, identifying_keys: Sequence[KeySet]
-) -> CellQuery:
+def compile_cell_query(sql: str, catalog: ReleaseSpec, keys: CatalogKeys) -> CellQuery:
     """Return the plan of `sql`, in which the table `cells` has the rows of `catalog`."""
     sources, table = map_catalog_columns(catalog), catalog.tables[0]
     statistic = Statistic(sql=sql, max_rows_per_patient=1, noise=catalog.noise)
@@ -69,6 +80,8 @@ def compile_cell_query(
             item.name: compilation.create_column(item.name, item.type, True) for item in items
         }
         compilation.noised_names.update(columns[item.name].name for item in table.measures)
+        counts = {columns[key.name].name: len(key.values) for key in table.keys}
+        compilation.cardinalities.key_value_counts.update(counts)
         scan = scan_cell_table(compilation, table, 0, tuple(columns.values()))
         fields = tuple(Field(name, columns[source]) for name, source in sources.items())
         return BoundQuery(scan, "cells", fields)
@@ -81,42 +94,27 @@ def compile_cell_query(
     operator_count = sum(1 for _ in walk_relation(query.relation))
     check_count(operator_count, "the number of the query's operators", limits.MAX_OPERATORS)
     check_full_join_keys(compilation, query.relation, [item.expression for item in query.fields])
-    _check_key_values(query.relation, table)
+    tests = [item.expression for item in query.fields]
+    check_key_selections(query.relation, tests, table)
+    open_keys = OpenKeyAnalysis(push_filters(query.relation, []), keys.open_keys)
     output = optimize_output(query, compilation)
-    OverlapCheck(table, identifying_keys, compilation.inference).check_relation(output.relation)
+    OverlapCheck(table, keys.identifying_keys, compilation.inference).check_relation(
+        output.relation
+    )
     release = build_release(output, [compilation.aggregations[id(root)][1]], compilation, statistic)
     flow = NoiseFlow(output.relation, compilation.noised_names, traces_filters=True)
     column_sources = {}
     for column in release.columns:
         measures = flow.trace_expressions([column.source])
         column_sources[column.name] = {name for name in sources if (0, sources[name]) in measures}
-    return CellQuery(release, column_sources)
-
-
-def _check_key_values(relation: Relation, table: CellTable) -> None:
-    """Refuse to select a value that has no cell, whose patients would silently count as none."""
-    keys: dict[Expression | None, Key] = {}
-    for node in reversed(list(walk_relation(relation))):
-        if isinstance(node, Scan):
-            columns = dict(zip(node.sources, node.columns, strict=True))
-            keys.update((columns[key.name], key) for key in table.keys if key.name in columns)
-        for column, sources in list_column_sources(node):
-            if len(sources) == 1 and sources[0] in keys and column.type == keys[sources[0]].type:
-                keys[column] = keys[sources[0]]
-        for test in list_distinct_nodes(*list_expressions(node)):
-            if isinstance(test, Operation) and test.operator in ("equal", "in"):
-                for key in filter(None, map(keys.get, test.arguments)):
-                    _require_cells(key, test.arguments)
-
-
-def _require_cells(key: Key, expressions: Sequence[Expression]) -> None:
-    values = {None, *key.values}
-    for item in expressions:
-        if isinstance(item, Constant) and item.value not in values:
-            raise RefusalError(
-                f"the catalog has no cell whose {key.name} is {decode_value(item.value, item.type)}"
-                f"; SELECT DISTINCT {key.name} FROM cells lists its values"
-            )
+    missing = [open_keys.find_keys(item.expression) for item in query.fields]
+    crossed = open_keys.selecting_keys.union(*missing)
+    return CellQuery(
+        release,
+        column_sources,
+        [name for name, source in sources.items() if source in crossed],
+        tuple(name for name, items in zip(column_sources, missing, strict=True) if items),
+    )
 
 
 def _build_opaque_aggregation(table: CellTable) -> Aggregation:

@@ -116,6 +116,8 @@ class Aggregation(msgspec.Struct, frozen=True):
     may_lack_cells: bool = True
     # As in ReleaseSpec.
     truncated_keys: tuple[str, ...] = ()
+    # The keys because of which it may lack cells.
+    open_keys: tuple[str, ...] = ()
 
     def find_bounded_join(self) -> Join | None:
         """Return the join of whose pairs it reads only `max_rows` for each patient, if any."""

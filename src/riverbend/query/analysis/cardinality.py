@@ -10,6 +10,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 
 from riverbend.model.expressions import (
+    INTEGER,
     Column,
     Expression,
     Operation,
@@ -40,6 +41,7 @@ from riverbend.query.refusals import RefusalError
 ROW_COUNT = 10**30
 # A key with more values than this, such as a date, counts as having one value per row.
 _MAX_SMALL_DOMAIN = 400
+_UNREAD_KEYS = Column("unread keys", INTEGER)
 # These aggregates keep one value per group. The others keep their input rows.
 STREAMING_AGGREGATES = ("count", "sum", "min", "max")
 
@@ -56,6 +58,8 @@ class Cardinality:
     unique_keys: tuple[frozenset[str], ...] = ()
     # For each row_number column, the bound on the number of partitions.
     partition_counts: dict[str, int] = field(default_factory=dict)
+    # In a query of a catalog, the number of values of each column of one unique key.
+    value_counts: dict[Column, int] = field(default_factory=dict)
 
     def get_origins(self, *expressions: Expression) -> frozenset[_Origin]:
         """Return the sets of rows that together determine `expressions`."""
@@ -96,6 +100,8 @@ class CardinalityAnalysis:
     def __init__(self, inference: DomainInference, patient_type: ValueType, schema: Schema) -> None:
         # By the name of any of the scan's columns: its number of cells and its key columns.
         self.cell_scans: dict[str, tuple[int, frozenset[str]]] = {}
+        # By the name of a key column of a catalog's cells, the number of its values.
+        self.key_value_counts: dict[str, int] = {}
         self._inference = inference
         self._patient_type = patient_type
         self._single_row_tables = {
@@ -165,14 +171,19 @@ class CardinalityAnalysis:
                         rows.origins
                     ):
                         fixed_names.add(side.name)
-        return 1 if any(key <= fixed_names for key in rows.unique_keys) else rows.row_count
+        if any(key <= fixed_names for key in rows.unique_keys):
+            return 1
+        counts = (count for key, count in rows.value_counts.items() if key.name not in fixed_names)
+        return min(rows.row_count, math.prod(counts)) if rows.value_counts else rows.row_count
 
     def _derive_cardinality(self, relation: Relation) -> Cardinality:
         match relation:
             case Scan():
                 if relation.columns and relation.columns[0].name in self.cell_scans:
                     cell_count, keys = self.cell_scans[relation.columns[0].name]
-                    return Cardinality(cell_count, {}, (keys,)).add_columns(relation.columns)
+                    counts = self._count_key_values(relation, cell_count)
+                    rows = Cardinality(cell_count, {}, (keys,), value_counts=counts)
+                    return rows.add_columns(relation.columns)
                 if relation.table_index in self._single_row_tables:
                     return Cardinality(1, {}, (frozenset(),)).add_columns(relation.columns)
                 return Cardinality(ROW_COUNT, {}).add_columns(relation.columns)
@@ -199,6 +210,12 @@ class CardinalityAnalysis:
                     for item in relation.definitions
                 }
                 return replace(rows, origins={**rows.origins, **added})
+
+    def _count_key_values(self, scan: Scan, cell_count: int) -> dict[Column, int]:
+        """The keys that scan does not read count as one more, which no condition can restrict."""
+        known = self.key_value_counts
+        counts = {column: known[column.name] for column in scan.columns if column.name in known}
+        return counts and counts | {_UNREAD_KEYS: cell_count // math.prod(counts.values())}
 
     def _derive_window(self, window: Window) -> Cardinality:
         rows = self.get_cardinality(window.input).add_columns(f.output for f in window.functions)
@@ -227,6 +244,13 @@ class CardinalityAnalysis:
                     row_count = min(row_count, kept_count * rows.partition_counts[column.name])
                     if kept_count == 1:
                         unique_keys = tuple(key - {column.name} for key in unique_keys)
+        value_counts = dict(rows.value_counts)
+        for column in value_counts.keys() - {_UNREAD_KEYS}:
+            domain = self._inference.infer_domain(column, relation)
+            if (values := domain.list_values(column.type)) is not None:
+                value_counts[column] = max(len(values) + domain.is_nullable, 1)
+            row_count = min(row_count, math.prod(value_counts.values()))
+        rows = replace(rows, value_counts=value_counts)
         origins = {
             name: frozenset((origin, min(count, row_count)) for origin, count in column_origins)
             for name, column_origins in rows.origins.items()
@@ -239,8 +263,10 @@ class CardinalityAnalysis:
             return left.add_columns(get_columns(join)[len(get_columns(join.left)) :])
         right_matches = self.count_matches(join.right, join.condition)
         row_count = left.row_count * right_matches
-        if self.count_matches(join.left, join.condition) == 1:
-            row_count = min(row_count, right.row_count + (join.kind == "left") * left.row_count)
+        left_matches = self.count_matches(join.left, join.condition)
+        if left_matches == 1 or left.value_counts:
+            pair_count = right.row_count * left_matches
+            row_count = min(row_count, pair_count + (join.kind == "left") * left.row_count)
         origins = dict(right.origins)
         if join.kind == "left" and get_column_names(join.condition) & left.origins.keys():
             # Some left rows match and others do not, so a right column takes one more value.

@@ -109,7 +109,7 @@ class CellTableBuilder:
         # One for each component. The compiler merges them once it knows the output plan.
         self._samples: list[Sample] = []
         self._measures: dict[tuple[object, ...], tuple[Measure, Column]] = {}
-        self._may_lack_cells = False
+        self._open_key_indexes: list[int] = []
         self._truncated_key_indexes: list[int] = []
         self._row_count_index: int | None = None
         for group_key in group_keys:
@@ -153,7 +153,8 @@ class CellTableBuilder:
             domain = self._infer_domain(key.expression, None)
             possible = domain.list_values(value_type)
             is_covered = possible is not None and set(possible) <= set(values)
-            self._may_lack_cells |= not is_covered or (domain.is_nullable and not has_null)
+            if not is_covered or (domain.is_nullable and not has_null):
+                self._open_key_indexes.append(len(self._keys))
             if not is_covered and _is_truncated(domain, values, value_type):
                 self._truncated_key_indexes.append(len(self._keys))
             if value_type == DOUBLE and not (is_covered or domain.is_integral):
@@ -449,8 +450,9 @@ class CellTableBuilder:
             contributions=tuple(contribution for contribution, _ in self._components),
             max_rows=self._max_rows,
             max_cells=self._max_cells,
-            counts_without_cell=self._may_lack_cells,
-            may_lack_cells=self._may_lack_cells,
+            counts_without_cell=bool(self._open_key_indexes),
+            may_lack_cells=bool(self._open_key_indexes),
+            open_keys=tuple(self._keys[index].name for index in self._open_key_indexes),
             truncated_keys=tuple(self._keys[index].name for index in self._truncated_key_indexes),
             samples=tuple(self._samples),
         )

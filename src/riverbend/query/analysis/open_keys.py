@@ -1,0 +1,161 @@
+"""Finds what a query of a catalog computes across a key of which some values have no cell.
+
+A request would release a count of the patients outside its keys. A catalog's SQL reads no cell
+across another, so it has no such count, and the amount that is missing is unknown.
+"""
+
+from collections.abc import Collection, Iterable, Sequence
+from typing import NamedTuple
+
+from riverbend.model.expressions import Constant, Expression, Operation, get_column_names
+from riverbend.model.relations import (
+    Aggregate,
+    Filter,
+    Group,
+    Join,
+    Project,
+    Relation,
+    Scan,
+    UnionAll,
+    Window,
+    WindowFunction,
+    get_inputs,
+    get_output_names,
+)
+from riverbend.query.builders import is_operation, split_connective
+from riverbend.query.rewriting import list_expressions
+
+
+class _Axis(NamedTuple):
+    """A relation lacks the rows of some values of key, which each of columns holds."""
+
+    key: str
+    columns: frozenset[Expression]
+
+
+class OpenKeyAnalysis:
+    """Follows each of open_keys through an output plan."""
+
+    def __init__(self, relation: Relation, open_keys: Collection[str]) -> None:
+        self._open_keys = open_keys
+        self._keys_by_column: dict[str, set[str]] = {}
+        # The keys whose missing cells could change which rows pass a filter.
+        self.selecting_keys: set[str] = set()
+        self._list_axes(relation)
+
+    def find_keys(self, *expressions: Expression | None) -> set[str]:
+        """Return the keys whose missing cells could change the value of expressions."""
+        names = get_column_names(*expressions)
+        return {key for name in names for key in self._keys_by_column.get(name, ())}
+
+    def _list_axes(self, node: Relation) -> list[_Axis]:
+        inputs = [self._list_axes(item) for item in get_inputs(node)]
+        axes = [axis for items in inputs for axis in items]
+        match node:
+            case Scan():
+                columns = zip(node.sources, node.columns, strict=True)
+                return [_Axis(k, frozenset([item])) for k, item in columns if k in self._open_keys]
+            case Filter():
+                self.selecting_keys |= self.find_keys(node.condition)
+                return [axis for axis in axes if not _is_listed(axis, node.condition)]
+            case Project():
+                pairs = [(item.expression, item.output) for item in node.definitions]
+                self._define_columns(pairs)
+                return [_extend_axis(axis, pairs) for axis in axes]
+            case Group():
+                pairs = [(item.expression, item.output) for item in node.keys]
+                self._define_columns(pairs)
+                self._add_aggregates(node.aggregates, axes, [item for item, _ in pairs])
+                return [new for axis in axes if (new := _rename_axis(axis, pairs)).columns]
+            case Window():
+                self._add_aggregates(node.functions, axes, node.partition_by, node.order_by)
+            case UnionAll():
+                axes = []
+                for items, sources in zip(inputs, node.sources, strict=True):
+                    pairs = list(zip(sources, node.columns, strict=True))
+                    self._define_columns(pairs)
+                    axes += (_rename_axis(axis, pairs) for axis in items)
+            case Join():
+                return self._join_axes(node, *inputs)
+        return axes
+
+    def _join_axes(self, join: Join, left: list[_Axis], right: list[_Axis]) -> list[_Axis]:
+        """A match on a key selects the values of the other side, which has its own axes."""
+        self.selecting_keys |= self.find_keys(join.condition)
+        matches = all_matches = [
+            (pair[0], pair[1])
+            for test in split_connective("and", join.condition)
+            if isinstance(test, Operation) and test.operator == "equal"
+            for pair in (test.arguments, test.arguments[::-1])
+        ]
+        left_names, right_names = map(get_output_names, (join.left, join.right))
+
+        def is_matched(axis: _Axis, own_names: set[str]) -> bool:
+            return _is_listed(axis, join.condition) or any(
+                own in axis.columns and own_names.isdisjoint(get_column_names(other))
+                for own, other in matches
+            )
+
+        open_columns = {column for axis in right for column in axis.columns}
+        unmatched = [axis for axis in right if not is_matched(axis, right_names)]
+        self._add_aggregates(join.aggregates, unmatched, ())
+        if join.kind in ("inner", "semi"):
+            matches = [pair for pair in matches if pair[1] not in open_columns]
+            left = [axis for axis in left if not is_matched(axis, left_names)]
+        if join.kind in ("inner", "left"):
+            aliases = all_matches if join.kind == "inner" else []
+            return [_extend_axis(axis, aliases) for axis in left] + unmatched
+        if join.kind != "aggregate":
+            self.selecting_keys.update(axis.key for axis in unmatched)
+        return left
+
+    def _define_columns(self, pairs: Iterable[tuple[Expression, Expression]]) -> None:
+        for source, output in pairs:
+            for name in get_column_names(output):
+                self._keys_by_column.setdefault(name, set()).update(self.find_keys(source))
+
+    def _add_aggregates(
+        self,
+        items: Iterable[Aggregate | WindowFunction],
+        axes: list[_Axis],
+        partition: Sequence[Expression],
+        order: object = (),
+    ) -> None:
+        crossed = [axis for axis in axes if axis.columns.isdisjoint(partition)]
+        for item in items:
+            keys = {axis.key for axis in crossed if not _reads_listed_values(axis, item)}
+            expressions = [*list_expressions((item, order)), *partition]
+            self._keys_by_column[item.output.name] = keys | self.find_keys(*expressions)
+
+
+def _extend_axis(axis: _Axis, pairs: Iterable[tuple[Expression, Expression]]) -> _Axis:
+    return _Axis(axis.key, axis.columns | _rename_axis(axis, pairs).columns)
+
+
+def _rename_axis(axis: _Axis, pairs: Iterable[tuple[Expression, Expression]]) -> _Axis:
+    return _Axis(axis.key, frozenset(new for old, new in pairs if old in axis.columns))
+
+
+def _is_listed(axis: _Axis, condition: Expression | None) -> bool:
+    """Tell whether condition holds only for values that it names, each of which has a cell."""
+    if not isinstance(condition, Operation):
+        return False
+    if condition.operator in ("and", "or"):
+        combine = any if condition.operator == "and" else all
+        return combine(_is_listed(axis, item) for item in condition.arguments)
+    variables = [item for item in condition.arguments if not isinstance(item, Constant)]
+    is_list = condition.operator in ("equal", "in") and len(variables) == 1
+    return is_list and variables[0] in axis.columns
+
+
+def _reads_listed_values(axis: _Axis, item: Aggregate | WindowFunction) -> bool:
+    if _is_listed(axis, item.condition):
+        return True
+    value = item.argument
+    if not (
+        item.function == "sum" and isinstance(value, Operation) and is_operation(value, "case")
+    ):
+        return False
+    default = value.arguments[-1]
+    is_neutral = isinstance(default, Constant) and not default.value
+    return is_neutral and all(_is_listed(axis, test) for test in value.arguments[:-1:2])
