@@ -1,11 +1,17 @@
 """Spellings that programs write for symbols, identifiers, errors, Booleans and times."""
 
+import gzip
 import json
 
+import msgspec
+import numpy as np
+import pyarrow as pa
 import pytest
 
+from riverbend.deploy.local.data import list_data_files
 from riverbend.importing.importer import import_files
 from riverbend.importing.mapping import Mapping
+from riverbend.model.request_file import parse_dataset_names
 from riverbend.system.errors import InvalidRequestError
 from tests.data.exports import create_value_schema, import_export, import_values
 from tests.data.samples import read_snapshot
@@ -169,3 +175,40 @@ def test_files_that_spark_has_not_committed_are_refused(tmp_path, logs):
         "a",
         "b",
     ]
+
+
+@pytest.mark.parametrize("other_name", ["b.csv.gz", "b.csv"])
+def test_equal_files_are_refused_whatever_their_compression(tmp_path, other_name):
+    content = create_csv("a", "b").encode()
+    other = gzip.compress(content, mtime=2) if other_name.endswith(".gz") else content
+    with pytest.raises(InvalidRequestError, match="would double their rows"):
+        import_values(
+            tmp_path, TEXT, {"a.csv.gz": gzip.compress(content, mtime=1), other_name: other}
+        )
+
+
+def test_none_in_the_open_text_of_a_parquet_file_is_ambiguous(tmp_path):
+    table = pa.table({"person": [1, 2], "value": ["None", "NA"]})
+    with pytest.raises(InvalidRequestError, match="'None' may be a text or a missing value"):
+        import_values(tmp_path, TEXT, table)
+    assert import_values(tmp_path, '"text"', table) == ["NA", "None"]
+
+
+@pytest.mark.parametrize("date_format", ["", "%Y-%m-%d", "%Y-%m-%d %H:%M:%S %Z"])
+def test_rows_with_a_named_zone_are_not_skipped(tmp_path, date_format):
+    content = create_csv("2024-01-05 10:00:00 GMT", "2024-07-05 10:00:00 BST")
+    mapping = f'date_format = "{date_format}"\ntime_zone = "Europe/London"'
+    with pytest.raises(InvalidRequestError, match="names a time zone"):
+        import_values(tmp_path, DATE, content, mapping)
+
+
+def test_a_local_cluster_takes_every_kind_of_file_that_import_reads(tmp_path):
+    names = ["a.csv", "b.zip", "c.tsv.xz"]
+    for name in [*names, "notes.md"]:
+        (tmp_path / name).touch()
+    assert list_data_files(tmp_path) == [str(tmp_path / name) for name in names]
+
+
+def test_dataset_names_may_be_an_array():
+    names = parse_dataset_names(np.array(["a/visits"]))
+    assert msgspec.json.encode(names) == b'["a/visits"]'

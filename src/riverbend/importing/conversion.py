@@ -113,6 +113,10 @@ class ColumnConverter:
             and mapping.null_values is None
         )
         self._has_exact_markers = self._is_open_text and mapping.null_values is None
+        # Parquet has its own NULL, but Python's str turns a missing value into this text first.
+        self._may_have_none_marker = (
+            self._has_exact_markers and column.nullable and not (self._is_csv or self._is_verbatim)
+        )
         declared_values = set(map(fold_text, column.values))
         # None may be Python's NULL, or the declared value none.
         similar_markers = [
@@ -299,6 +303,8 @@ class ColumnConverter:
         if self._has_ambiguous_markers:
             is_na_null = pc.equal(texts, "NA").true_count and self._is_na_null()
             return ("None",) if is_na_null else _AMBIGUOUS_NULL_MARKERS
+        if self._may_have_none_marker:
+            return ("None",)
         has_na = self._may_have_na_marker and pc.equal(texts, "NA").true_count
         return ("NA",) if has_na and self._has_table_na_marker("NA") else ()
 

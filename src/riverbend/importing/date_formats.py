@@ -16,8 +16,18 @@ _UNKNOWN_ZONE_PATTERN = re.compile(
     r"(?<![A-Za-z])(?!(?:[AP]M|AT|UTC|GMT)\b)[A-Z]{2,5}\b"
     r"|(?i:\b(?:[a-z]{1,3}[sd]t|[cemw]et|mes?z)\b|[a-z]{2,}/[a-z_]+|(?:UTC|GMT) ?[+-]\d(?!\d))"
 )
+_UNKNOWN_ZONE_CAUSE = (
+    "names a time zone without an unambiguous offset; export it with an offset such as -05:00, or "
+    "in the hospital's local time without a zone"
+)
 _HALF_PATTERN = re.compile(r"(?i)(?<![a-z])([ap])\.?m(?![a-z])")
 _LITERAL_OFFSET_PATTERN = re.compile(r"%[HI].*?([+-]\d\d(?::?\d\d)?)(?!\d)")
+
+
+def refuse_named_zone(text: str) -> None:
+    """Raise AmbiguousValueError if a zone's name follows a time, since it marks whole seasons."""
+    if _UNKNOWN_ZONE_PATTERN.search(text.partition(":")[2]):
+        raise AmbiguousValueError(_UNKNOWN_ZONE_CAUSE)
 
 
 class DateFormat:
@@ -48,6 +58,7 @@ class DateFormat:
         except (ValueError, re.error):
             with contextlib.suppress(ValueError):
                 return datetime.datetime.strptime(text, "%Y-%m-%d").date().isoformat()
+            refuse_named_zone(text)
             raise ValueError(f"is not a valid date of the form {self._format}") from None
         for compact_format in self._compact_formats:
             if parsed.strftime(compact_format.replace("%Y", f"{parsed.year:04}")) not in text:
@@ -62,10 +73,7 @@ class DateFormat:
         # strptime ignores %Z, and a zone that the format has as a literal.
         has_local_name = "%Z" in self._format and not re.search("(?i)UTC|GMT", text)
         if not parsed.tzinfo and (self._unknown_zone or has_local_name):
-            raise AmbiguousValueError(
-                "names a time zone without an unambiguous offset; export it with an offset such as "
-                "-05:00, or in the hospital's local time without a zone"
-            )
+            raise AmbiguousValueError(_UNKNOWN_ZONE_CAUSE)
         zone = "" if parsed.tzinfo else self._find_literal_zone(text)
         # strptime also ignores %p beside %H, and AM or PM as a literal.
         if half := _HALF_PATTERN.search(text):

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from riverbend.importing.date_formats import DateFormat
+from riverbend.importing.date_formats import DateFormat, refuse_named_zone
 from riverbend.importing.distinct_values import (
     AmbiguousValueError,
     DistinctValues,
@@ -129,6 +129,7 @@ class DateParser:
         return problems.parse_texts(texts, self._parse_text, pa.int64())
 
     def _parse_text(self, text: str) -> int:
+        refuse_named_zone(text)
         if not (match := _DAY_MONTH_PATTERN.fullmatch(text)):
             return _parse_date(text, _list_date_formats(text))
         first, separator, second, year = match.groups()

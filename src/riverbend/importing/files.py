@@ -3,12 +3,14 @@
 import hashlib
 import os
 import re
+import sys
 import urllib.parse
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from riverbend.importing.commit_logs import check_commit_logs
+from riverbend.importing.compression import decompress_file
 from riverbend.importing.sources import UnreadableFileError, format_names
 from riverbend.model.schema import Schema
 from riverbend.system.errors import InvalidRequestError
@@ -20,6 +22,7 @@ _COPY_SUFFIX_PATTERN = re.compile(
     r"(\.(csv|tsv|txt|parquet|snappy|gz|bz2|xz|zst|zip)|~| ?\(\d+\)"
     r"|[ ._-]+(bak|backup|old|orig|tmp|copy)( \d+)?)+$"
 )
+_COMPARED_BYTES = 1 << 20
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -115,22 +118,34 @@ def _check_copies(entries: list[Path]) -> None:
             )
 
 
-def check_equal_files(files: Sequence[DataFile]) -> None:
-    """Refuse two of files that have the same partition values and bytes."""
+def check_equal_files(files: Sequence[tuple[DataFile, int]]) -> None:
+    """Refuse two files that have equal partition values and content. Each has its row count."""
     groups: dict[object, list[Path]] = {}
-    for path, partition_values in files:
-        key = path.stat().st_size, frozenset(partition_values.items())
-        groups.setdefault(key, []).append(path)
-    for paths in (paths for paths in groups.values() if len(paths) > 1):
-        originals: dict[bytes, Path] = {}
-        for path in paths:
-            with path.open("rb") as stream:
-                digest = hashlib.file_digest(stream, "sha256").digest()
-            if (original := originals.setdefault(digest, path)) != path:
-                raise InvalidRequestError(
-                    f"{original} and {path} are equal, which would double their rows; remove one, "
-                    "or merge them into one file if each row did occur twice"
-                )
+    for (path, partition_values), row_count in files:
+        groups.setdefault((row_count, frozenset(partition_values.items())), []).append(path)
+    similar = list(groups.values())
+    # Parts often have equal row counts, and nearly always differ at their start.
+    for byte_count in (_COMPARED_BYTES, sys.maxsize):
+        groups = {}
+        for index, paths in enumerate(paths for paths in similar if len(paths) > 1):
+            for path in paths:
+                groups.setdefault((index, _hash_content(path, byte_count)), []).append(path)
+        similar = list(groups.values())
+    for original, path, *_ in (paths for paths in similar if len(paths) > 1):
+        raise InvalidRequestError(
+            f"{original} and {path} are equal, which would double their rows; remove one, "
+            "or merge them into one file if each row did occur twice"
+        )
+
+
+def _hash_content(path: Path, byte_count: int) -> bytes:
+    """Return a digest of the first byte_count bytes of the decompressed file."""
+    digest = hashlib.sha256()
+    with path.open("rb") as file, decompress_file(path, file) as stream:
+        while byte_count and (block := stream.read(min(byte_count, _COMPARED_BYTES))):
+            digest.update(block)
+            byte_count -= len(block)
+    return digest.digest()
 
 
 def _list_data_files(paths: Sequence[str | os.PathLike[str]]) -> list[DataFile]:

@@ -121,7 +121,9 @@ class TableReader:
         if self.skipped_row_count and not self.row_count:
             raise InvalidRequestError(f"every row is invalid. The first: {self.problems[0]}")
         # Parts without rows are often equal, and so can be two parts of one row.
-        check_equal_files([file.data_file for file, count in row_counts.items() if count > 1])
+        check_equal_files(
+            [(file.data_file, count) for file, count in row_counts.items() if count > 1]
+        )
         self._check_spellings()
         converters = [item for file in self._files for item in file.converters.items()]
         if names := sorted({name for name, item in converters if item.has_unconverted_times}):

@@ -196,7 +196,7 @@ def parse_dataset_names(names: Iterable[str]) -> tuple[str, ...]:
     if isinstance(names, Iterable) and not isinstance(names, str):
         items = tuple(names)
         if all(isinstance(item, str) for item in items):
-            return items
+            return tuple(map(str, items))
     raise InvalidRequestError(f"datasets must be a list of names, got {quote_value(names)}")
 
 

@@ -15,7 +15,7 @@ from riverbend.system.toml_files import find_file
 # Receives the description of a step, its completed count and its total (0 if unknown).
 ProgressCallback = Callable[[str, int, int], None]
 
-_DATA_SUFFIXES = {".csv", ".tsv", ".parquet"}
+_DATA_SUFFIXES = {".csv", ".tsv", ".parquet", ".zip"}
 # Only to size the worker pools before a file is imported.
 _ESTIMATED_BYTES_PER_ROW = 50
 
