@@ -125,7 +125,7 @@ def test_fit_that_was_not_printed_is_free(cli, cluster, monkeypatch, fields, is_
     request = approve_request(cluster, **fields)
     arguments = ["model", "fit", request.id, "--profile", cluster.get_profile_path("rika")]
     if not is_writable:
-        monkeypatch.setattr(ResultStore, "_save_file", lambda *_: None)
+        monkeypatch.setattr(ResultStore, "_save_file", lambda *_, **__: None)
 
     def interrupt_output(*_):
         raise KeyboardInterrupt
@@ -194,6 +194,16 @@ def test_advised_key_is_the_given_key(cli, cluster, monkeypatch, key):
     options = f"--idempotency-key={key}", "--profile", cluster.get_profile_path("rika")
     message = cli.read_error(7, "run", "submit", request.id, *options)
     assert list_advised_options(message) == [options[0]]
+
+
+def test_key_is_bound_although_an_earlier_run_is_reused(cli, cluster):
+    request = approve_request(cluster)
+    arguments = "run", "submit", request.id, "--profile", cluster.get_profile_path("rika")
+    earlier = cli.read_json(*arguments)
+    keyed = cli.read_json(*arguments, "--reuse", "--idempotency-key=table-1")
+    assert keyed["rows"] == earlier["rows"] and get_charge(cluster, request) == request.epsilon
+    cli.run(*arguments, "--no-reuse")
+    assert cli.read_json(*arguments, "--reuse", "--idempotency-key=table-1") == keyed
 
 
 def test_overloaded_wait_names_the_key_of_the_paid_run(cluster, rika, monkeypatch):

@@ -265,7 +265,7 @@ def test_failures_are_explained(create_cluster, open_console, check_page):
     check_page(rika, "run-reused", "This is that run, and nothing was spent")
     rika.goto(f"requests/{request.id}")
     rika.get_by_label("Run again").check()
-    check_page(rika, "request-scarce", "Only 0.05 left")
+    check_page(rika, "request-scarce", "one run can now take 0.05")
     click_button(rika, "Start run")
     check_page(rika, "run-failed", "there is no result", "budget_exhausted")
     rika.goto("requests/abcdef")

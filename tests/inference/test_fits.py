@@ -172,7 +172,7 @@ def test_each_round_is_answered_once_at_its_share(cluster, rika):
 
 def test_unaffordable_fit_spends_nothing(cluster, rika):
     request = approve_model(cluster, rika, epsilon=2 * 10**8)
-    with pytest.raises(riverbend.ConflictError, match="Nothing was spent"):
+    with pytest.raises(riverbend.ConflictError, match="Nothing was charged"):
         rika.fit_model(request.id, PARAMETERS)
     assert rika.get_request(request.id).run_count == 0
 

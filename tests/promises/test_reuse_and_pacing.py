@@ -234,7 +234,6 @@ def test_a_researcher_at_her_daily_cap_is_refused_before_any_charge(cluster, rik
     assert execute_run(rika, request_id, epsilon).state == "complete"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check ignores open runs")
 def test_nobody_pays_for_concurrent_runs_that_pass_one_cap_together(cluster, rika, owner):
     request_id = integrate_request(cluster, paced=True)
 
@@ -250,4 +249,4 @@ def test_nobody_pays_for_concurrent_runs_that_pass_one_cap_together(cluster, rik
         states = [rika.wait_for_result(run.id).state for run in runs]
     finally:
         owner.set_policy(cluster.datasets[0], request_cap=None)
-    assert "incomplete" not in states
+    assert states == ["complete"]

@@ -42,8 +42,8 @@ from riverbend.cli.request_views import (
     print_request_state,
 )
 from riverbend.cli.sql_warnings import print_sql_warnings
+from riverbend.client.affordability import get_utc_date
 from riverbend.client.decisions import describe_outage
-from riverbend.client.forecasts import get_utc_date
 from riverbend.client.models import Request, RequestSummary
 from riverbend.client.request_text import diff_requests, find_earlier_request
 from riverbend.client.synchronous import Client
@@ -191,8 +191,8 @@ def show_request(request_id: str, profile: Path, output_format: OutputFormat) ->
     """Show a request's exact code, what it releases, its cost and its decisions."""
     with connect(profile) as client, show_progress("Calling the hub"):
         request = client.get_request(request_id)
-        datasets = client.list_datasets(request.datasets)
-    print_request(request, datasets, client.group, output_format)
+        datasets, costs = client.list_datasets(request.datasets), client.list_run_costs(request.id)
+    print_request(request, datasets, costs, client.group, output_format)
 
 
 @command.command("diff")
@@ -383,8 +383,8 @@ def _confirm_cost(client: Client, request_ids: Sequence[str], is_confirmed: bool
     for preview in previews:
         budget = preview.spending.budget
         print_note(
-            f"This can cost {budget.dataset} up to {format_amount(preview.charge)} of the "
-            f"{format_amount(budget.remaining)} left in {budget.year}."
+            f"This can cost {budget.dataset} up to {format_amount(preview.charge)} "
+            f"{preview.describe_available()}."
         )
         print_note("\n".join(preview.list_remarks(get_utc_date())))
     if is_interactive() and any(preview.needs_confirmation for preview in previews):

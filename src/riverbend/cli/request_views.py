@@ -13,6 +13,7 @@ from riverbend.cli.output import (
     print_record,
     print_text,
 )
+from riverbend.client.affordability import RunCost, describe_charges
 from riverbend.client.model_checks import describe_model, estimate_run_errors
 from riverbend.client.models import Dataset, Request
 from riverbend.client.reviews import review_request
@@ -75,7 +76,11 @@ def print_collaborator_note(request: Request) -> None:
 
 
 def print_request(
-    request: Request, datasets: list[Dataset], hospital: str, output_format: OutputFormat
+    request: Request,
+    datasets: list[Dataset],
+    costs: list[RunCost],
+    hospital: str,
+    output_format: OutputFormat,
 ) -> None:
     """Print all that a data owner needs for a decision."""
     review = review_request(request, datasets, hospital)
@@ -93,6 +98,7 @@ def print_request(
         **{key: text for key, text in draft.get_terms().items() if isinstance(text, str)},
         "submitted": request.submitted_at,
         "cost": describe_cost(request.epsilon, request.max_runs),
+        **({"charge": describe_charges(costs)} if costs else {}),
         "runs": f"{request.run_count} of {request.max_runs}",
         "rows_per_patient": f"at most {draft.statistic.max_rows_per_patient}",
         "columns_read": request.document.columns_read or "none",

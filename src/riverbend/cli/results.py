@@ -33,8 +33,18 @@ def describe_result(result: "ResultTable") -> dict[str, object]:
 def print_result(result: "Result", output_format: OutputFormat) -> None:
     """Print a result, and always say who contributed and who did not."""
     if output_format == "json":
-        names = ("is_provisional", "epsilons", "draws", "accuracy", "partials")
-        print_json(describe_result(result) | {name: getattr(result, name) for name in names})
+        names: tuple[str, ...] = (
+            "is_provisional",
+            "epsilons",
+            "draws",
+            "accuracy",
+            "partials",
+            "is_resumed",
+        )
+        names += ("generation", "other_generations", "noise_intervals", "is_published")
+        fields = describe_result(result) | {name: getattr(result, name) for name in names}
+        versions = {owner: item._asdict() for owner, item in result.data_versions.items()}
+        print_json(fields | {"data_versions": versions})
     else:
         print_table_or_csv(result, output_format)
 

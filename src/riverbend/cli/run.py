@@ -138,8 +138,11 @@ def submit_run(
                 run = client.find_earlier_run(request_id, parameters, names, epsilon, margin=margin)
             if retry_excluded and run and run.state == "incomplete":
                 run = None
-            if run and idempotency_key and client.is_key_used(request_id, idempotency_key):
-                run = None
+            if run and idempotency_key:
+                if client.is_key_used(request_id, idempotency_key):
+                    run = None
+                elif reuse:
+                    run = _prepare_keyed_reuse(client, run)
         is_keyed = reuse is None and idempotency_key is not None
         if run is None or is_keyed or not _offer_earlier_run(run, reuse):
             if run and is_keyed:
@@ -169,6 +172,17 @@ def submit_run(
             with show_progress("Resuming the run"):
                 run = client.resume_run(run.id)
         _print_started_run(client, run, wait, output_format)
+
+
+def _prepare_keyed_reuse(client: "Client", earlier: "Run") -> "Run | None":
+    """Return earlier only if no run is left. Otherwise a run that reuses it binds the key."""
+    request = client.get_request(earlier.request_id)
+    if request.run_count >= request.max_runs:
+        return earlier
+    # Hospitals reuse only the values of a run that has ended.
+    if earlier.state not in FINAL_RUN_STATES:
+        client.wait_for_result(client.resume_run(earlier.id).id)
+    return None
 
 
 def _print_started_run(

@@ -2,17 +2,23 @@
 
 import asyncio
 import contextlib
-import functools
-import hashlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from riverbend.client import models
+from riverbend.client.affordability import RunPricing
+from riverbend.client.margin_steps import format_step_key, iterate_step_ids
 from riverbend.client.repetition import advise_repetition
 from riverbend.client.researcher import Epsilon, ResearcherClient
 from riverbend.client.result import Result
 from riverbend.model.epsilon import parse_epsilon, to_decimal
-from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, generate_idempotency_key
+from riverbend.protocol.budgets import BudgetStatus
+from riverbend.protocol.documents import (
+    DEFAULT_DEADLINE_SECONDS,
+    compute_run_id,
+    generate_idempotency_key,
+    get_owner,
+)
 from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
@@ -22,7 +28,7 @@ from riverbend.system.errors import (
 from riverbend.views.results import format_exclusions
 
 if TYPE_CHECKING:
-    from riverbend.client.accuracy_plans import Margin
+    from riverbend.client.accuracy_plans import EpsilonLimit, Margin
 
 
 class AccuracyClient(ResearcherClient):
@@ -58,7 +64,11 @@ class AccuracyClient(ResearcherClient):
         async def execute_step(epsilon: Epsilon | None, key: str) -> Result:
             arguments = request_id, parameters, datasets, epsilon, deadline_seconds, key
             run = await self.submit_run(
-                *arguments, margin=margin, reuse=reuse, _is_key_new=is_key_new
+                *arguments,
+                margin=margin,
+                reuse=reuse,
+                _is_key_new=is_key_new,
+                _is_checked=relative_margin is not None,
             )
             with advise_repetition(argument):
                 return await self.wait_for_result(run.id, on_progress=on_progress)
@@ -85,32 +95,56 @@ class AccuracyClient(ResearcherClient):
         is_key_new: bool,
     ) -> Result:
         from riverbend.aggregator.accuracy import list_numeric_columns
-        from riverbend.client.accuracy_plans import AccuracyReport, RefinementPlan, parse_targets
+        from riverbend.client.accuracy_plans import (
+            AccuracyReport,
+            RefinementPlan,
+            find_epsilon_limit,
+            parse_targets,
+        )
 
         release = request.document.release
         targets = parse_targets(relative_margin, list_numeric_columns(release), "relative_margin")
-        limit = await self.find_epsilon_limit(request.id, datasets)
+        pricing = await self._load_pricing(request.id)
+        budgets = await self._list_budgets(await self._list_active_datasets(request.id, datasets))
+        limit = find_epsilon_limit(pricing, budgets)
+        probe_id = compute_run_id(self.name, request.id, key)
         # A repeated call must resubmit the same runs, although the budgets have changed since.
-        earlier_epsilons = [] if is_key_new else await self._list_step_epsilons(request.id, key)
+        earlier_epsilons = (
+            [] if is_key_new else await self._list_step_epsilons(request.id, probe_id)
+        )
+        affordable_epsilon = limit.epsilon
+        if reuse and not limit.epsilon:
+            # Such a hospital may have stored values. The check of the probe asks it.
+            limits = filter(None, limit.by_owner.values())
+            affordable_epsilon = min(limits, default=request.document.draft.epsilon)
         if not earlier_epsilons:
-            _check_first_step(request, limit.epsilon, limit.source)
-        affordable_epsilon = max([limit.epsilon, *earlier_epsilons])
+            _check_first_step(request, affordable_epsilon, limit.source)
+        affordable_epsilon = max([affordable_epsilon, *earlier_epsilons])
         plan = RefinementPlan(targets, affordable_epsilon, reuse and release.is_gaussian)
         run_ids: list[str] = []
 
         async def execute_next_step() -> Result:
-            plan.epsilon = earlier_epsilons.pop(0) if earlier_epsilons else plan.epsilon
-            result = await execute_step(to_decimal(plan.epsilon), _get_step_key(key, len(run_ids)))
+            is_new = not earlier_epsilons
+            plan.epsilon = plan.epsilon if is_new else earlier_epsilons.pop(0)
+            # The probe has the call's own key, so that the key cannot serve another question.
+            step_key = format_step_key(probe_id, len(run_ids)) if run_ids else key
+            result = await execute_step(to_decimal(plan.epsilon), step_key)
             run_ids.append(result.run.id)
+            if is_new:
+                budgets[:] = [_add_new_draw(pricing, budget, result) for budget in budgets]
             return result
+
+        def list_limits(limit: "EpsilonLimit") -> list[int]:
+            return [limit.by_owner.get(owner, limit.epsilon) for owner in result.epsilons]
 
         result, margins, failure = await execute_next_step(), {}, ""
         while result.contributors and not failure:
             epsilons = list(map(parse_epsilon, result.epsilons.values()))
             margins = await asyncio.to_thread(_measure_result, result, epsilons)
             if len(run_ids) == 1:
-                limits = [limit.by_owner.get(owner, limit.epsilon) for owner in result.epsilons]
-                plan.add_stored_draws(epsilons, limits, request.document.draft.epsilon)
+                plan.add_stored_draws(epsilons, list_limits(limit), request.document.draft.epsilon)
+            limit = find_epsilon_limit(pricing, budgets)
+            plan.lower_limit(epsilons, list_limits(limit))
             plan.record_result(epsilons, margins)
             if plan.stop_reason and not earlier_epsilons:
                 break
@@ -132,25 +166,25 @@ class AccuracyClient(ResearcherClient):
                 best_margin=plan.best_margin,
                 cause=failure or limit.source,
             )
+            self._store.save_accuracy(result.run.id, result.accuracy)
         return result
 
-    async def _list_step_epsilons(self, request_id: str, key: str) -> list[int]:
-        """Return the epsilon of each run that an earlier call with key has submitted."""
-        build_run = functools.partial(self._build_run, request_id, None, None, None)
+    async def _list_step_epsilons(self, request_id: str, probe_id: str) -> list[int]:
+        """Return the epsilon of each run that an earlier call with the same key has submitted."""
         epsilons: list[int] = []
         with contextlib.suppress(NotFoundError):
-            while True:
-                run_id = build_run(idempotency_key=_get_step_key(key, len(epsilons))).compute_id()
+            for run_id in iterate_step_ids(self.name, request_id, probe_id):
                 epsilons.append(parse_epsilon((await self.get_run(run_id)).epsilon))
         return epsilons
 
 
-def _get_step_key(key: str, index: int) -> str:
-    """The probe has the call's own key, so that the key cannot serve another question.
-
-    A later step has a hash, which no researcher chooses as a key, and whose length is fixed.
-    """
-    return f"step-{index}-{hashlib.sha256(key.encode()).hexdigest()}" if index else key
+def _add_new_draw(pricing: RunPricing, budget: BudgetStatus, result: Result) -> BudgetStatus:
+    """Return budget after its hospital's debit for result."""
+    for draw in result.draws.get(get_owner(budget.dataset), ()):
+        if not draw.is_reused:
+            debit = pricing.compute_debit(budget, parse_epsilon(draw.epsilon))
+            budget = pricing.add_debit(budget, debit)
+    return budget
 
 
 def _check_first_step(request: models.Request, affordable_epsilon: int, limit_source: str) -> None:

@@ -38,6 +38,7 @@ _MIN_HIDDEN_MARGIN = 0.05
 _SECOND_PROBE_FRACTION = 1 / 4
 # A margin that doubling rho leaves above this share of itself is not due to noise.
 _STALLED_SHARE = 0.95
+_LIMIT_NAMES = {"pace_limit": "paced limit or cap", "expired": "expired approval"}
 
 
 def parse_targets(margin: Margin, column_names: Sequence[str], label: str) -> dict[str, float]:
@@ -78,6 +79,8 @@ class EpsilonLimit(msgspec.Struct, frozen=True):
     source: str
     # The same for each hospital alone.
     by_owner: dict[str, int] = {}
+    # The hospitals that have not revoked their approval.
+    owner_count: int = 1
 
 
 def find_epsilon_limit(pricing: RunPricing, budgets: Sequence[BudgetStatus]) -> EpsilonLimit:
@@ -86,8 +89,8 @@ def find_epsilon_limit(pricing: RunPricing, budgets: Sequence[BudgetStatus]) -> 
     for budget in budgets:
         by_owner[get_owner(budget.dataset)] = max_epsilon = pricing.find_max_epsilon(budget)
         if max_epsilon < epsilon:
-            name = "paced limit" if pricing.find_limit(budget).reason == "pace_limit" else "budget"
-            epsilon, source = max_epsilon, f"the {name} or cap of {budget.dataset}"
+            name = _LIMIT_NAMES.get(pricing.find_limit(budget).reason, "budget or cap")
+            epsilon, source = max_epsilon, f"the {name} of {budget.dataset}"
     return EpsilonLimit(epsilon, source, by_owner)
 
 
@@ -159,13 +162,20 @@ class RefinementPlan:
         self, epsilons: Sequence[int], owner_limits: Sequence[int], request_epsilon: int
     ) -> None:
         """Raise the limit by what is free. epsilons are the probe's, parallel to owner_limits."""
-        combine = math.hypot if self._is_refinable else max
         limits = [
             # A draw of the probe's precision may be the probe's own, which counts toward the limit.
-            int(combine(stored, limit)) if stored > self.epsilon + 1 else limit
+            self._extend_draw(stored, limit) if stored > self.epsilon + 1 else limit
             for stored, limit in zip(epsilons, owner_limits, strict=True)
         ]
         self._max_epsilon = max(self._max_epsilon, min(*limits, request_epsilon))
+
+    def lower_limit(self, epsilons: Sequence[int], owner_limits: Sequence[int]) -> None:
+        """Keep the next run within owner_limits: what each can pay after the runs so far."""
+        self._max_epsilon = min(self._max_epsilon, *map(self._extend_draw, epsilons, owner_limits))
+
+    def _extend_draw(self, stored: int, limit: int) -> int:
+        """Return the largest epsilon of a hospital with a stored draw that can pay for limit."""
+        return math.isqrt(stored**2 + limit**2) if self._is_refinable else max(stored, limit)
 
     def record_result(self, epsilons: Sequence[int], margins: Mapping[str, float]) -> None:
         """Plan the next run, given each partial's epsilon and each column's relative margin."""

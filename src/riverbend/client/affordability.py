@@ -1,13 +1,26 @@
-"""What one run may cost, by the budgets and the use of caps that its hospitals have reported."""
+"""What runs may cost, by the budgets and the use of caps that their hospitals have reported.
+
+This is the client's one copy of the hospital's rule, owner/state/release.py. Checks, quotes,
+approval previews and the console all use it, and a property test compares the two.
+"""
 
 import bisect
+import datetime
+from collections.abc import Callable, Sequence
+from decimal import Decimal
 from typing import NamedTuple
 
+import msgspec
+from msgspec.structs import replace
+
+from riverbend.model.design import split_epsilon
 from riverbend.model.epsilon import to_decimal
+from riverbend.model.request_file import RequestDraft
 from riverbend.privacy import accountant, charges, pacing
 from riverbend.protocol.budgets import UNLISTED_KEY, BudgetStatus
 from riverbend.protocol.documents import RequestDocument
 from riverbend.system.errors import ConflictError
+from riverbend.views.formatting import format_amount
 
 # Other runs lower a paced limit between the hub's report and this run's debit.
 _PLANNED_PACE_PERCENT = 90
@@ -18,6 +31,50 @@ class ChargeLimit(NamedTuple):
 
     charge: int
     reason: str
+    # The key of BudgetStatus.cap_usage, if the limit is a cap.
+    scope: str = ""
+
+
+class Decline(NamedTuple):
+    """Why a hospital would decline a run at epsilon, and its budget at that time."""
+
+    budget: BudgetStatus
+    reason: str
+    epsilon: int
+
+
+class RunCost(msgspec.Struct, frozen=True):
+    """What a whole fit, or a run at its request's epsilon, takes from a budget without reuse."""
+
+    dataset: str
+    charge: Decimal
+    # The most that one run can be charged now.
+    limit: Decimal
+    # The exclusion reason, or "" if the hospital can pay.
+    reason: str
+
+
+def describe_charges(costs: Sequence[RunCost]) -> str:
+    """Return what a run takes from the budgets of costs, of which there is at least one."""
+    amounts = sorted({cost.charge for cost in costs})
+    text = format_amount(amounts[0]) + (f" to {format_amount(amounts[-1])}" if amounts[1:] else "")
+    return f"a full run now takes {text} of each budget"
+
+
+def get_utc_date() -> datetime.date:
+    """Return today's date as the ledger counts days."""
+    return datetime.datetime.now(datetime.UTC).date()
+
+
+def has_expired(draft: RequestDraft) -> bool:
+    """Tell whether the last day of a request has passed."""
+    return bool(draft.expires_on and get_utc_date() > draft.expires_on)
+
+
+def compute_available(budget: BudgetStatus, is_paced: bool) -> int:
+    """Return what is left this year for paced requests, or for the others."""
+    remaining, paced = charges.compute_remaining(budget), pacing.compute_paced_remaining(budget)
+    return min(paced, remaining) if is_paced else max(remaining - paced, 0)
 
 
 class RunPricing:
@@ -29,71 +86,142 @@ class RunPricing:
         self._researcher = researcher
         self._squared_shares = accountant.sum_squared_shares(request.release)
 
-    def compute_charge(self, budget: BudgetStatus, epsilon: int) -> int:
-        """Return the full price of a run."""
-        cost = accountant.compute_cost(budget.policy, epsilon, self._squared_shares)
-        return charges.compute_charge(budget, cost).epsilon
+    def is_paced(self, budget: BudgetStatus) -> bool:
+        """Tell whether the runs are charged to the paced share of budget."""
+        return bool(self.request.draft.paced and budget.policy.paced_share)
 
-    def find_limit(self, budget: BudgetStatus, *, is_worst_case: bool = False) -> ChargeLimit:
-        """Return the lowest limit. A cap whose use is not listed is unused, or at its bound."""
-        draft, policy, researcher = self.request.draft, budget.policy, self._researcher
-        researcher_cap = policy.get_researcher_cap(researcher)
+    def list_epsilons(self) -> list[int]:
+        """Return the epsilon of each round of a fit, or of the one run at the request's epsilon."""
+        return split_epsilon(self.request.draft.statistic, self.request.draft.epsilon)
+
+    def compute_debit(self, budget: BudgetStatus, epsilon: int) -> charges.Charge:
+        """Return the full price of a run, with its rho."""
+        cost = accountant.compute_cost(budget.policy, epsilon, self._squared_shares)
+        return charges.compute_charge(budget, cost)
+
+    def compute_charge(self, budget: BudgetStatus, *epsilons: int) -> int:
+        """Return the full price of a run at each of epsilons."""
+        return sum(self.compute_debit(budget, epsilon).epsilon for epsilon in epsilons)
+
+    def _list_caps(self, budget: BudgetStatus) -> list[ChargeLimit]:
+        """Return the whole amount of each cap that applies."""
+        policy, is_library = budget.policy, self.request.draft.all_researchers
+        researcher_cap = policy.get_researcher_cap(self._researcher)
         caps = [
-            ("request_cap", "request", policy.request_cap),
-            ("researcher_cap", "researcher", researcher_cap),
-            ("library_cap", "library", policy.get_library_cap() if draft.all_researchers else None),
+            (policy.request_cap, "request_cap", "request"),
+            (researcher_cap, "researcher_cap", "researcher"),
+            (policy.get_library_cap() if is_library else None, "library_cap", "library"),
         ]
-        is_paced = draft.paced and policy.paced_share
-        locked = 0 if is_paced else pacing.compute_paced_remaining(budget)
-        limits = [ChargeLimit(charges.compute_remaining(budget) - locked, "budget_exhausted")]
-        if is_paced:
-            limits.append(ChargeLimit(pacing.compute_run_limit(budget), "pace_limit"))
-            caps.append(("pace_limit", "paced_today", pacing.compute_daily_cap(budget)))
+        if self.is_paced(budget):
+            caps.append((pacing.compute_daily_cap(budget), "pace_limit", "paced_today"))
             if researcher_cap is not None:
                 unlocked_cap = pacing.compute_unlocked_cap(budget, researcher_cap)
-                caps.append(("pace_limit", "paced_researcher", unlocked_cap))
-        for reason, scope, cap in caps:
-            if cap is not None:
-                amounts = (budget.cap_usage or {}).get(scope, {})
-                default = amounts.get(UNLISTED_KEY, 0) if is_worst_case else 0
-                used = amounts.get(self._request_id if scope == "request" else researcher, default)
-                limits.append(ChargeLimit(cap - used, reason))
-        limit = min(limits, key=lambda item: max(item.charge, 0))
-        return limit._replace(charge=max(limit.charge, 0))
+                caps.append((unlocked_cap, "pace_limit", "paced_researcher"))
+        return [ChargeLimit(cap, reason, scope) for cap, reason, scope in caps if cap is not None]
 
-    def is_affordable(self, budget: BudgetStatus, epsilon: int, *, is_worst_case: bool) -> bool:
-        """Tell whether the full price of a run is within find_limit."""
-        limit = self.find_limit(budget, is_worst_case=is_worst_case)
-        return self.compute_charge(budget, epsilon) <= limit.charge
+    def _get_usage_key(self, scope: str) -> str:
+        return self._request_id if scope == "request" else self._researcher
+
+    def _get_usage(self, budget: BudgetStatus, scope: str, is_worst_case: bool) -> int:
+        """A cap whose use is not listed is unused, or with is_worst_case at its bound."""
+        amounts = (budget.cap_usage or {}).get(scope, {})
+        default = amounts.get(UNLISTED_KEY, 0) if is_worst_case else 0
+        return amounts.get(self._get_usage_key(scope), default)
+
+    def list_cap_limits(
+        self, budget: BudgetStatus, *, is_worst_case: bool = False
+    ) -> list[ChargeLimit]:
+        """Return what is left of each cap that applies."""
+        return [
+            ChargeLimit(max(cap - self._get_usage(budget, scope, is_worst_case), 0), reason, scope)
+            for cap, reason, scope in self._list_caps(budget)
+        ]
+
+    def find_limit(self, budget: BudgetStatus, *, is_worst_case: bool = False) -> ChargeLimit:
+        """Return the lowest limit of one run."""
+        if has_expired(self.request.draft):
+            return ChargeLimit(0, "expired")
+        limits = [ChargeLimit(compute_available(budget, False), "budget_exhausted")]
+        if self.is_paced(budget):
+            limits = [
+                ChargeLimit(charges.compute_remaining(budget), "budget_exhausted"),
+                ChargeLimit(pacing.compute_run_limit(budget), "pace_limit"),
+            ]
+        limits += self.list_cap_limits(budget, is_worst_case=is_worst_case)
+        return min(limits, key=lambda item: item.charge)
+
+    def add_debit(
+        self, budget: BudgetStatus, debit: charges.Charge, *, is_worst_case: bool = False
+    ) -> BudgetStatus:
+        """Return budget after debit, with the use of each cap as list_cap_limits assumes it."""
+        usage = {}
+        for _, _, scope in self._list_caps(budget):
+            used = self._get_usage(budget, scope, is_worst_case)
+            usage[scope] = {self._get_usage_key(scope): used + debit.epsilon}
+        budget = replace(charges.add_charge(budget, debit, spent=1), cap_usage=usage)
+        return pacing.add_paced_charge(budget, debit.epsilon) if self.is_paced(budget) else budget
+
+    def find_decline(
+        self, budget: BudgetStatus, epsilons: Sequence[int], *, is_worst_case: bool = False
+    ) -> Decline | None:
+        """Return the first of a sequence of runs at full price that the hospital would decline."""
+        for number, epsilon in enumerate(epsilons, 1):
+            debit = self.compute_debit(budget, epsilon)
+            limit = self.find_limit(budget, is_worst_case=is_worst_case)
+            if debit.epsilon > limit.charge:
+                return Decline(budget, limit.reason, epsilon)
+            if number < len(epsilons):
+                budget = self.add_debit(budget, debit, is_worst_case=is_worst_case)
+        return None
+
+    def _find_least_epsilon(self, is_too_large: Callable[[int], bool]) -> int:
+        """Return the least epsilon that is_too_large, or else the request's."""
+        return bisect.bisect_left(range(self.request.draft.epsilon), True, lo=1, key=is_too_large)
 
     def find_max_epsilon(self, budget: BudgetStatus) -> int:
         """Return the largest epsilon to plan with. It leaves some slack under a paced limit."""
-        max_charge, reason = self.find_limit(budget)
+        max_charge, reason, _ = self.find_limit(budget)
         if reason == "pace_limit":
             max_charge = max_charge * _PLANNED_PACE_PERCENT // 100
+        if self.compute_charge(budget, self.request.draft.epsilon) <= max_charge:
+            return self.request.draft.epsilon
+        return self._find_least_epsilon(lambda n: self.compute_charge(budget, n) > max_charge) - 1
 
-        def is_too_large(epsilon: int) -> bool:
-            return self.compute_charge(budget, epsilon) > max_charge
+    def find_equivalent_epsilon(self, budget: BudgetStatus, epsilons: Sequence[int]) -> int:
+        """Return the epsilon of one run that costs as much as runs at epsilons."""
+        if len(epsilons) == 1:
+            return epsilons[0]
+        total = self.compute_charge(budget, *epsilons)
+        return self._find_least_epsilon(lambda n: self.compute_charge(budget, n) >= total)
 
-        if not is_too_large(upper_bound := self.request.draft.epsilon):
-            return upper_bound
-        return bisect.bisect_left(range(upper_bound), True, lo=1, key=is_too_large) - 1
+    def describe_cost(self, budget: BudgetStatus) -> RunCost:
+        """Return the cost of list_epsilons."""
+        epsilons = self.list_epsilons()
+        decline = self.find_decline(budget, epsilons)
+        return RunCost(
+            budget.dataset,
+            to_decimal(self.compute_charge(budget, *epsilons)),
+            to_decimal(self.find_limit(budget).charge),
+            decline.reason if decline else "",
+        )
 
-    def build_refusal(
-        self, declines: list[tuple[BudgetStatus, str]], epsilon: int
-    ) -> ConflictError:
-        """Return the error for a run that would be declined, given each budget and its reason."""
-        budget, reason = min(declines, key=lambda item: self.find_max_epsilon(item[0]))
-        amounts = remedy = ""
-        if not self.is_affordable(budget, epsilon, is_worst_case=False):
+    def build_refusal(self, declines: Sequence[Decline], dataset_count: int) -> ConflictError:
+        """Return the error for a run or a fit of dataset_count datasets that some would decline."""
+        budget, reason, epsilon = min(declines, key=lambda item: self.find_max_epsilon(item.budget))
+        is_fit, amounts, remedies = bool(self.request.draft.statistic.model), "", []
+        if len(declines) < dataset_count:
+            remedies.append(f"leave out {', '.join(item.budget.dataset for item in declines)}")
+        charge, limit = self.compute_charge(budget, epsilon), self.find_limit(budget).charge
+        if charge > limit and not is_fit:
             amounts = (
-                f": its full price is {to_decimal(self.compute_charge(budget, epsilon)):f}, and "
-                f"one run can now be charged at most "
-                f"{to_decimal(self.find_limit(budget).charge):f}"
+                f": its full price is {to_decimal(charge):f}, and one run can now be charged at "
+                f"most {to_decimal(limit):f}"
             )
             if max_epsilon := self.find_max_epsilon(budget):
-                remedy = f", or use an epsilon of at most {to_decimal(max_epsilon):f}"
+                remedies.append(f"use an epsilon of at most {to_decimal(max_epsilon):f}")
+        remedy = ", or ".join(remedies)
         return ConflictError(
-            f"{budget.dataset} would decline the run as {reason}{amounts}. Nothing was charged. "
-            f"Leave out {', '.join(item.dataset for item, _ in declines)}{remedy}"
+            f"{budget.dataset} would decline {'a round of the fit' if is_fit else 'the run'} as "
+            f"{reason}{amounts}. Nothing was charged"
+            + (f". {remedy[0].upper()}{remedy[1:]}" if remedy else "")
         )

@@ -10,9 +10,11 @@ from collections.abc import Callable, Sequence
 from typing import Literal, Self
 
 from riverbend.client import models
+from riverbend.client.affordability import RunCost, RunPricing
 from riverbend.model.request_file import parse_dataset_names
 from riverbend.model.statistic import check_count
 from riverbend.protocol import calls, hub_calls
+from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.documents import RequestDocument, RunLimits, compute_request_id
 from riverbend.protocol.encoding import Signed, decode
@@ -32,8 +34,8 @@ from riverbend.transport.identity import Credentials, Role
 
 # A waiting call is hedged this long after its reply was due.
 WAIT_MARGIN_SECONDS = 0.5
-_WAIT_HEDGE_SECONDS = hub_calls.MAX_WAIT_SECONDS + WAIT_MARGIN_SECONDS
-_ID_LENGTHS = {"request": 64, "run": 32}
+WAIT_HEDGE_SECONDS = hub_calls.MAX_WAIT_SECONDS + WAIT_MARGIN_SECONDS
+ID_LENGTHS = {"request": 64, "run": 32}
 _ID_PATTERN = re.compile(r"[0-9a-f]{1,64}")
 _MAX_CACHED_REQUESTS = 256
 # Each has a connection of its own.
@@ -45,6 +47,17 @@ def check_timeout(timeout_seconds: float | None) -> None:
     """Raise InvalidRequestError if timeout_seconds is NaN, which no timer can be ordered by."""
     if timeout_seconds is not None and math.isnan(timeout_seconds):
         raise InvalidRequestError("the timeout must be a number of seconds, got nan")
+
+
+def normalize_id(kind: str, prefix: str) -> str:
+    """Return an id, or a prefix of one, in lowercase hexadecimal."""
+    if not isinstance(prefix, str) or not (prefix := prefix.strip().lower()):
+        raise InvalidRequestError(
+            f"expected the id of a {kind}, such as {kind}.id, got {quote_value(prefix)}"
+        )
+    if not _ID_PATTERN.fullmatch(prefix):
+        raise NotFoundError(f"no {kind} has the id {quote_value(prefix)}; ids are hexadecimal")
+    return prefix
 
 
 class BaseClient:
@@ -152,13 +165,7 @@ class BaseClient:
 
     async def resolve_id(self, kind: Literal["request", "run"], prefix: str) -> str:
         """Return the whole id for an id or a unique prefix of one."""
-        if not isinstance(prefix, str) or not (prefix := prefix.strip().lower()):
-            raise InvalidRequestError(
-                f"expected the id of a {kind}, such as {kind}.id, got {quote_value(prefix)}"
-            )
-        if not _ID_PATTERN.fullmatch(prefix):
-            raise NotFoundError(f"no {kind} has the id {quote_value(prefix)}; ids are hexadecimal")
-        if len(prefix) == _ID_LENGTHS[kind]:
+        if len(prefix := normalize_id(kind, prefix)) == ID_LENGTHS[kind]:
             return prefix
         return await self.call_hub(hub_calls.ResolveId(kind, prefix))
 
@@ -199,6 +206,22 @@ class BaseClient:
         call = hub_calls.ListDatasets(datasets, allows_omissions=True)
         return models.ModelList(map(models.build_dataset, await self.call_hub(call)))
 
+    async def _list_budgets(self, datasets: Sequence[str]) -> list[BudgetStatus]:
+        call = hub_calls.ListDatasets(list(datasets), allows_omissions=True)
+        return [status.budget for status in await self.call_hub(call)]
+
+    async def _load_pricing(self, request_id: str) -> RunPricing:
+        """Anyone but a researcher gets the prices of the author's runs."""
+        request = await self.get_request_document(request_id)
+        researcher = self.name if self.role == "researcher" else request.author
+        return RunPricing(request_id, request, researcher)
+
+    async def list_run_costs(self, request_id: str) -> list[RunCost]:
+        """Return what a full run or fit takes from each dataset, and whether that can pay now."""
+        pricing = await self._load_pricing(await self.resolve_id("request", request_id))
+        budgets = await self._list_budgets(pricing.request.draft.datasets)
+        return models.ModelList(map(pricing.describe_cost, budgets))
+
     async def get_request(self, request_id: str) -> models.Request:
         """Return a request with every decision that has been acknowledged."""
         return await self._get_request(await self.resolve_id("request", request_id), wait=False)
@@ -206,7 +229,7 @@ class BaseClient:
     async def _get_request(self, request_id: str, *, wait: bool) -> models.Request:
         _, limits = await self._load_request(request_id)
         call = hub_calls.GetRequestStatus(request_id, wait)
-        status = await self.call_hub(call, _WAIT_HEDGE_SECONDS if wait else DEFAULT_HEDGE_SECONDS)
+        status = await self.call_hub(call, WAIT_HEDGE_SECONDS if wait else DEFAULT_HEDGE_SECONDS)
         if status.state == "integrated":
             self._integrated_request_ids.add(request_id)
         return models.build_request(request_id, limits.request, status)

@@ -190,19 +190,33 @@ class DataOwnerClient(BaseClient):
         budgets, approvals = await asyncio.gather(self.list_budgets(), self._list_approvals())
         previews = []
         for dataset in (budget.dataset for budget in budgets):
-            selected = {
-                item.id: forecasts.get_unused_runs(item, item.document)
-                for item in requests
+            rows = {row.id: row for row in approvals if row.dataset == dataset}
+            selected = [
+                forecasts.get_unused_runs(item, item.document, rows.pop(item.id, None))
+                for item in {item.id: item for item in requests}.values()
                 if dataset in item.datasets
-            }
+            ]
             if not selected:
                 continue
-            others = [a for a in approvals if a.dataset == dataset and a.id not in selected]
+            others = list(rows.values())
             fetches = (self.get_request_document(a.id) for a in others[:_PREVIEW_DOCUMENT_COUNT])
             other_runs = forecasts.list_approved_runs(others, await asyncio.gather(*fetches))
+            selected, other_runs = [
+                [await self._add_open_rounds(dataset, runs) for runs in group]
+                for group in (selected, other_runs)
+            ]
             spending = await self.get_spending(dataset)
-            previews.append(forecasts.build_preview(spending, list(selected.values()), other_runs))
+            previews.append(forecasts.build_preview(spending, selected, other_runs))
         return previews
+
+    async def _add_open_rounds(
+        self, dataset: str, runs: forecasts.UnusedRuns
+    ) -> forecasts.UnusedRuns:
+        """A started fit has used one of max_runs, but not yet all of its epsilon."""
+        if not (runs.document and runs.document.draft.statistic.model) or runs.is_library:
+            return runs
+        debits = await self.list_debits(dataset, request_id=runs.request_id)
+        return runs._replace(open_epsilons=forecasts.list_open_epsilons(runs.document, debits))
 
     async def list_unused_runs(
         self, summaries: Sequence[models.RequestSummary]

@@ -15,6 +15,7 @@ from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
 from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
 from riverbend.aggregator.description import ErrorEstimate
 from riverbend.client import model_checks
+from riverbend.client.affordability import RunCost, describe_charges
 from riverbend.client.bound_proposals import BoundProposal, propose_bounds
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.client.models import Dataset
@@ -38,7 +39,7 @@ from riverbend.views.blocks import Block, Fields, Section
 from riverbend.views.formatting import format_value
 from riverbend.views.markup import render_notebook
 from riverbend.views.requests import build_noise_section, describe_cost
-from riverbend.views.results import Caveats, tabulate_estimates
+from riverbend.views.results import Caveats, describe_exclusion, tabulate_estimates
 
 if TYPE_CHECKING:
     from riverbend.inference.estimates import Estimates
@@ -72,6 +73,8 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
     fallback_reason: str | None
     cost_class: CostClass
     release: ReleaseSpec
+    # By the hospitals' latest reports. Under zCDP a charge differs from epsilon_per_run.
+    costs: list[RunCost] = []
 
     def list_blocks(self, datasets: Sequence[Dataset] = ()) -> list[Block]:
         """Return the check's report, compared with the budgets of datasets."""
@@ -79,21 +82,31 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
             "title": self.title,
             "datasets": len(self.datasets),
             "cost": describe_cost(self.epsilon_per_run, self.max_runs),
+            **({"charge": describe_charges(self.costs)} if self.costs else {}),
             "columns_read": self.columns_read or "none",
             "output_columns": self.columns,
             "executor": self.executor,
             "cost_class": self.cost_class,
         }
-        budgets, notes = [dataset.budget for dataset in datasets], []
+        budgets = [dataset.budget for dataset in datasets]
+        notes: list[str] = []
         if least := min(budgets, key=lambda budget: budget.remaining, default=None):
             fields["least_budget_left"] = f"{least.remaining:f}, at {least.dataset}"
+            if least.paced_share:
+                fields["least_budget_left"] = (
+                    f"{fields['least_budget_left']}; {least.unpaced_remaining:f} unless paced"
+                )
+        notes += (
+            f"{cost.dataset} allows {cost.limit:f} now, too little for one run, which takes "
+            f"{cost.charge:f}. {describe_exclusion(cost.reason)}"
+            for cost in self.costs
+            if cost.reason
+        )
         for budget in budgets:
-            name, remaining = budget.dataset, budget.remaining
-            if remaining < budget.compute_charge(self.epsilon_per_run, 1, self.release):
-                notes.append(f"{name} has epsilon {remaining:f} left, too little for one run.")
+            name = budget.dataset
             if budget.accountant == "zcdp":
                 notes.append(
-                    f"{name} uses the zCDP accountant, so its budget is charged differently."
+                    f"{name} uses the zCDP accountant, so its charge is not the run's epsilon."
                 )
             elif self.release.is_gaussian:
                 notes.append(f"{name} uses the basic accountant, which refuses Gaussian noise.")

@@ -1,10 +1,9 @@
 """A model's fit, computed from the results of its rounds."""
 
 from collections.abc import Sequence
-from decimal import Decimal
 from typing import TYPE_CHECKING
 
-from riverbend.client.result import Result
+from riverbend.client.result import Result, compose_epsilons, list_charge_notices, sum_charges
 from riverbend.inference.coefficients import exponentiate_coefficients, tabulate_coefficients
 from riverbend.inference.regression import ModelEstimate, estimate_model
 from riverbend.inference.rounds import Round, build_round, list_noise_variances
@@ -19,7 +18,7 @@ if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
 
-_OBJECT_NAMES = ("request", "table", "effects")
+_OBJECT_NAMES = ("request", "table", "effects", "_charge_notices")
 
 
 def read_rounds(results: Sequence[Result]) -> list[Round]:
@@ -63,10 +62,13 @@ class Fit:
         self.excluded = {name: text for item in results for name, text in item.excluded.items()}
         self.data_versions = last.data_versions
         # A hospital that a later round excluded has paid for the earlier ones.
-        self.charges = {
-            name: sum((result.charges.get(name, 0) for result in results), Decimal(0))
-            for name in results[0].charges
-        }
+        self.charges = sum_charges(results)
+        self._charge_notices = list_charge_notices(results, "Its rounds")
+        # What the rounds so far have released of epsilon.
+        epsilons = [result.run.epsilon for result in results]
+        self.spent_epsilon = self.epsilon
+        if len(results) < design.model.round_count:
+            self.spent_epsilon = compose_epsilons(epsilons, last.request.release.is_gaussian)
         if not self.contributors:
             estimate = ModelEstimate({}, f"no hospital contributed to round {len(results)}")
         elif len(results) < design.model.round_count:
@@ -120,7 +122,8 @@ class Fit:
         return [
             f"Fit {self.id}, whose last run is {self.run_ids[-1]}: {len(self.contributors)} of "
             f"{len(self.contributors) + len(self.excluded)} hospitals contributed{patients}. "
-            f"A whole fit costs each epsilon {self.epsilon:f}.",
+            f"A whole fit has epsilon {self.epsilon:f}.",
+            *self._charge_notices,
             f"Contributors: {', '.join(self.contributors) or 'none'}",
         ]
 

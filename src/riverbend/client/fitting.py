@@ -9,7 +9,10 @@ import sys
 from collections.abc import Callable, Mapping, Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
+from msgspec.structs import replace
+
 from riverbend.client import models
+from riverbend.client.margin_steps import get_probe_id, iterate_step_ids
 from riverbend.client.repetition import advise_repetition
 from riverbend.client.researcher import ResearcherClient, list_publication_ids
 from riverbend.client.result import Result
@@ -43,9 +46,9 @@ class _Question(NamedTuple):
     round_count: int
 
     def compute_id(self) -> str:
-        """Return a digest that is equal for equal arguments."""
-        fields = self.request_id, sorted(self.parameters.items()), self.datasets
-        return hashlib.sha256(encode(fields)).hexdigest()[:32]
+        """Return the request's id, and a digest that is equal for equal arguments."""
+        digest = hashlib.sha256(encode((sorted(self.parameters.items()), self.datasets)))
+        return f"{self.request_id}-{digest.hexdigest()[:32]}"
 
     def is_asked_by(self, run: RunDocument | models.Run) -> bool:
         """Tell whether run has these parameters and datasets."""
@@ -127,6 +130,10 @@ class FittingClient(ResearcherClient):
         question = await self._build_question(request_id, parameters, datasets)
         return await self._choose_fit_id(question)
 
+    async def has_open_fit(self, request_id: str) -> bool:
+        """Tell whether this profile has started a fit of the request, and not received it."""
+        return bool(self._store.list_open_fits(await self.resolve_id("request", request_id)))
+
     async def mark_fit_delivered(self, fit: "Fit") -> None:
         """Record that the user has fit, so that a call with the same arguments starts a new one."""
         question = _Question(fit.request_id, fit.parameters, fit.datasets, 0)
@@ -169,8 +176,25 @@ class FittingClient(ResearcherClient):
         from riverbend.client.report import Report
 
         result = await self.wait_for_result(run_id)
-        fit = await self.get_fit(result.run.id) if result.request.draft.statistic.model else None
-        return Report(result, fit)
+        if result.request.draft.statistic.model:
+            return Report(result, await self.get_fit(result.run.id))
+        return Report(result, steps=await self.list_step_results(result))
+
+    async def list_step_results(self, result: Result) -> list[Result]:
+        """Return the result of each run of result's relative margin, or else only result."""
+        probe_id = get_probe_id(decode(result.signed_run.payload, RunDocument))
+        steps: list[Result] = []
+        for run_id in iterate_step_ids(self.name, result.run.request_id, probe_id):
+            if run_id == result.run.id:
+                steps.append(result)
+                continue
+            # Most runs have no later step, and a stored result is read without the hub.
+            if result in steps and not self._store.load_record(run_id):
+                status = await self._find_hub_status(run_id, None)
+                if not status or status.state not in FINAL_RUN_STATES:
+                    break
+            steps.append(await self.wait_for_result(run_id))
+        return steps
 
     async def _find_round(self, request_id: str, key: str) -> models.Run | None:
         with contextlib.suppress(NotFoundError):
@@ -183,8 +207,6 @@ class FittingClient(ResearcherClient):
         last_rounds: dict[str, tuple[int, RunRow]] = {}
         async for row in self._iterate_runs(question.request_id, None, sys.maxsize, True):
             run = decode(row.run, RunDocument)
-            if run.is_check:
-                continue
             fit_id, number = str(run.parameters[FIT_ID]), get_round_number(run.parameters)
             if number == 1 and question.is_asked_by(run):
                 start_times[fit_id] = row.admitted_at
@@ -238,22 +260,18 @@ class FittingClient(ResearcherClient):
         request = await self.get_request_document(request_id)
         design = build_design(request.draft.statistic)
         epsilons = split_epsilon(request.draft.statistic, request.draft.epsilon)
-        if not results:
-            await self._check_budgets(request_id, datasets, epsilons)
         values = await asyncio.to_thread(lambda: plan_round(design, read_rounds(results)))
         epsilon = to_decimal(epsilons[len(results)])
         arguments = {**parameters, **values}, datasets, epsilon, deadline_seconds, key
+        if not results:
+            run_document = self._build_run(request_id, *arguments)
+            run_document = await self._complete_run(run_document, arguments[0])
+            await self._check_fit(replace(run_document, reuse="never"), epsilons, is_id_new)
         return await self.submit_run(request_id, *arguments, reuse=False, _is_key_new=is_id_new)
 
-    async def _check_budgets(
-        self, request_id: str, datasets: list[str], epsilons: list[int]
-    ) -> None:
+    async def _check_fit(self, run: RunDocument, epsilons: list[int], is_id_new: bool) -> None:
         """A hospital that cannot pay for the last round would pay for the others in vain."""
-        pricing = await self._load_pricing(request_id)
-        for budget in await self._list_budgets(datasets):
-            charge = sum(pricing.compute_charge(budget, epsilon) for epsilon in epsilons)
-            if charge > (limit := pricing.find_limit(budget).charge):
-                raise ConflictError(
-                    f"a fit takes {to_decimal(charge):f} of the budget of {budget.dataset}, which "
-                    f"allows {to_decimal(limit):f}; leave it out of datasets. Nothing was spent"
-                )
+        budgets = await self._list_budgets(run.datasets)
+        if declines := await self._list_declines(run, epsilons, budgets, is_id_new):
+            pricing = await self._load_pricing(run.request_id)
+            raise pricing.build_refusal(declines, len(run.datasets))

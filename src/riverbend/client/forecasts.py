@@ -8,9 +8,15 @@ from collections.abc import Iterable, Sequence
 from decimal import Decimal
 from typing import NamedTuple
 
-from riverbend.client.models import Budget, Request, RequestSummary, Spending
+from riverbend.client.affordability import RunPricing, compute_available, has_expired
+from riverbend.client.affordability import get_utc_date as get_utc_date
+from riverbend.client.models import Budget, Debit, Request, RequestSummary, Spending
+from riverbend.model.design import FIT_ID, split_epsilon
 from riverbend.model.epsilon import to_decimal
+from riverbend.privacy.pacing import compute_run_limit
+from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import RequestDocument
+from riverbend.protocol.fits import get_round_number
 from riverbend.protocol.hub_calls import ApprovalRow
 from riverbend.system.text import format_count
 from riverbend.views.formatting import format_amount
@@ -29,6 +35,16 @@ class UnusedRuns(NamedTuple):
     document: RequestDocument | None
     # Any number of researchers may run it, so only a cap or the budget limits its runs.
     is_library: bool = False
+    # The epsilon, in units of 1e-9, of each round that its started fits have not been charged.
+    open_epsilons: Sequence[int] = ()
+
+
+class BudgetPart(NamedTuple):
+    """The most that some requests can take from the paced share of a budget, or from the rest."""
+
+    is_paced: bool
+    charge: Decimal
+    available: Decimal
 
 
 class ApprovalPreview(NamedTuple):
@@ -39,15 +55,52 @@ class ApprovalPreview(NamedTuple):
     uncapped_charge: Decimal
     other_approval_count: int
     other_charge: Decimal
+    # The parts of the budget that the requests can use.
+    parts: Sequence[BudgetPart]
+    # Whether some request has a run left, which a later policy or year may pay for.
+    has_runs: bool
+    # Whether any number of researchers can run some request, in this year and in later ones.
+    is_unbounded: bool
+    # Whether a full run of some paced request costs more than one run may take today.
+    exceeds_run_limit: bool
+
+    @property
+    def available(self) -> Decimal:
+        """What is left of the parts of the budget that the requests can use."""
+        return sum((part.available for part in self.parts), Decimal(0))
+
+    @property
+    def is_excessive(self) -> bool:
+        """Whether the requests could ask for more than is left for them."""
+        return any(part.charge > part.available for part in self.parts)
 
     @property
     def needs_confirmation(self) -> bool:
-        """Whether the requests could take over a tenth of what is left."""
-        return self.charge > self.spending.budget.remaining * _CONFIRMED_SHARE
+        """Whether the requests could take over a tenth of what is left for them."""
+        is_costly = any(part.charge > part.available * _CONFIRMED_SHARE for part in self.parts)
+        return is_costly or (self.is_unbounded and not self.available)
+
+    def describe_available(self) -> str:
+        """Return the phrase that follows charge, such as "of the 9.9 left in 2027"."""
+        budget, scope = self.spending.budget, ""
+        if budget.paced_share and len(self.parts) == 1:
+            scope = f" to {'paced' if self.parts[0].is_paced else 'unpaced'} requests"
+        return f"of the {format_amount(self.available)} left{scope} in {budget.year}"
 
     def list_remarks(self, today: datetime.date) -> list[str]:
         """Return the sentences that put charge in context."""
-        remarks = []
+        remarks, budget = [], self.spending.budget
+        if self.is_unbounded:
+            remarks.append(
+                "A request that is open to all has no last run, so it can also take from later "
+                f"budgets. The library cap is {format_amount(budget.library_cap)} a year for each "
+                "researcher."
+            )
+        if self.exceeds_run_limit:
+            remarks.append(
+                f"One paced run may take {format_amount(budget.paced_run_limit)} today, so a run "
+                "at the request's full epsilon would be declined."
+            )
         if self.charge < self.uncapped_charge:
             remarks.append(f"Without the caps it would be {format_amount(self.uncapped_charge)}.")
         if self.spending.budget.accountant == "zcdp":
@@ -64,16 +117,13 @@ class ApprovalPreview(NamedTuple):
         return [*remarks, describe_forecast(self.spending, today)]
 
 
-def get_utc_date() -> datetime.date:
-    """Return today's date as the ledger counts days."""
-    return datetime.datetime.now(datetime.UTC).date()
-
-
 def get_unused_runs(
-    request: Request | RequestSummary, document: RequestDocument | None = None
+    request: Request | RequestSummary,
+    document: RequestDocument | None = None,
+    approval: ApprovalRow | None = None,
 ) -> UnusedRuns:
-    """Return the runs that request has left."""
-    run_count = request.max_runs - request.run_count
+    """Return the runs that request has left. Only its approval also counts the open ones."""
+    run_count = approval.unused_run_count if approval else request.max_runs - request.run_count
     return UnusedRuns(request.id, request.epsilon, run_count, document, request.is_library)
 
 
@@ -90,48 +140,122 @@ def list_approved_runs(
     ]
 
 
-def build_preview(
-    spending: Spending, requests: Sequence[UnusedRuns], others: Sequence[UnusedRuns]
-) -> ApprovalPreview:
-    """Return the preview of approving requests, beside others that are approved already."""
-    return ApprovalPreview(
-        spending=spending,
-        charge=compute_max_charge(spending, requests),
-        uncapped_charge=sum((_compute_uncapped_charge(spending, r) for r in requests), Decimal(0)),
-        other_approval_count=len(others),
-        other_charge=compute_max_charge(spending, others),
-    )
+def list_open_epsilons(document: RequestDocument, debits: Iterable[Debit]) -> list[int]:
+    """Return the epsilon of each round that follows the last debited one of its fit."""
+    last_rounds: dict[tuple[str, str], int] = collections.defaultdict(int)
+    for debit in debits:
+        key = debit.researcher, str(debit.parameters.get(FIT_ID))
+        last_rounds[key] = max(last_rounds[key], get_round_number(debit.parameters))
+    epsilons = split_epsilon(document.draft.statistic, document.draft.epsilon)
+    return [epsilon for number in last_rounds.values() for epsilon in epsilons[number:]]
 
 
-def _compute_uncapped_charge(spending: Spending, runs: UnusedRuns) -> Decimal:
-    """Return what runs cost if no cap or budget stops them."""
-    if runs.is_library:
-        return spending.budget.remaining
-    release = runs.document.release if runs.document else None
-    return spending.budget.compute_charge(runs.epsilon, runs.run_count, release)
+class _Demand(NamedTuple):
+    """What one request can ask of a budget this year."""
+
+    uncapped_charge: Decimal
+    # Within the caps of the request, but not those of its researchers.
+    charge: Decimal
+    # Empty if anyone may run it, or if its document is not known.
+    researchers: frozenset[str] = frozenset()
+    is_paced: bool = False
+    is_library: bool = False
+    has_runs: bool = True
+    exceeds_run_limit: bool = False
 
 
-def compute_max_charge(spending: Spending, requests: Iterable[UnusedRuns]) -> Decimal:
-    """Return an upper bound on what requests can spend this year within the caps."""
-    budget = spending.budget
-    charges: dict[frozenset[str], Decimal] = collections.defaultdict(Decimal)
+def _list_demands(spending: Spending, requests: Iterable[UnusedRuns]) -> list[_Demand]:
+    budget, demands = spending.budget, []
     # A year has 100,000 approvals without their document, but far fewer different charges.
     compute_charge = functools.cache(budget.compute_charge)
     for runs in requests:
-        if runs.document or runs.is_library:
-            charge = _compute_uncapped_charge(spending, runs)
+        if runs.document:
+            demand = _price_request(spending.status, runs, runs.document)
         else:
-            charge = compute_charge(runs.epsilon, runs.run_count)
-        document = None if runs.is_library else runs.document
-        researchers = (document.author, *document.draft.collaborators) if document else ()
+            charge = compute_charge(runs.epsilon) * runs.run_count
+            charge = budget.remaining if runs.is_library else charge
+            demand = _Demand(charge, charge, is_library=runs.is_library)
         limit = _subtract_spending(budget.request_cap, spending.by_request.get(runs.request_id))
-        charges[frozenset(researchers)] += min(charge, limit)
+        limit = Decimal(0) if runs.is_library and not budget.library_cap else limit
+        demands.append(demand._replace(charge=limit) if limit < demand.charge else demand)
+    return demands
+
+
+def _price_request(budget: BudgetStatus, runs: UnusedRuns, document: RequestDocument) -> _Demand:
+    pricing = RunPricing(runs.request_id, document, document.author)
+    is_paced, epsilons = pricing.is_paced(budget), pricing.list_epsilons()
+    if has_expired(document.draft) or not (runs.is_library or runs.run_count or runs.open_epsilons):
+        return _Demand(Decimal(0), Decimal(0), is_paced=is_paced, has_runs=False)
+    charge = runs.run_count * pricing.compute_charge(budget, *epsilons)
+    charge += pricing.compute_charge(budget, *runs.open_epsilons)
+    researchers = frozenset((document.author, *document.draft.collaborators))
+    if runs.is_library:
+        charge, researchers = compute_available(budget, is_paced), frozenset()
+    is_too_large = pricing.compute_charge(budget, max(epsilons)) > compute_run_limit(budget)
+    amount = to_decimal(charge)
+    return _Demand(
+        amount, amount, researchers, is_paced, runs.is_library, True, is_paced and is_too_large
+    )
+
+
+def _add_demands(spending: Spending, demands: Sequence[_Demand]) -> Decimal:
+    """Return an upper bound on what demands can spend this year within the caps."""
+    budget = spending.budget
+    charges: dict[frozenset[str], Decimal] = collections.defaultdict(Decimal)
+    library_charge = Decimal(0)
+    for demand in demands:
+        if demand.is_library:
+            library_charge += demand.charge
+        else:
+            charges[demand.researchers] += demand.charge
     total = Decimal(0)
     for names, charge in charges.items():
         caps = {name: budget.named_caps.get(name, budget.researcher_cap) for name in names}
         limits = [_subtract_spending(caps[n], spending.by_researcher.get(n)) for n in names]
         total += min(charge, sum(limits, Decimal(0))) if names else charge
-    return total
+    # Requests that are open to all can take what is left, but only once.
+    available = _get_available(spending, demands) if library_charge else Decimal(0)
+    return max(total, min(total + library_charge, available))
+
+
+def _get_available(spending: Spending, demands: Sequence[_Demand]) -> Decimal:
+    """A request without its document may use either part of the budget."""
+    if any(
+        item.is_library and item.uncapped_charge == spending.budget.remaining for item in demands
+    ):
+        return spending.budget.remaining
+    parts = {demand.is_paced for demand in demands}
+    return to_decimal(sum(compute_available(spending.status, is_paced) for is_paced in parts))
+
+
+def build_preview(
+    spending: Spending, requests: Sequence[UnusedRuns], others: Sequence[UnusedRuns]
+) -> ApprovalPreview:
+    """Return the preview of approving requests, beside others that are approved already."""
+    demands = _list_demands(spending, requests)
+    other_demands = [demand for demand in _list_demands(spending, others) if demand.has_runs]
+    parts = [
+        BudgetPart(
+            is_paced,
+            _add_demands(spending, [item for item in demands if item.is_paced == is_paced]),
+            to_decimal(compute_available(spending.status, is_paced)),
+        )
+        for is_paced in sorted({demand.is_paced for demand in demands})
+    ]
+    uncapped = [
+        item._replace(charge=item.uncapped_charge, researchers=frozenset()) for item in demands
+    ]
+    return ApprovalPreview(
+        spending=spending,
+        charge=_add_demands(spending, demands),
+        uncapped_charge=_add_demands(spending, uncapped),
+        other_approval_count=len(other_demands),
+        other_charge=_add_demands(spending, other_demands),
+        parts=parts,
+        has_runs=any(demand.has_runs for demand in demands),
+        is_unbounded=any(demand.is_library for demand in demands),
+        exceeds_run_limit=any(demand.exceeds_run_limit for demand in demands),
+    )
 
 
 def _subtract_spending(cap: Decimal | None, spent: Decimal | None) -> Decimal:

@@ -277,7 +277,7 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
         release: ReleaseSpec | None = None,
         accountant: Accountant | None = None,
     ) -> int:
-        """Return how many runs at epsilon fit in remaining, if accountant were chosen now."""
+        """Return how many unpaced runs at epsilon fit, if accountant were chosen now."""
         policy = self._build_policy()
         remaining = parse_epsilon(self.remaining, allow_zero=True)
         if accountant and accountant != self.accountant:
@@ -285,6 +285,8 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
             remaining = compute_cap(policy)
         elif self.remaining_rho is not None and remaining:
             remaining = int(self.remaining_rho * _UNITS_PER_RHO)
+        if self.paced_remaining and self.remaining:
+            remaining = int(remaining * Fraction(self.unpaced_remaining) / Fraction(self.remaining))
         return remaining // self._compute_cost(policy, epsilon, release)
 
     @staticmethod
@@ -307,6 +309,9 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
             isinstance(other, Budget)
             and self.get_displayed_fields() == other.get_displayed_fields()
         )
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
 
     def get_displayed_fields(self) -> dict[str, object]:
         """Return the fields that commands and notebooks show."""
@@ -450,6 +455,8 @@ class Spending(msgspec.Struct, frozen=True, kw_only=True):
     saved_by_reuse: Decimal = Decimal(0)
     # The part of by_day that was taken from the paced share.
     paced_by_day: dict[str, Decimal] = {}
+    # budget in the hospital's units, for client/affordability.py.
+    status: BudgetStatus
 
     def _repr_html_(self) -> str:
         tables = [
@@ -467,6 +474,7 @@ def build_spending(rows: owner_calls.SpendingRows) -> Spending:
     }
     return Spending(
         budget=build_budget(rows.budget),
+        status=rows.budget,
         debit_count=rows.budget.debit_count,
         reuse_count=rows.reuse.get("debit_count", 0),
         saved_by_reuse=to_decimal(rows.reuse.get("saved_charge", 0)),

@@ -2,12 +2,13 @@
 
 import base64
 import io
+from collections.abc import Sequence
 from decimal import Decimal
 from typing import TYPE_CHECKING
 
 from markupsafe import Markup
 
-from riverbend.client.result import Result
+from riverbend.client.result import Result, compose_epsilons, sum_charges
 from riverbend.protocol.version import SOFTWARE_VERSION
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import format_count
@@ -28,17 +29,30 @@ _STYLE = (
 )
 
 
+def _compose_draws(steps: Sequence[Result], owner: str) -> Decimal:
+    """Return the epsilon of all of owner's draws in steps. A reused draw counts once."""
+    draws = {draw.id: draw.epsilon for step in steps for draw in step.draws.get(owner, ())}
+    return compose_epsilons(draws.values(), steps[0].request.release.is_gaussian)
+
+
 class Report:
     """The report of `result` or, if that is a round, of its `fit`.
 
-    methods is a paragraph for a paper. hospitals has a row for each hospital that was asked.
+    methods is a paragraph for a paper. hospitals has a row for each hospital that was asked. Its
+    epsilon and charge are the totals of steps: the runs of a relative margin.
     """
 
-    def __init__(self, result: Result, fit: "Fit | None" = None) -> None:
+    def __init__(
+        self, result: Result, fit: "Fit | None" = None, steps: Sequence[Result] = ()
+    ) -> None:
         self.result, self.fit = result, fit
         self._answer = answer = fit or result
         self.title = result.request.draft.title
-        epsilons = dict.fromkeys(fit.contributors, fit.epsilon) if fit else result.epsilons
+        self._steps = steps = steps or [result]
+        epsilons = dict.fromkeys(fit.contributors, fit.spent_epsilon) if fit else result.epsilons
+        charges = fit.charges if fit else sum_charges(steps)
+        if steps[1:]:
+            epsilons = {name: _compose_draws(steps, name) for name in epsilons}
         self.hospitals = []
         for name in sorted([*answer.contributors, *answer.excluded]):
             version = answer.data_versions.get(name)
@@ -47,7 +61,7 @@ class Report:
                     "hospital": name,
                     "excluded": answer.excluded.get(name),
                     "epsilon": epsilons.get(name),
-                    "charge": answer.charges.get(name),
+                    "charge": charges.get(name),
                     "data_date": version.data_date if version else None,
                     "publication": version.publication_id if version else None,
                 }
@@ -87,13 +101,15 @@ class Report:
         if self.result.request.release.is_gaussian:
             rho = f"{epsilon**2 / 2:.3g}"
             noise = f"Gaussian noise for zero-concentrated differential privacy with rho {rho}"
-        rounds = (
-            f", in total over {format_count(len(self.fit.run_ids), 'round')}" if self.fit else ""
-        )
+        rounds = f", in total over {len(self._steps)} runs" if self._steps[1:] else ""
+        if self.fit:
+            rounds = f", in total over {format_count(len(self.fit.run_ids), 'round')}"
         privacy = f"Each hospital released only sums, with discrete {noise} per patient{rounds}."
         if self.fit:
-            size = f"It has about {self.fit.patient_count:,} patients with complete values."
-            model = [self.fit.table.method.replace(". ", f". {size} ", 1)] * self.fit.is_converged
+            model = []
+            if self.fit.is_converged:
+                size = f"It has about {self.fit.patient_count:,} patients with complete values."
+                model = [self.fit.table.method.replace(". ", f". {size} ", 1)]
             return [privacy, *model, *self.fit.table.notices]
         rows = format_count(self.result.request.draft.statistic.max_rows_per_patient, "row")
         bound = f"A patient contributed at most {rows} to each aggregate."

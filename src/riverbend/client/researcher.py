@@ -1,7 +1,10 @@
 """A researcher's calls that check, submit and find requests and runs."""
 
 import asyncio
+import collections
 import contextlib
+import functools
+import itertools
 import numbers
 import os
 import sys
@@ -14,11 +17,13 @@ import msgspec
 from msgspec.structs import replace
 
 from riverbend.client import models
-from riverbend.client.affordability import RunPricing
+from riverbend.client.affordability import Decline, RunPricing
+from riverbend.client.base import WAIT_HEDGE_SECONDS
 from riverbend.client.model_checks import complete_draft
+from riverbend.client.open_runs import OpenRun, sum_debits
 from riverbend.client.repetition import advise_repetition
 from riverbend.client.revoked_signers import compute_revocation_digest
-from riverbend.client.run_reader import RunReader
+from riverbend.client.run_reader import RunReader, read_run
 from riverbend.client.source_lines import locate_sql_errors
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import (
@@ -42,6 +47,7 @@ from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument, RunDocument
 from riverbend.protocol.encoding import decode, encode
 from riverbend.system.errors import (
+    ConflictError,
     InvalidRequestError,
     NotFoundError,
 )
@@ -56,6 +62,7 @@ _MAX_OWN_RUN_COUNT = 1000
 # A hospital that is silent for this long must not delay the run that the check precedes.
 _CHECK_DEADLINE_MILLISECONDS = 5000
 _LIMIT_REASONS = ("budget_exhausted", "pace_limit", "request_cap", "researcher_cap", "library_cap")
+_BLOCKED_STATES = ("rejected", "revoked")
 _RUN_PAGE_SIZE = 1000
 
 
@@ -70,6 +77,10 @@ class ResearcherClient(RunReader):
     """The calls of the researcher role."""
 
     _has_submitted_run = False
+
+    @functools.cached_property
+    def _text_check_lock(self) -> asyncio.Lock:
+        return asyncio.Lock()
 
     async def _load_draft(self, source: RequestSource) -> tuple[RequestDraft, dict[str, Schema]]:
         draft = load_request_draft(source)
@@ -131,8 +142,11 @@ class ResearcherClient(RunReader):
 
         with locate_sql_errors(source):
             draft, schemas = await self._load_draft(source)
-            await asyncio.to_thread(self._build_request, draft, schemas)
-            return await asyncio.to_thread(check_draft, draft, schemas[draft.datasets[0]], schemas)
+            request = await asyncio.to_thread(self._build_request, draft, schemas)
+            check = await asyncio.to_thread(check_draft, draft, schemas[draft.datasets[0]], schemas)
+        pricing = RunPricing(documents.compute_request_id(encode(request)), request, self.name)
+        budgets = await self._list_budgets(draft.datasets)
+        return replace(check, costs=list(map(pricing.describe_cost, budgets)))
 
     async def dry_run(
         self,
@@ -192,7 +206,13 @@ class ResearcherClient(RunReader):
         self._require_role("submit requests", "researcher")
         draft = (await self.get_request(request_id)).document.draft
         draft = replace(draft, statistic=replace(draft.statistic, version=STATISTIC_VERSION))
-        return await self._submit_draft(draft, await self._load_schemas(draft))
+        request = await self._submit_draft(draft, await self._load_schemas(draft))
+        if request.state in ("rejected", "withdrawn"):
+            raise ConflictError(
+                f"request {request.id} has this content, and is {request.state}. To submit it "
+                "anew, give its file a higher revision, such as revision = 1"
+            )
+        return request
 
     async def _submit_draft(
         self, draft: RequestDraft, schemas: dict[str, Schema]
@@ -283,16 +303,23 @@ class ResearcherClient(RunReader):
         """
         draft = (await self.get_request(request_id)).document.draft
         encoded = encode_parameters(draft.statistic.own_parameters, parameters or {})
-        return await self._check_texts(draft.statistic, draft.datasets, encoded)
+        return await self._check_texts(draft.statistic, draft.datasets, encoded, True)
 
     async def _check_texts(
-        self, statistic: Statistic, datasets: Sequence[str], parameters: EncodedParameters
+        self,
+        statistic: Statistic,
+        datasets: Sequence[str],
+        parameters: EncodedParameters,
+        lists_warnings: bool = False,
     ) -> list[str]:
         from riverbend.client.run_checks import check_run_texts
 
         statuses = await self.call_hub(hub_calls.ListDatasets(list(datasets)))
         schemas = {status.budget.dataset: status.schema for status in statuses}
-        return await asyncio.to_thread(check_run_texts, statistic, schemas, parameters)
+        # Several threads would take the interpreter from the event loop, and gain nothing.
+        async with self._text_check_lock:
+            arguments = statistic, schemas, parameters, lists_warnings
+            return await asyncio.to_thread(check_run_texts, *arguments)
 
     async def _send_run(
         self,
@@ -317,7 +344,8 @@ class ResearcherClient(RunReader):
         status = await self.call_hub(call)
         self._integrated_request_ids.add(run.request_id)
         if len(self._own_runs) >= _MAX_OWN_RUN_COUNT:
-            self._own_runs.clear()
+            del self._own_runs[next(iter(self._own_runs))]
+        self._own_run_ids.add(run.compute_id())
         self._own_runs[run.compute_id()] = signed
         return status
 
@@ -327,10 +355,11 @@ class ResearcherClient(RunReader):
         parameters: Mapping[str, object],
         started_at: float,
         is_key_new: bool,
-        is_affordable: bool = False,
+        quote: "MarginQuote | None",
+        is_checked: bool,
     ) -> hub_calls.RunStatus:
         """Fetch an unknown request beside the submission, which saves a round trip."""
-        if run.request_id not in self._requests:
+        if run.request_id not in self._requests and not is_checked:
             self._start_fetch(run.request_id)
             # The hub refuses every copy of an invalid run. The request then gives the canonical
             # encoding, or the precise error.
@@ -345,61 +374,118 @@ class ResearcherClient(RunReader):
         try:
             if request.needs_run_check:
                 await self._check_texts(request.draft.statistic, run.datasets, run.parameters)
-            if request.draft.paced and not is_affordable:
-                await self._check_balances(run, is_key_new)
         except InvalidRequestError:
             # A used idempotency key still returns its run.
             if is_key_new or not await self.is_key_used(run.request_id, run.idempotency_key):
                 raise
-        return await self._send_run(run, started_at, is_key_new)
+        # The check of a fit has covered all of its rounds.
+        if not (is_checked or request.draft.paced) or request.draft.statistic.model:
+            return await self._send_run(run, started_at, is_key_new)
+        return await self._send_checked_run(run, started_at, is_key_new, quote)
 
-    async def _check_balances(self, run: RunDocument, is_key_new: bool) -> None:
-        """Raise ConflictError if a hospital would decline a run that the others would pay for."""
-        if declines := await self._list_declines(run, is_key_new):
-            raise (await self._load_pricing(run.request_id)).build_refusal(declines, run.epsilon)
+    async def _send_checked_run(
+        self, run: RunDocument, started_at: float, is_key_new: bool, quote: "MarginQuote | None"
+    ) -> hub_calls.RunStatus:
+        """Raise an error if a hospital would decline a run that the others would pay for."""
+        pricing, run_id = await self._load_pricing(run.request_id), run.compute_id()
+        async with contextlib.AsyncExitStack() as stack:
+            for attempt_index in itertools.count():
+                read_time = time.monotonic()
+                budgets = await self._list_budgets(run.datasets)
+                payers = [item for item in budgets if not pricing.find_decline(item, [run.epsilon])]
+                open_runs = self._open_runs.list_runs(read_time)
+                open_runs.pop(run_id, None)
+                contested = [
+                    budget.dataset
+                    for budget in payers
+                    if (total := sum_debits(open_runs, budget.dataset, read_time)).epsilon
+                    and pricing.find_decline(
+                        pricing.add_debit(budget, total, is_worst_case=True), [run.epsilon]
+                    )
+                ]
+                if not contested:
+                    break
+                if not attempt_index:
+                    await stack.enter_async_context(self._open_runs.wait_lock)
+                # Only the reports after those runs tell whether this one fits too.
+                for other_id, other in open_runs.items():
+                    await self._wait_for_answers(other_id, other, contested)
+                started_at = time.monotonic()
+        debits = {item.dataset: pricing.compute_debit(item, run.epsilon) for item in payers}
+        lifetime_seconds = run.deadline_milliseconds / 1000 + self._timeout_seconds
+        with self._open_runs.add_run(run_id, debits, lifetime_seconds):
+            if declines := await self._list_declines(run, [run.epsilon], budgets, is_key_new):
+                if quote and not quote.is_affordable:
+                    raise quote.build_error()
+                raise pricing.build_refusal(declines, len(run.datasets))
+            return await self._send_run(run, started_at, is_key_new)
 
-    async def _load_pricing(self, request_id: str) -> RunPricing:
-        return RunPricing(request_id, await self.get_request_document(request_id), self.name)
+    async def _wait_for_answers(self, run_id: str, run: OpenRun, datasets: list[str]) -> None:
+        await run.is_sent.wait()
+        call = hub_calls.GetRunStatus(run_id, wait=True, omits_partials=True)
+        while any(run.is_unreported(name, time.monotonic()) for name in datasets):
+            awaited_owners = []
+            with contextlib.suppress(NotFoundError):
+                status = await self.call_hub(call, WAIT_HEDGE_SECONDS)
+                if status.state == "running":
+                    awaited_owners = read_run(run_id, status).list_awaited_owners()
+            run.record_answers(
+                [name for name in run.debits if documents.get_owner(name) not in awaited_owners]
+            )
 
-    async def _list_budgets(self, datasets: Sequence[str]) -> list[BudgetStatus]:
-        statuses = await self.call_hub(
-            hub_calls.ListDatasets(list(datasets), allows_omissions=True)
-        )
-        return [status.budget for status in statuses]
+    async def _list_active_datasets(
+        self, request_id: str, datasets: Sequence[str] | None
+    ) -> list[str]:
+        """Return datasets, by default the request's, less those whose approval was revoked."""
+        decisions = (await self.get_request(request_id)).decisions
+        names = decisions if datasets is None else parse_dataset_names(datasets)
+        revoked = {name for name, item in decisions.items() if item.state in _BLOCKED_STATES}
+        return [name for name in names if name not in revoked]
 
     async def _list_declines(
-        self, run: RunDocument, is_key_new: bool
-    ) -> list[tuple[BudgetStatus, str]]:
-        """Return the budget and the reason of each hospital that cannot pay for run."""
+        self,
+        run: RunDocument,
+        epsilons: Sequence[int],
+        budgets: Sequence[BudgetStatus],
+        is_key_new: bool,
+    ) -> list[Decline]:
+        """Return why hospitals cannot pay for epsilons: those of run and of any later rounds."""
         pricing = await self._load_pricing(run.request_id)
-        budgets = [
-            budget
-            for budget in await self._list_budgets(run.datasets)
-            if not pricing.is_affordable(budget, run.epsilon, is_worst_case=True)
-        ]
+        declines = [pricing.find_decline(item, epsilons, is_worst_case=True) for item in budgets]
+        if not any(declines):
+            return []
+        names = await self._list_active_datasets(run.request_id, run.datasets)
+        possible = [item for item in declines if item and item.budget.dataset in names]
         # A used idempotency key still returns its run.
-        if not budgets or (
+        if not possible or (
             not is_key_new and await self.is_key_used(run.request_id, run.idempotency_key)
         ):
             return []
+        budgets_by_name = {budget.dataset: budget for budget in budgets}
+        budgets = [budgets_by_name[item.budget.dataset] for item in possible]
         reasons = {
-            documents.get_owner(budget.dataset): pricing.find_limit(budget).reason
+            budget.dataset: decline.reason
             for budget in budgets
-            if not pricing.is_affordable(budget, run.epsilon, is_worst_case=False)
+            if (decline := pricing.find_decline(budget, epsilons))
         }
         # Only a hospital knows what it can reuse, and the use of a cap that its report omits.
-        draft = pricing.request.draft
-        # The round of a fit cannot have another idempotency key.
-        if (not reasons or run.allows_reuse(bool(draft.shared))) and not draft.statistic.model:
-            reasons |= await self._execute_check(run, [budget.dataset for budget in budgets])
+        if not reasons or run.allows_reuse(bool(pricing.request.draft.shared)):
+            groups = collections.defaultdict(list)
+            for budget in budgets:
+                groups[pricing.find_equivalent_epsilon(budget, epsilons)].append(budget.dataset)
+            for epsilon, datasets in groups.items():
+                reasons |= await self._execute_check(replace(run, epsilon=epsilon), datasets)
+            if len(epsilons) > 1:
+                # The paced limit of one run does not apply to the total of a fit.
+                reasons = {name: text for name, text in reasons.items() if text != "pace_limit"}
         return [
-            (budget, reason)
-            for budget in budgets
-            if (reason := reasons.get(documents.get_owner(budget.dataset), "")) in _LIMIT_REASONS
+            item._replace(reason=reason)
+            for item in possible
+            if (reason := reasons.get(item.budget.dataset, "")) in _LIMIT_REASONS
         ]
 
     async def _execute_check(self, run: RunDocument, datasets: list[str]) -> dict[str, str]:
-        """Return AFFORDABLE or the exceeded limit, for each hospital that states either."""
+        """Return AFFORDABLE or the exceeded limit, by dataset, if its hospital states either."""
         check = replace(
             run,
             idempotency_key=documents.generate_idempotency_key(),
@@ -410,8 +496,9 @@ class ResearcherClient(RunReader):
         )
         await self._send_run(check, time.monotonic(), is_key_new=True)
         excluded = (await self.wait_for_result(check.compute_id())).excluded
+        reasons = {name: excluded.get(documents.get_owner(name), "") for name in datasets}
         known_reasons = (documents.AFFORDABLE, *_LIMIT_REASONS)
-        return {owner: reason for owner, reason in excluded.items() if reason in known_reasons}
+        return {name: reason for name, reason in reasons.items() if reason in known_reasons}
 
     async def submit_run(
         self,
@@ -425,6 +512,7 @@ class ResearcherClient(RunReader):
         reuse: bool | None = None,
         margin: "Margin | None" = None,
         _is_key_new: bool = False,
+        _is_checked: bool = False,
     ) -> models.Run:
         """Start a run. Repeating a call with the same idempotency_key costs nothing.
 
@@ -436,6 +524,7 @@ class ResearcherClient(RunReader):
         that is more than a run may spend now, UnaffordableMarginError states the best margin.
 
         _is_key_new is for a command that has just generated the key, in order to print it.
+        _is_checked gives the run the check of a paced one.
         """
         self._require_role("run requests", "researcher")
         started_at = time.monotonic()
@@ -455,13 +544,21 @@ class ResearcherClient(RunReader):
             document = replace(document, reuse="allowed" if reuse else "never")
         run_id, is_key_new = document.compute_id(), _is_key_new or idempotency_key is None
         if quote:
-            await self._check_quote(quote, document, parameters or {}, is_key_new)
+            if document.epsilon > (await self.get_request_document(request_id)).draft.epsilon:
+                raise quote.build_error()
+            if not is_key_new and margin is not None:
+                document = await self._restore_quoted_epsilon(document, margin)
         # A hub that has lost the result of this key must not compute another.
         await self._return_stored_run(run_id)
         argument = f"idempotency_key={document.idempotency_key!r} (run {run_id})"
         with advise_repetition(argument, is_atomic=True):
             status = await self._submit_run(
-                document, parameters or {}, started_at, is_key_new, is_affordable=margin is not None
+                document,
+                parameters or {},
+                started_at,
+                is_key_new,
+                quote,
+                _is_checked or bool(quote),
             )
         # A client that makes only one run would not recover the cost of a second handshake.
         if self._has_submitted_run:
@@ -483,39 +580,39 @@ class ResearcherClient(RunReader):
         request_id = await self.resolve_id("request", request_id)
         request = await self.get_request_document(request_id)
         limit = await self.find_epsilon_limit(request_id, datasets)
-        return quote_margin(request.release, len(datasets or request.draft.datasets), margin, limit)
+        return quote_margin(request.release, limit.owner_count, margin, limit)
 
-    async def _check_quote(
-        self,
-        quote: "MarginQuote",
-        run: RunDocument,
-        parameters: Mapping[str, object],
-        is_key_new: bool,
-    ) -> None:
-        """Raise an error unless each hospital can pay what it lacks of the quoted margin."""
-        pricing = await self._load_pricing(run.request_id)
-        if run.epsilon > pricing.request.draft.epsilon:
-            raise quote.build_error()
-        if declines := await self._list_declines(
-            await self._complete_run(run, parameters), is_key_new
+    async def _restore_quoted_epsilon(self, run: RunDocument, margin: "Margin") -> RunDocument:
+        """Return run with the epsilon that its key got for margin before a hospital revoked."""
+        from riverbend.client.accuracy_plans import EpsilonLimit, quote_margin
+
+        request = await self.get_request_document(run.request_id)
+        names = run.datasets or request.draft.datasets
+        active_count = len(await self._list_active_datasets(run.request_id, names))
+        if active_count < len(names) and await self.is_key_used(
+            run.request_id, run.idempotency_key
         ):
-            raise (
-                pricing.build_refusal(declines, run.epsilon)
-                if quote.is_affordable
-                else quote.build_error()
-            )
+            epsilon = (await self.get_run(run.compute_id())).epsilon
+            for count in range(active_count + 1, len(names) + 1):
+                if (
+                    quote_margin(request.release, count, margin, EpsilonLimit(0, "")).epsilon
+                    == epsilon
+                ):
+                    return replace(run, epsilon=parse_epsilon(epsilon))
+        return run
 
     async def find_epsilon_limit(
         self, request_id: str, datasets: Sequence[str] | None = None
     ) -> "EpsilonLimit":
-        """Return the largest epsilon whose full price each dataset can pay now."""
+        """Return the largest epsilon whose full price each approving dataset can pay now."""
         from riverbend.client.accuracy_plans import find_epsilon_limit
 
-        pricing = await self._load_pricing(await self.resolve_id("request", request_id))
-        names = (
-            pricing.request.draft.datasets if datasets is None else parse_dataset_names(datasets)
+        pricing = await self._load_pricing(
+            request_id := await self.resolve_id("request", request_id)
         )
-        return find_epsilon_limit(pricing, await self._list_budgets(names))
+        names = await self._list_active_datasets(request_id, datasets)
+        limit = find_epsilon_limit(pricing, await self._list_budgets(names))
+        return replace(limit, owner_count=max(len(names), 1))
 
     async def is_key_used(self, request_id: str, idempotency_key: str) -> bool:
         """Tell whether one has a run of the request with idempotency_key."""
@@ -589,17 +686,18 @@ class ResearcherClient(RunReader):
     async def _iterate_runs(
         self, request_id: str | None, before: str | None, limit: int, allows_omissions: bool = False
     ) -> AsyncIterator[hub_calls.RunRow]:
-        """Yield up to limit of one's runs, newest first. The hub limits the bytes of each page."""
+        """Yield up to limit of one's runs, newest first, without the checks of _execute_check."""
         while limit > 0:
             call = hub_calls.ListRuns(
                 request_id, None, before, min(limit, _RUN_PAGE_SIZE), allows_omissions
             )
             page = await self.call_hub(call)
-            for row in page.rows:
+            rows = [row for row in page.rows if not decode(row.run, RunDocument).is_check]
+            for row in rows:
                 yield row
             if not page.last_id:
                 return
-            before, limit = page.last_id, limit - len(page.rows)
+            before, limit = page.last_id, limit - len(rows)
 
     async def list_runs(
         self,

@@ -2,7 +2,7 @@
 
 import datetime
 import functools
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from decimal import Decimal
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -55,6 +55,34 @@ class DataVersion(NamedTuple):
     publication_id: str
     # None unless its operator has stated one.
     data_date: datetime.date | None = None
+
+
+def sum_charges(results: Sequence["Result"]) -> dict[str, Decimal]:
+    """Return what each hospital has paid for all of results."""
+    names = dict.fromkeys(name for result in results for name in result.charges)
+    zero = Decimal(0)
+    return {name: sum((r.charges.get(name, zero) for r in results), zero) for name in names}
+
+
+def list_charge_notices(results: Sequence["Result"], subject: str = "") -> list[str]:
+    """Return what results took from the budgets. By default they are a margin's steps."""
+    if not (charges := sum_charges(results)):
+        return []
+    subject = subject or (f"Its {len(results)} runs together" if results[1:] else "The run")
+    return [f"{subject} took {format_range(charges.values())} of each contributor's budget."]
+
+
+def compose_epsilons(epsilons: Iterable[Decimal], is_gaussian: bool) -> Decimal:
+    """Return the epsilon of one draw that has the privacy loss of draws at epsilons."""
+    if is_gaussian:
+        return round(sum((item**2 for item in epsilons), Decimal(0)).sqrt(), 9).normalize()
+    return sum(epsilons, Decimal(0)).normalize()
+
+
+def format_range(amounts: Iterable[Decimal]) -> str:
+    """Return the least and the greatest of amounts, or their one value."""
+    least, *others = sorted({amount.normalize() for amount in amounts})
+    return f"{least:f} to {others[-1]:f}" if others else f"{least:f}"
 
 
 class Result(ResultTable):
@@ -216,8 +244,7 @@ class Result(ResultTable):
     def list_remarks(self) -> list[Block]:
         """Return what was cut off, who contributed and who did not."""
         run = self.run
-        epsilons = sorted(set(self.epsilons.values())) or [run.epsilon]
-        epsilon = f"{epsilons[0]:f}" + (f" to {epsilons[-1]:f}" if epsilons[1:] else "")
+        epsilon = format_range(self.epsilons.values() or [run.epsilon])
         state = "running, and this result is provisional" if self.is_provisional else self.state
         return [
             self.caveats.get_cutoff_section(),
@@ -225,6 +252,7 @@ class Result(ResultTable):
             f"{len(run.datasets)} hospitals contributed, each at epsilon {epsilon}.",
             f"Contributors: {', '.join(self.contributors) or 'none'}",
             *self.caveats.list_exclusions(),
+            *(list_charge_notices([self]) if self.charges != self.epsilons else ()),
             *self.list_reuse_notices(),
             *self.list_resumption_notices(),
             *([self.accuracy.describe_outcome()] if self.accuracy else ()),
@@ -241,7 +269,8 @@ class Result(ResultTable):
 
     def list_reuse_notices(self) -> list[str]:
         """Return what a reader must know of a result that shares its noise with earlier ones."""
-        count = sum(any(draw.id != self.run.id for draw in draws) for draws in self.draws.values())
+        own_ids = self.accuracy.run_ids if self.accuracy else [self.run.id]
+        count = sum(any(draw.id not in own_ids for draw in draws) for draws in self.draws.values())
         free_count = list(self.charges.values()).count(Decimal(0))
         notice = (
             f"{count} of {len(self.contributors)} hospitals reused values of earlier runs, "

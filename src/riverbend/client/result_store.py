@@ -6,12 +6,15 @@ import logging
 import os
 import tempfile
 from pathlib import Path
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from riverbend.protocol.closures import RunRecord, decode_closure, derive_final_state
 from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import RunStatus
+
+if TYPE_CHECKING:
+    from riverbend.client.accuracy_plans import AccuracyReport
 
 _logger = logging.getLogger(__name__)
 _Value = TypeVar("_Value")
@@ -47,11 +50,11 @@ def build_status(record: RunRecord) -> RunStatus:
 
 def _get_fit_file_name(question_id: str, fit_id: str) -> str:
     """Fit ids can differ in case alone, which some file systems ignore."""
-    return f"{question_id}-{fit_id.encode().hex()}.fit"
+    return f"{question_id}-{hashlib.sha256(fit_id.encode()).hexdigest()[:16]}.fit"
 
 
 class ResultStore:
-    """One file for each run, request and open fit. The partials in them stay sealed.
+    """One file for each run, request, relative margin and open fit. Partials stay sealed.
 
     These are copies, so a file that cannot be written or read counts as absent, and none is synced.
     """
@@ -64,8 +67,26 @@ class ResultStore:
         return self._load_file(f"{run_id}.run", RunRecord)
 
     def save_record(self, run_id: str, record: RunRecord) -> None:
-        """Store a record whose closure has been verified."""
-        self._save_file(f"{run_id}.run", record)
+        """Store a record with a verified closure. One without partials replaces none."""
+        self._save_file(f"{run_id}.run", record, may_replace=bool(record.partials))
+
+    def list_run_ids(self, prefix: str) -> list[str]:
+        """Return the ids of the stored runs that start with a hexadecimal prefix."""
+        with contextlib.suppress(OSError):
+            return [path.stem for path in self._directory.glob(f"{prefix}*.run")]
+        return []
+
+    def load_accuracy(self, run_id: str) -> "AccuracyReport | None":
+        """Return the outcome of the relative margin whose result is that of run_id."""
+        if not os.path.exists(self._directory / (file_name := f"{run_id}.accuracy")):
+            return None
+        from riverbend.client.accuracy_plans import AccuracyReport
+
+        return self._load_file(file_name, AccuracyReport)
+
+    def save_accuracy(self, run_id: str, report: "AccuracyReport") -> None:
+        """Store what load_accuracy returns. The hub does not know a margin's target."""
+        self._save_file(f"{run_id}.accuracy", report)
 
     def load_request(self, request_id: str) -> Signed | None:
         """Return the signed RequestDocument of a stored run."""
@@ -77,7 +98,7 @@ class ResultStore:
             self._save_file(file_name, request)
 
     def list_open_fits(self, question_id: str) -> list[str]:
-        """Return the ids that save_open_fit has stored for question_id."""
+        """Return the ids that save_open_fit has stored for question_id, or for a prefix of it."""
         with contextlib.suppress(OSError):
             paths = sorted(self._directory.glob(f"{question_id}-*.fit"))
             return [fit_id for path in paths if (fit_id := self._load_file(path.name, str))]
@@ -104,15 +125,16 @@ class ResultStore:
                 path.unlink()
         return None
 
-    def _save_file(self, file_name: str, value: object) -> None:
+    def _save_file(self, file_name: str, value: object, may_replace: bool = True) -> None:
         content, temporary_name = encode(value), ""
         try:
             self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             descriptor, temporary_name = tempfile.mkstemp(".tmp", ".", self._directory)
             with open(descriptor, "wb") as file:
                 file.writelines((_HEADER, hashlib.sha256(content).digest(), content))
-            os.replace(temporary_name, self._directory / file_name)
+            # A link fails if another process has stored the file meanwhile.
+            (os.replace if may_replace else os.link)(temporary_name, self._directory / file_name)
         except OSError as error:
             _logger.info("cannot store %s in %s: %s", file_name, self._directory, error.strerror)
-            with contextlib.suppress(OSError):
-                os.unlink(temporary_name)
+        with contextlib.suppress(OSError):
+            os.unlink(temporary_name)

@@ -15,9 +15,15 @@ from riverbend.system.errors import InvalidRequestError
 
 
 def check_run_texts(
-    statistic: Statistic, schemas: dict[str, Schema], parameters: EncodedParameters
+    statistic: Statistic,
+    schemas: dict[str, Schema],
+    parameters: EncodedParameters,
+    lists_warnings: bool = True,
 ) -> list[str]:
-    """Refuse an unmatched condition, or return a warning for each unmatched text in parameters."""
+    """Refuse an unmatched condition, or return a warning for each unmatched text in parameters.
+
+    The warnings examine every item of a list. The refusal ends at the first that matches.
+    """
     texts = {
         name: [value] if isinstance(value, str) else value
         for name, value in parameters.items()
@@ -29,6 +35,8 @@ def check_run_texts(
         with contextlib.suppress(InvalidRequestError):
             plans[dataset] = _compile_plan(encode(statistic), schema)
     refuse_unmatched_conditions(plans, schemas, texts)
+    if not lists_warnings:
+        return []
     warnings = (list_unmatched_parameters(plans[name], schemas[name], texts) for name in plans)
     return truncate_warnings(set().union(*warnings))
 

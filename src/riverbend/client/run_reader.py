@@ -7,6 +7,7 @@ import hmac
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Literal
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
@@ -15,7 +16,14 @@ from msgspec.structs import replace
 from riverbend.aggregator.combiner import Combiner
 from riverbend.aggregator.cutoffs import list_version_notices
 from riverbend.client import models
-from riverbend.client.base import WAIT_MARGIN_SECONDS, BaseClient, check_timeout
+from riverbend.client.base import (
+    ID_LENGTHS,
+    WAIT_MARGIN_SECONDS,
+    BaseClient,
+    check_timeout,
+    normalize_id,
+)
+from riverbend.client.open_runs import OpenRuns
 from riverbend.client.result import Result
 from riverbend.client.result_store import ResultStore, build_status, index_partials
 from riverbend.client.revoked_signers import check_partial_signers
@@ -42,6 +50,8 @@ from riverbend.system.futures import call_in_daemon_thread
 _MIN_RESULT_PING_DELAY_SECONDS = 0.2
 # A stored run needs no hub, so its read waits only this long for each call that repairs the hub.
 _RETURN_TIMEOUT_SECONDS = 1.0
+# A result with more values in each partial is combined in a thread.
+_MAX_INLINE_VALUE_COUNT = 2000
 
 
 def read_run(run_id: str, status: RunStatus) -> models.Run:
@@ -64,8 +74,17 @@ class RunReader(BaseClient):
 
     @functools.cached_property
     def _own_runs(self) -> dict[str, Signed]:
-        """The runs that this client has submitted and not yet read, by id."""
+        """The documents of the newest of _own_run_ids, by id."""
         return {}
+
+    @functools.cached_property
+    def _own_run_ids(self) -> set[str]:
+        """The runs that this client has submitted and not yet read."""
+        return set()
+
+    @functools.cached_property
+    def _open_runs(self) -> OpenRuns:
+        return OpenRuns()
 
     @functools.cached_property
     def _partial_key(self) -> X25519PrivateKey:
@@ -97,6 +116,22 @@ class RunReader(BaseClient):
     @functools.cached_property
     def _join_lock(self) -> asyncio.Lock:
         return asyncio.Lock()
+
+    @functools.cached_property
+    def _combination_lock(self) -> asyncio.Lock:
+        return asyncio.Lock()
+
+    async def resolve_id(self, kind: Literal["request", "run"], prefix: str) -> str:
+        """As in BaseClient. A prefix of one stored run needs no hub, but may be ambiguous there."""
+        prefix = normalize_id(kind, prefix)
+        if kind == "run" and self.role == "researcher" and len(prefix) < ID_LENGTHS[kind]:
+            run_ids = self._store.list_run_ids(prefix)
+            if len(run_ids) == 1:
+                with contextlib.suppress(UnavailableError, NotFoundError):
+                    call = hub_calls.ResolveId(kind, prefix)
+                    return await self._hub.call(call, _RETURN_TIMEOUT_SECONDS)
+                return run_ids[0]
+        return await super().resolve_id(kind, prefix)
 
     async def get_run(self, run_id: str) -> models.Run:
         """Return a run's state, with each owner's progress."""
@@ -166,14 +201,35 @@ class RunReader(BaseClient):
                         run_id, generation, note_progress, wait_seconds, provisional
                     )
         except TimeoutError:
-            awaited = last_run.list_awaited_owners() if last_run else []
-            raise UnavailableError(
-                f"run {run_id} has no result after {timeout_seconds:g} s"
-                + (f"; it awaits {', '.join(awaited)}" if awaited else "")
-            ) from None
+            if stored := self._find_stored_result(run_id, generation):
+                run_id, status = decode(stored.run.payload, RunDocument).compute_id(), stored
+            else:
+                awaited = last_run.list_awaited_owners() if last_run else []
+                raise UnavailableError(
+                    f"run {run_id} has no result after {timeout_seconds:g} s"
+                    + (f"; it awaits {', '.join(awaited)}" if awaited else "")
+                ) from None
         if status is stored:
-            return await self._build_result(run_id, status)
-        return await self._accept_result(run_id, status, transfer_seconds)
+            result = await self._build_result(run_id, status)
+        else:
+            result = await self._accept_result(run_id, status, transfer_seconds)
+        result.accuracy = self._store.load_accuracy(run_id)
+        return result
+
+    def _find_stored_result(self, prefix: str, generation: int | None) -> RunStatus | None:
+        """Return the status of a stored result without any call, and cache its request."""
+        run_ids = self._store.list_run_ids(normalize_id("run", prefix))
+        if len(run_ids) != 1 or not (record := self._store.load_record(run_ids[0])):
+            return None
+        status, request_id = (
+            build_status(record),
+            decode(record.run.payload, RunDocument).request_id,
+        )
+        request = self._store.load_request(request_id)
+        if not (request and _has_all_partials(status) and generation in (None, status.generation)):
+            return None
+        self._cache_request(request_id, request)
+        return status
 
     async def find_provisional_result(self, run_id: str) -> Result | None:
         """Return an open run's provisional result, or None if it has none now. This never waits."""
@@ -228,7 +284,7 @@ class RunReader(BaseClient):
 
     async def _resume_own_run(self, run_id: str) -> RunStatus:
         """Reading never spends, so only the client that asked for a run continues it unasked."""
-        if run_id in self._own_runs:
+        if run_id in self._own_run_ids:
             call = hub_calls.ResumeRun(run_id, is_automatic=True, omits_partials=True)
             if (status := await self.call_hub(call)).state != "interrupted":
                 return status
@@ -259,6 +315,8 @@ class RunReader(BaseClient):
         is_own_run = signed_part == self._own_runs.get(run_id)
         if run.state in FINAL_RUN_STATES:
             self._own_runs.pop(run_id, None)
+            self._own_run_ids.discard(run_id)
+            self._open_runs.record_answers(run_id, run.datasets)
         if not is_own_run and verifier.verify("run", signed_part).name != self.name:
             raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
         signed_request, limits = await self._load_request(run.request_id)
@@ -269,10 +327,15 @@ class RunReader(BaseClient):
         notices = list_version_notices(limits.request.draft.statistic)
         arguments = signed_request, limits.request, verifier, key, self.combiner
         build_result = functools.partial(Result, run, status, *arguments, notices)
-        if not any(isinstance(item, Join) for item in walk_relation(limits.request.release.output)):
+        release = limits.request.release
+        if any(isinstance(item, Join) for item in walk_relation(release.output)):
+            # A join of cells can take minutes and gigabytes, so only one is combined at a time.
+            async with self._join_lock:
+                return await call_in_daemon_thread(build_result)
+        if release.value_count <= _MAX_INLINE_VALUE_COUNT:
             return build_result()
-        # A join of cells can take minutes and gigabytes, so only one is combined at a time.
-        async with self._join_lock:
+        # The event loop serves every blocking client of the process.
+        async with self._combination_lock:
             return await call_in_daemon_thread(build_result)
 
     async def _show_run(self, run_id: str, status: RunStatus) -> models.Run:
@@ -318,7 +381,7 @@ class RunReader(BaseClient):
             await self._return_record(request, record, status, self._timeout_seconds)
         return record
 
-    async def _find_hub_status(self, run_id: str, generation: int) -> RunStatus | None:
+    async def _find_hub_status(self, run_id: str, generation: int | None) -> RunStatus | None:
         """Return the hub's status of one closure, or None unless the hub shows it at once."""
         call = GetRunStatus(run_id, omits_partials=True, generation=generation)
         with contextlib.suppress(NotFoundError, ConflictError, UnavailableError):

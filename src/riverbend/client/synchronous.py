@@ -88,6 +88,7 @@ class Client:
     resolve_id = _wrap_method(AsyncClient.resolve_id)
     get_node_status = _wrap_method(AsyncClient.get_node_status)
     list_datasets = _wrap_method(AsyncClient.list_datasets)
+    list_run_costs = _wrap_method(AsyncClient.list_run_costs)
     get_request = _wrap_method(AsyncClient.get_request)
     wait_for_request = _wrap_method(AsyncClient.wait_for_request)
     list_absent_hospitals = _wrap_method(AsyncClient.list_absent_hospitals)

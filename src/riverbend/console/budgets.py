@@ -11,6 +11,7 @@ from riverbend.client import forecasts
 from riverbend.client.accountants import Comparison, compare_accountants, find_usual_run
 from riverbend.client.models import Budget, Spending
 from riverbend.console.pages import Notice, Page
+from riverbend.model.design import FIT_ID
 from riverbend.model.epsilon import to_decimal
 from riverbend.protocol.budgets import get_preset
 from riverbend.protocol.encoding import encode
@@ -75,13 +76,13 @@ async def show_budget(request: web.Request) -> web.Response:
 
 async def _compare_accountants(page: Page, spending: Spending) -> Comparison | None:
     debits = await page.client.list_debits(spending.budget.dataset, limit=_RECENT_DEBIT_COUNT)
-    debits = [debit for debit in debits if debit.epsilon]
+    # A round has a part of its fit's epsilon, and under zCDP a far lower price than a plain run.
+    debits = [debit for debit in debits if debit.epsilon and FIT_ID not in debit.parameters]
     if not debits or not spending.by_day:
         return None
-    request_id, epsilon = find_usual_run(debits)
-    document = await page.client.find_debited_request(request_id)
-    release = document.release if document else None
-    return compare_accountants(spending, epsilon, release, forecasts.get_utc_date())
+    # Without a release, the figures hold for a run of any request.
+    _, epsilon = find_usual_run(debits)
+    return compare_accountants(spending, epsilon, None, forecasts.get_utc_date())
 
 
 @routes.post("/policy")

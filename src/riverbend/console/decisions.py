@@ -9,7 +9,7 @@ from aiohttp import web
 
 from riverbend.client import bulk_decisions
 from riverbend.client.decisions import STATES_BY_KIND
-from riverbend.client.forecasts import compute_max_charge
+from riverbend.client.forecasts import build_preview
 from riverbend.client.models import Request
 from riverbend.console.pages import PAGE_SIZE, Notice, Page
 from riverbend.console.requests import load_reviews
@@ -44,14 +44,14 @@ async def show_inbox(request: web.Request) -> web.Response:
     )
     spendings = {item.dataset: await client.get_spending(item.dataset) for item in budgets}
     rows = page.slice_rows(summaries)[0]
-    charges = {
-        item.id: compute_max_charge(spendings[str(item.dataset)], [runs])
+    previews = {
+        item.id: build_preview(spendings[str(item.dataset)], [runs], [])
         for item, runs in zip(rows, await client.list_unused_runs(rows), strict=True)
     }
     return page.render_template(
         "inbox",
         summaries=summaries,
-        charges=charges,
+        previews=previews,
         budgets={item.dataset: item for item in budgets},
         is_full=len(summaries) == MAX_PAGE_SIZE,
     )

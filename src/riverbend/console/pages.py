@@ -12,9 +12,10 @@ import jinja2
 from aiohttp import web
 from markupsafe import Markup, escape
 
+from riverbend.client.accuracy_plans import AccuracyReport
+from riverbend.client.affordability import get_utc_date
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.client.decisions import describe_outage
-from riverbend.client.forecasts import get_utc_date
 from riverbend.system import errors
 from riverbend.system.caches import LruCache
 from riverbend.system.text import escape_for_terminal, format_count, quote_value
@@ -84,6 +85,8 @@ class Console:
         # By encoded form: the policy version at its first attempt, and whether it has applied.
         self.policy_attempts = LruCache[bytes, tuple[str, bool]](_MAX_STORED_VALUE_COUNT)
         self.sent_run_keys: set[str] = set()
+        # By run id, for a profile whose result directory cannot be written.
+        self.accuracy_reports = LruCache[str, AccuracyReport](_MAX_STORED_VALUE_COUNT)
         # By the key of a form.
         self.fit_ids: dict[str, str] = {}
         # The arguments of render_template.

@@ -10,6 +10,7 @@ from aiohttp import web
 
 from riverbend.aggregator.accuracy import PublicMargins
 from riverbend.client.accuracy_plans import describe_margins
+from riverbend.client.affordability import describe_charges, has_expired
 from riverbend.client.model_checks import estimate_needed_size, estimate_run_errors
 from riverbend.client.models import Request
 from riverbend.client.request_text import diff_requests, find_earlier_request
@@ -56,8 +57,8 @@ async def show_request(http_request: web.Request) -> web.Response:
     page = Page(http_request)
     client = page.client
     request = await client.get_request(http_request.match_info["id"])
-    datasets, earlier, reviews = await asyncio.gather(
-        client.list_datasets(request.datasets),
+    costs, earlier, reviews = await asyncio.gather(
+        client.list_run_costs(request.id),
         find_earlier_request(client, request),
         load_reviews(page, [request]),
     )
@@ -79,7 +80,8 @@ async def show_request(http_request: web.Request) -> web.Response:
         previews=previews,
         errors=estimate_run_errors(draft, release),
         cohort_size=estimate_needed_size(draft, release),
-        budgets={dataset.name: dataset.budget for dataset in datasets},
+        costs={cost.dataset: cost for cost in costs},
+        is_expired=has_expired(draft),
         own_dataset=own_dataset,
         earlier=earlier,
         # The first two lines only name the two requests.
@@ -87,6 +89,9 @@ async def show_request(http_request: web.Request) -> web.Response:
         runs=runs,
         best_margins=await _describe_best_margins(page, request),
         describe_domain=describe_domain,
+        describe_charges=describe_charges,
+        # The form continues a fit that was interrupted, which has used one of max_runs already.
+        has_open_fit=bool(draft.statistic.model and runs and await client.has_open_fit(request.id)),
         nonce=secrets.token_hex(16),
         form=form,
         # A confirmation pays for one run, so a return to this address must not show it again.
@@ -98,9 +103,9 @@ async def _describe_best_margins(page: Page, request: Request) -> str:
     """Return the best margins of the counts and sums that the user can afford now, if any."""
     if page.client.role != "researcher" or request.state != "integrated":
         return ""
-    epsilon = (await page.client.find_epsilon_limit(request.id)).epsilon
-    margins = PublicMargins(request.document.release, len(request.datasets))
-    return describe_margins(margins.compute_margins(epsilon)) if epsilon else ""
+    limit = await page.client.find_epsilon_limit(request.id)
+    margins = PublicMargins(request.document.release, limit.owner_count)
+    return describe_margins(margins.compute_margins(limit.epsilon)) if limit.epsilon else ""
 
 
 async def load_reviews(page: Page, requests: Sequence[Request]) -> dict[str, Review]:

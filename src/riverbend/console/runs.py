@@ -10,7 +10,7 @@ from aiohttp import web
 
 from riverbend.audit.export import format_result
 from riverbend.client.models import Run
-from riverbend.client.result import Result
+from riverbend.client.result import Result, format_range, list_charge_notices
 from riverbend.console.pages import (
     PAGE_SIZE,
     Notice,
@@ -95,10 +95,12 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
                 parameters[name] = parameters[name].strip()
     margin, epsilon = form.get("margin", "").strip() or None, form.get("epsilon") or None
     is_relative = "%" in (margin or "")
-    question = (request_id, parameters, None)
+    draft = (await page.client.get_request(request_id)).document.draft
+    datasets = [name for name in draft.datasets if f"omit:{name}" not in form]
+    question = (request_id, parameters, datasets if len(datasets) < len(draft.datasets) else None)
     # The form has a nonce, so sending the same form again returns the same run.
     key = hashlib.sha256(encode(form)).hexdigest()
-    statistic = (await page.client.get_request(request_id)).document.draft.statistic
+    statistic = draft.statistic
     run = None
     if "repeat" not in form and not is_relative and not statistic.model:
         run = await page.client.find_earlier_run(*question, epsilon, margin=margin)
@@ -107,6 +109,8 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
     if run and not await page.client.is_key_used(request_id, key):
         text = "You have asked this exact question before. This is that run, and nothing was spent."
         remedy = "To ask again, tick “Run again”. That charges each contributing hospital again."
+        if run.state == "incomplete":
+            remedy += " Tick “Reuse released values” to charge only the excluded hospitals."
         return page.build_redirect(f"runs/{run.id}", Notice("warning", text, [remedy]))
     deadline = parse_decimal(form.get("deadline") or DEFAULT_DEADLINE_SECONDS, "the deadline")
     check_deadline(float(deadline), "the deadline in seconds")
@@ -131,16 +135,14 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
     page.console.sent_run_keys.add(key)
     # The form always has an epsilon, which a margin replaces.
     arguments = (*question, None if margin else epsilon, float(deadline), key)
+    reuse = True if "reuse" in form else False if "repeat" in form else None
     if is_relative:
         result = await page.client.execute_run(
-            *arguments, relative_margin=margin, reuse="repeat" not in form, _is_key_new=is_key_new
+            *arguments, relative_margin=margin, reuse=reuse, _is_key_new=is_key_new
         )
-        path, report = f"runs/{result.run.id}", result.accuracy
-        if not report:
-            return page.build_redirect(path)
-        notice = Notice("success" if report.is_met else "warning", report.describe_outcome())
-        return page.build_redirect(path, notice)
-    reuse = True if "reuse" in form else False if "repeat" in form else None
+        if result.accuracy:
+            page.console.accuracy_reports.store_value(result.run.id, result.accuracy)
+        return page.build_redirect(f"runs/{result.run.id}")
     run = await page.client.submit_run(
         *arguments, margin=margin, reuse=reuse, _is_key_new=is_key_new
     )
@@ -183,15 +185,21 @@ async def show_run(request: web.Request) -> web.Response:
     run = await page.client.get_run(request.match_info["id"])
     if run.state in FINAL_RUN_STATES and FIT_ID in run.parameters:
         return page.render_template("fit", fit=await page.client.get_fit(run.id))
-    view = None
+    view, costs = None, []
     if run.state in FINAL_RUN_STATES:
         result = await page.client.wait_for_result(run.id)
         run = result.run
+        result.accuracy = result.accuracy or page.console.accuracy_reports.find_value(run.id)
         view = _build_result_view(page, result)
+        costs = list_charge_notices(await page.client.list_step_results(result))
+        if result.contributors and set(result.epsilons.values()) != {run.epsilon}:
+            costs.append(f"Its noise is that of epsilon {format_range(result.epsilons.values())}.")
     elif run.state == "running" and (shown := await page.client.find_provisional_result(run.id)):
         run, view = shown.run, _build_result_view(page, shown)
+    # A stored result needs no hub, and has its request.
+    request_document = await page.client.get_request_document(run.request_id)
     return page.render_template(
-        "run", run=run, request=await page.client.get_request(run.request_id), view=view
+        "run", run=run, draft=request_document.draft, view=view, costs=costs
     )
 
 

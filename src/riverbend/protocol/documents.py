@@ -228,7 +228,8 @@ class RunLimits:
                 f"{format_epsilon(draft.epsilon)}"
             )
         check_deadline(run.deadline_milliseconds / 1000)
-        if draft.statistic.model:
+        # A check is never debited. It asks for the price of a whole fit.
+        if draft.statistic.model and not run.is_check:
             epsilons = split_epsilon(draft.statistic, draft.epsilon)
             if run.idempotency_key != (
                 key := fits.check_round(run.parameters, run.epsilon, epsilons)

@@ -25,7 +25,10 @@ _MAX_DECIMAL_PLACES = 9
 _EXCLUSION_DESCRIPTIONS = {
     "pending": "It is silent, but can still answer until the deadline.",
     "deadline": "It did not answer before the deadline.",
-    "budget_exhausted": "Its privacy budget for this year is too small for the run.",
+    "budget_exhausted": (
+        "Its privacy budget for this year is too small for the run, "
+        "or the rest is kept for paced requests."
+    ),
     "request_cap": "The run would pass its spending cap for one request.",
     "researcher_cap": "The run would pass its spending cap for one researcher.",
     "pace_limit": "The run costs more than its paced budget allows today.",

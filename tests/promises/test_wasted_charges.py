@@ -1,0 +1,168 @@
+"""No hospital pays for a step that another declines, and no run that can be paid is refused."""
+
+import asyncio
+import contextlib
+from decimal import Decimal
+
+import pytest
+
+from riverbend import ConflictError, InvalidRequestError
+from riverbend.owner.state.cap_usage import MAX_LISTED_KEY_COUNT
+from tests.cli.test_interrupted_spending import LOGISTIC
+from tests.console.studies import approve_study, stop_groups, submit_study
+from tests.deploy.waiting import wait_until
+
+DATASETS = ["hospital-01/visits", "hospital-02/visits"]
+COUNT_SQL = "SELECT COUNT(DISTINCT patient_id) AS n FROM visits"
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    return create_module_cluster(hospital_count=2, row_counts=[20_000] * 2, keeps_results=True)
+
+
+@pytest.fixture(scope="module")
+def rika(cluster):
+    with cluster.connect("rika") as client:
+        yield client
+
+
+@pytest.fixture
+def owner(cluster):
+    with cluster.connect("hospital-01-owner-1") as client:
+        yield client
+        client.set_policy(DATASETS[0], request_cap="default")
+
+
+def approve_request(cluster, rika, **fields):
+    defaults = {"sql": COUNT_SQL, "epsilon": 1, "max_runs": 50, "max_rows_per_patient": 1}
+    request = approve_study(cluster, submit_study(cluster, **defaults | fields))
+    return rika.wait_for_request(request.id)
+
+
+def set_request_cap(owner, rika, cap):
+    owner.set_policy(DATASETS[0], request_cap=cap)
+    wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.request_cap == Decimal(cap))
+
+
+def get_charge(owner, request):
+    return owner.get_spending(DATASETS[0]).by_request.get(request.id, 0)
+
+
+def refine_to_the_limit(cluster, rika, owner, **fields):
+    """Return a result whose target is just above the best margin under a cap, and its request."""
+    count = rika.execute_run(approve_request(cluster, rika).id).rows[0]["n"]
+    request = approve_request(cluster, rika, **fields)
+    set_request_cap(owner, rika, "0.09")
+    target = 1.15 * rika.quote_margin(request.id, 1).best_margins["n"] / count
+    return rika.execute_run(request.id, relative_margin=target), request
+
+
+def assert_all_steps_count(rika, owner, result, request):
+    steps = [rika.wait_for_result(run_id) for run_id in result.accuracy.run_ids]
+    assert result.accuracy.stop_reason != "interrupted" and result.run.id == steps[-1].run.id
+    assert {step.state for step in steps} == {"complete"}
+    assert rika.build_report(result.run.id).hospitals[0]["charge"] == get_charge(owner, request)
+    assert rika.wait_for_result(result.run.id).accuracy == result.accuracy
+
+
+def test_laplace_refinement_stays_within_a_cap(cluster, rika, owner):
+    result, request = refine_to_the_limit(cluster, rika, owner)
+    assert_all_steps_count(rika, owner, result, request)
+    total = get_charge(owner, request)
+    assert f"epsilon {total:f} per patient" in rika.build_report(result.run.id).methods
+
+
+def test_gaussian_refinement_stays_within_a_cap(create_cluster):
+    cluster = create_cluster(
+        hospital_count=2, row_counts=[20_000] * 2, budget=10, keeps_results=True
+    )
+    with cluster.connect("hospital-02-owner-1") as owner:
+        owner.set_policy(DATASETS[1], accountant="zcdp")
+    with cluster.connect("rika") as rika, cluster.connect("hospital-01-owner-1") as owner:
+        owner.set_policy(DATASETS[0], accountant="zcdp")
+        wait_until(lambda: {item.budget.accountant for item in rika.list_datasets()} == {"zcdp"})
+        result, request = refine_to_the_limit(cluster, rika, owner, noise="gaussian")
+        assert_all_steps_count(rika, owner, result, request)
+
+
+def test_stored_values_meet_a_relative_margin_past_a_cap(cluster, rika, owner):
+    request = approve_request(cluster, rika, shared=True, sql=f"{COUNT_SQL} WHERE age > 3")
+    set_request_cap(owner, rika, "1")
+    rika.execute_run(request.id)
+    result = rika.execute_run(request.id, relative_margin=0.1)
+    assert result.accuracy.is_met and set(result.charges.values()) == {0}
+    # The question to the hospital is no run of hers.
+    assert {run.state for run in rika.list_runs(request_id=request.id)} == {"complete"}
+    with pytest.raises(ConflictError, match="Nothing was charged"):
+        rika.execute_run(request.id, relative_margin=0.1, reuse=False)
+
+
+def test_fit_is_checked_against_an_unlisted_use_of_a_cap(cluster, rika, owner):
+    set_request_cap(owner, rika, "2.5")
+    for _ in range(MAX_LISTED_KEY_COUNT + 1):
+        rika.execute_run(approve_request(cluster, rika, epsilon="2.4").id)
+    request = approve_request(cluster, rika, **LOGISTIC)
+    assert [rika.fit_model(request.id).excluded for _ in range(2)] == [{}, {}]
+    with pytest.raises(ConflictError, match=r"request_cap\. Nothing was charged"):
+        rika.fit_model(request.id)
+    assert get_charge(owner, request) == 2
+
+
+def test_revoked_hospital_counts_in_no_quote(cluster, rika, owner):
+    request = approve_request(cluster, rika)
+    earlier = rika.execute_run(request.id, margin=50, idempotency_key="before")
+    set_request_cap(owner, rika, "0")
+    owner.revoke_request(request.id)
+    quote = rika.quote_margin(request.id, 50)
+    assert quote == rika.quote_margin(request.id, 50, DATASETS[1:]) and quote.is_affordable
+    for options in ({"margin": 50}, {"relative_margin": 0.1}):
+        assert rika.execute_run(request.id, **options).excluded == {"hospital-01": "revoked"}
+    assert rika.execute_run(request.id, margin=50, idempotency_key="before").rows == earlier.rows
+
+
+def test_concurrent_margins_of_one_client_fill_a_cap_exactly(cluster, rika, owner):
+    request = approve_request(cluster, rika)
+    set_request_cap(owner, rika, 3 * rika.quote_margin(request.id, 50).epsilon)
+
+    async def execute_runs():
+        calls = [rika.asynchronous.execute_run(request.id, margin=50) for _ in range(8)]
+        return await asyncio.gather(*calls, return_exceptions=True)
+
+    outcomes = rika.run_coroutine(execute_runs())
+    assert [item.state for item in outcomes if not isinstance(item, Exception)] == ["complete"] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client knows only its open runs")
+def test_concurrent_margins_of_two_clients_stay_within_a_cap(cluster, rika, owner):
+    request = approve_request(cluster, rika)
+    set_request_cap(owner, rika, rika.quote_margin(request.id, 50).epsilon)
+    run_ids = []
+    with cluster.connect("rika") as other_client, stop_groups(cluster, "hospital-01"):
+        for client in (rika, other_client):
+            call = client.asynchronous.submit_run(request.id, margin=50, deadline_seconds=120)
+            # A refusal, or a wait for the first run, is right.
+            with contextlib.suppress(ConflictError, InvalidRequestError, TimeoutError):
+                run_ids.append(client.run_coroutine(asyncio.wait_for(call, 60)).id)
+    assert "incomplete" not in [rika.wait_for_result(run_id).state for run_id in run_ids]
+
+
+def test_unfinished_fit_is_previewed_and_reported(cluster, rika, owner):
+    request = approve_request(cluster, rika, max_runs=1, **LOGISTIC)
+
+    def stop_after_two_rounds(finished_count, _):
+        if finished_count == 2:
+            raise InterruptedError
+
+    with pytest.raises(InterruptedError):
+        rika.run_coroutine(
+            rika.asynchronous.fit_model(request.id, on_progress=stop_after_two_rounds)
+        )
+    spent = get_charge(owner, request)
+    report = rika.build_report(rika.list_runs(request_id=request.id)[0].id)
+    assert f"epsilon {spent:f} per patient, in total over 2 rounds" in report.methods
+    [preview] = owner.preview_approval([owner.get_request(request.id)])
+    assert preview.has_runs and preview.charge == 1 - spent
+    rika.fit_model(request.id)
+    [preview] = owner.preview_approval([owner.get_request(request.id)])
+    assert not preview.has_runs and preview.charge == 0
