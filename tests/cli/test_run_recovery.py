@@ -5,6 +5,7 @@ from decimal import Decimal
 import pytest
 
 import riverbend
+from riverbend.protocol.owner_calls import GetIntegratedRequest
 from tests.console.studies import (
     approve_study,
     fetch_pages,
@@ -181,6 +182,10 @@ def test_commands_start_runs_at_an_erased_hub_while_a_hospital_is_absent(cli, cl
     submission += ("--dataset", "hospital-01/visits")
     cli.run(*submission)
     unused_study = approve_study(cluster, submit_study(cluster))
+    # Until a hospital has fetched the integration, only the hub has hospital-03's approval.
+    with cluster.connect("hospital-01-owner-1") as data_owner:
+        call = GetIntegratedRequest(unused_study.id)
+        wait_until(lambda: data_owner.run_coroutine(data_owner.asynchronous.call_hospital(call)))
     with stop_groups(cluster, "hospital-03"), cluster.connect("admin") as admin:
         reboot_hub(cluster, is_erased=True)
         admin.publish_revocation_list(cluster.directory / "authority" / "revocations.crl")
