@@ -103,8 +103,8 @@ class Commands:
     async def remove_member(self, name):
         await self.replica.remove_member(name)
 
-    async def vouch(self, operator_name):
-        await self.replica.vouch(operator_name)
+    async def vouch(self, operator_name, requires_loss=False):
+        await self.replica.vouch(operator_name, (), requires_loss)
 
     async def shrink_limits(self):
         """Make a few hundred kilobytes cause checkpoints and compaction."""

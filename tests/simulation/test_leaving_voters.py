@@ -101,7 +101,7 @@ def test_a_delayed_duplicate_of_a_refused_removal_has_no_effect():
     assert isinstance(announce_removal(scenario, sender, subject.name), ConflictError)
     for replica in failed:
         replica.start()
-    scenario.group.wait_until_converged()
+    scenario.run_for(3)
     leader.receive_message(sender.name, requests[0])
     scenario.run_for(5)
     assert not leader.node.core.log.memberships[-1].leaving_name

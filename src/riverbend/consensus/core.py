@@ -13,7 +13,7 @@ from collections.abc import Callable, Collection
 from functools import partial
 
 from riverbend.consensus import messages, timing
-from riverbend.consensus.election import Election
+from riverbend.consensus.election import Election, get_majority
 from riverbend.consensus.epochs import EpochCause, compute_first_term, get_epoch, is_vouched
 from riverbend.consensus.leader_probe import LeaderProbe
 from riverbend.consensus.leadership import Leadership
@@ -123,6 +123,22 @@ class RaftCore(RaftState):
     def is_awaiting_unreachable_voter(self) -> bool:
         """Return whether elections wait for a voter that has failed since the vouch."""
         return not self.leader and any(map(self.is_unreachable, self.list_preferred_candidates()))
+
+    def list_replaceable_voters(self) -> list[str]:
+        """Return the unreachable voters, if empty disks under their names would elect a leader.
+
+        That takes a running majority whose disks show no loss, and starts no vouched epoch.
+        """
+        absent_names = list(filter(self.is_unreachable, self.voter_names))
+        intact_count = sum(
+            (self.disk_status if name == self.name else self.contacts[name][0])
+            in (DiskStatus.ACTIVE, DiskStatus.RECOVERING)
+            for name in self.voter_names
+            if name not in absent_names
+        )
+        position = self.log.get_last_position()
+        is_intact = intact_count >= get_majority(len(self.voter_names)) and position.index
+        return absent_names if is_intact and not self._precedes_vouch(position) else []
 
     def _accept_vouch(self) -> None:
         self.activate()
@@ -480,6 +496,7 @@ class RaftCore(RaftState):
             expected_seconds = timing.KEEPALIVE_SECONDS if is_voter else timing.HEARTBEAT_SECONDS
             self.clock.observe_delay(silence_seconds - expected_seconds)
         self.leader = leader
+        self.take_later_membership()
         self.election = self._pre_vote = None
         self._probe.record_contact()
         self.is_removed = False

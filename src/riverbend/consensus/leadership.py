@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from riverbend.consensus import messages
 from riverbend.consensus.election import get_majority
 from riverbend.consensus.raft_state import RaftState
-from riverbend.consensus.records import DiskStatus, Entry
+from riverbend.consensus.records import DiskStatus, Entry, Membership
 from riverbend.consensus.timing import (
     CONTACT_TIMEOUT_SECONDS,
     DEFERRED_APPEND_SECONDS,
@@ -95,7 +95,9 @@ class Leadership:
         self._has_sent_timeout_now = False
         core.required_record_index = 0
         self._update_followers()
-        self._append_entry(core.first_command)
+        later = core.take_later_membership() or Membership()
+        fields = (later.members, later.is_provisional, later.leaving_name)
+        core.append_entry(Entry(self.first_index, core.term, core.first_command, 0, *fields))
 
     def _append_entry(self, command: bytes | None = None, proposal_id: int = 0) -> int:
         core = self._core
@@ -288,6 +290,10 @@ class Leadership:
         core = self._core
         membership = core.log.memberships[-1]
         if membership.index <= core.get_commit_position().index:
+            return True
+        # A term's first entry adds nobody. It can only restate the members after a restore.
+        get_position = core.log.get_position
+        if get_position(membership.index - 1).term != get_position(membership.index).term:
             return True
         previous_members = core.log.memberships[-2].members or core.founding_members
         # A replica that joined later knows no founding members, so its own addition counts too.

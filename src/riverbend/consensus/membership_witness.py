@@ -1,18 +1,22 @@
-"""The position of the last committed membership change, kept outside the data directory.
+"""The last committed membership and its position, kept outside the data directory.
 
 Disks from before a growth know only the earlier members, which could elect a leader by themselves.
 Unlike the witness, this file outlasts a reboot, and so shows that such a disk is old.
+It also tells a restored group its members, of which a backup may know no running majority.
 """
 
 import asyncio
+import contextlib
 import logging
 import struct
 from pathlib import Path
 
+import msgspec
+
 from riverbend.consensus.files import DamagedStorageError, pack_header, unpack_header
 from riverbend.consensus.log import is_in_other_history
 from riverbend.consensus.raft_state import RaftState, StoredState
-from riverbend.consensus.records import DiskStatus, Position
+from riverbend.consensus.records import DiskStatus, Membership, Position
 from riverbend.system.files import replace_file
 
 _MAGIC = b"RBMEMBER"
@@ -28,11 +32,15 @@ class MembershipWitness:
         # The error of the last write, or "" if it succeeded.
         self.problem = ""
         self._path = path
-        try:
+        self._position, self._membership = Position(), Membership()
+        with contextlib.suppress(
+            FileNotFoundError, DamagedStorageError, struct.error, msgspec.DecodeError
+        ):
             body = unpack_header(_MAGIC, path.read_bytes(), path)
-            self._position = Position(*_POSITION.unpack(body))
-        except (FileNotFoundError, DamagedStorageError, struct.error):
-            self._position = Position()
+            self._position = Position(*_POSITION.unpack_from(body))
+            # A file of release 0.4 or earlier ends here.
+            if encoded := body[_POSITION.size :]:
+                self._membership = msgspec.msgpack.decode(encoded, type=Membership)
 
     def get_recorded_index(self) -> int:
         """Return the index of the recorded position, or -1 if the last write has failed."""
@@ -44,6 +52,12 @@ class MembershipWitness:
             return is_in_other_history(self._position, stored.snapshot.epoch_starts)
         return stored.log.lacks_position(self._position)
 
+    def find_later_membership(self, stored: StoredState) -> Membership | None:
+        """Return the recorded membership, if stored ends before it."""
+        last_positions = stored.log.get_last_position(), stored.snapshot.position
+        is_later = all(self._position.compare_to(position) > 0 for position in last_positions)
+        return self._membership if is_later and self._membership.members else None
+
     def get_due_position(self, state: RaftState) -> Position | None:
         """Return the position that must be written now, if any.
 
@@ -52,14 +66,18 @@ class MembershipWitness:
         log = state.log
         index = max(log.memberships[-1].index, min(state.required_record_index, log.last_index))
         is_recorded = index <= self._position.index and not log.lacks_position(self._position)
+        is_recorded &= log.memberships[-1].index == self._membership.index
         if (is_recorded and not self.problem) or state.disk_status is not DiskStatus.ACTIVE:
+            return None
+        if state.later_membership:
             return None
         position = log.get_position(max(index, log.base.index)) if index else Position()
         return position if position.index <= min(state.commit_index, state.synced_index) else None
 
-    async def write_position(self, position: Position) -> None:
-        """Record position durably. On an error, set problem and return when a retry is due."""
-        content = pack_header(_MAGIC, _POSITION.pack(position.index, position.term))
+    async def write_position(self, position: Position, membership: Membership) -> None:
+        """Record both durably. On an error, set problem and return when a retry is due."""
+        body = _POSITION.pack(position.index, position.term) + msgspec.msgpack.encode(membership)
+        content = pack_header(_MAGIC, body)
         try:
             await asyncio.to_thread(replace_file, self._path, content)
         except OSError as error:
@@ -72,4 +90,4 @@ class MembershipWitness:
             self.problem = problem
             await asyncio.sleep(_RETRY_SECONDS)
         else:
-            self._position, self.problem = position, ""
+            self._position, self._membership, self.problem = position, membership, ""

@@ -11,6 +11,7 @@ from riverbend.consensus.records import (
     DiskStatus,
     Entry,
     HardState,
+    Membership,
     Position,
     SnapshotInfo,
     WriteBatch,
@@ -44,6 +45,8 @@ class StoredState:
     is_damaged: bool = False
     # Whether nothing has been written since the disk was restored from a backup.
     is_restored: bool = False
+    # The committed membership in NAME.membership, if the log ends before it.
+    later_membership: Membership | None = None
 
 
 def choose_hard_state(stored: StoredState, new_nonce: int) -> HardState:
@@ -78,6 +81,8 @@ class RaftState:
         self.clock = clock
         self.log = stored.log
         self.founding_members = founding_members
+        # It replaces the log's membership until a leader is known, and a leader appends it.
+        self.later_membership = stored.later_membership
         # See VersionedState.
         self.first_command: bytes | None = None
         self._draw_random = draw_random
@@ -149,9 +154,17 @@ class RaftState:
             self._update_members()
 
     def _update_members(self) -> None:
-        self.members = self.log.memberships[-1].members or self.founding_members
+        membership = self.later_membership or self.log.memberships[-1]
+        self.members = membership.members or self.founding_members
         self.voter_names = tuple(item.name for item in self.members if not item.is_learner)
         self.is_member = any(member.name == self.name for member in self.members)
+
+    def take_later_membership(self) -> Membership | None:
+        """Return later_membership, and use the log's membership from now on."""
+        membership, self.later_membership = self.later_membership, None
+        if membership:
+            self._update_members()
+        return membership
 
     def request_write(self) -> int:
         """Cause a write, and return the synced_batch_count that includes it."""

@@ -33,7 +33,7 @@ from riverbend.consensus.state_machine import StateMachine
 from riverbend.consensus.status import build_status, get_role
 from riverbend.consensus.storage import Storage
 from riverbend.consensus.witness import Witness
-from riverbend.protocol.replica_status import ReplicaStatus
+from riverbend.protocol.replica_status import REPLACEMENT_ADVICE, ReplicaStatus
 from riverbend.system.configuration import Member, NodeConfig, split_address
 from riverbend.system.errors import ConflictError, InvalidRequestError, UnavailableError
 from riverbend.system.futures import complete_future
@@ -110,6 +110,8 @@ class Replica:
             stored = await asyncio.to_thread(self._storage.load)
             if stored.matches_witness is None and self._membership_witness.is_disk_stale(stored):
                 stored = dataclasses.replace(stored, matches_witness=False)
+            later_membership = self._membership_witness.find_later_membership(stored)
+            stored = dataclasses.replace(stored, later_membership=later_membership)
             self._node = ConsensusNode(
                 config.name,
                 () if config.joining else tuple(config.members),
@@ -328,12 +330,22 @@ class Replica:
             # A refusal would promise that the call has had no effect.
             raise UnavailableError(f"the removal of {name} is incomplete: {error}") from None
 
-    async def vouch(self, operator_name: str, running_names: Collection[str] = ()) -> None:
-        """Make this recovering replica active, on an operator's word that its disk is current."""
+    async def vouch(
+        self, operator_name: str, running_names: Collection[str] = (), requires_loss: bool = False
+    ) -> None:
+        """Make this recovering replica active, on an operator's word that its disk is current.
+
+        With requires_loss, raise ConflictError if the group can resume without a vouch.
+        """
         core = self._node.core
         # Until then, a running replica with newer data may be unknown.
         await asyncio.sleep(CONTACT_DELAY_SECONDS - core.clock.now)
         self._node.check_vouch()
+        if requires_loss and (names := ", ".join(core.list_replaceable_voters())):
+            raise ConflictError(
+                "a majority of the disks shows no loss, and a vouch would count as the loss of "
+                f"the group's history. Start or reconnect {names} instead. {REPLACEMENT_ADVICE}"
+            )
         position = core.log.get_last_position()
         try:
             await asyncio.to_thread(self._storage.record_vouch, operator_name, position)
@@ -487,7 +499,8 @@ class Replica:
         self._node.core.recorded_index = witness.get_recorded_index()
         is_idle = not self._membership_task or self._membership_task.done()
         if is_idle and (position := witness.get_due_position(self._node.core)) is not None:
-            self._membership_task = self._start_task(witness.write_position(position))
+            membership = self._node.core.log.memberships[-1]
+            self._membership_task = self._start_task(witness.write_position(position, membership))
 
     async def _fetch_snapshot(self, source: str) -> None:
         if await self._snapshots.fetch_snapshot(self._network, source):

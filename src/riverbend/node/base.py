@@ -279,4 +279,5 @@ class Node(abc.ABC):
 
     async def _vouch(self, caller: Identity, call: calls.Vouch) -> None:
         self._check_operator(caller)
-        await self.replica.vouch(caller.name, call.running_names)
+        # A loss at the hub voids the approvals of every hospital that has rebooted too.
+        await self.replica.vouch(caller.name, call.running_names, self.config.group == HUB_GROUP)
