@@ -29,7 +29,7 @@ SELECT condition, least(age // 10 * 10, 80) AS age_band, sex,
 FROM (
     SELECT left(diagnosis_code::TEXT, 3) AS condition, max(age) AS age,
            arg_max(sex::TEXT, admit_date) AS sex, max(admit_date) AS last_date
-    FROM visits GROUP BY patient_id, condition
+    FROM visits WHERE year(admit_date) <= {_YEAR} GROUP BY patient_id, condition
 ) GROUP BY ALL
 """
 _OTHER_QUERIES = {
