@@ -70,7 +70,7 @@ conditions would be wrong: in `visits`, a patient also has several ages and year
 The first guess was 32. Its bias is small, but larger than the margin of a common condition. Each coverage comes from one noise draw that all queries
 share, so it varies by a few points. `tests/query/test_cell_queries.py` checks it over 80 draws.
 
-The limit is in the SQL and the title. As `max_rows_per_patient` alone, a few hundred such patients would be detected, and every interval would lose its upper end.
+Release 0.5 [replaced this design](bugs/catalog-omits-patients.md). In 0.4, the limit was in the SQL and the title. As `max_rows_per_patient` alone, a few hundred such patients would be detected, and every interval would lose its upper end.
 Real patients may have more conditions than synthetic ones. The keys are all 2,112 possible categories rather than the generator's, so there is room for four bands of recency but not for each year.
 
 ## The limit on cells

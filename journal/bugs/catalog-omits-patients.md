@@ -16,4 +16,15 @@ and leave the published ones wrong. An author gets closed intervals by filtering
 **The limit of conditions.** The first design chose the SQL's limit because a detected cut-off opens every interval above. But a sum that the overlap check accepts counts a patient
 at most once, so it is short by at most the cut-off count. `bound_patient_totals` ends the interval there. Ratios stay open.
 
+**Cost.** `python -m benchmarks.catalog`, one run each on a busy machine:
+
+| Limit of conditions | Seed | Useful | Median half of the interval | Coverage |
+|---|--:|--:|--:|--:|
+| 64, in the SQL, as recorded for 0.4 | 1 to 3 | 95% | 319 | 91.7% to 94.8% |
+| 64, counted | 1 | 64.4% | 1,796 | 98.8% |
+| **128, counted** | 2 | 77.8% | 776 | 96.8% |
+
+The first run covered 38%, which looked like a fault of the engine. 168bdbac had the same deficit: the synthetic rows had moved on to 2026, and the benchmark's exact counts
+did not end at the catalog's year.
+
 **Tests.** `tests/query/test_cell_queries.py`, and `test_a_run_on_some_datasets_names_the_other_hospitals` in `tests/hub/test_catalogs.py`.
