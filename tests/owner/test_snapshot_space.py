@@ -2,15 +2,18 @@
 
 import asyncio
 import shutil
+from functools import partial
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 
 from riverbend.client import operator
+from riverbend.client.operator import OperatorClient
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.protocol.owner_calls import InstallSnapshot, WriteSnapshotChunk
 from riverbend.system.errors import ConflictError, UnavailableError
+from tests.consensus.test_group_status import create_status
 from tests.data.samples import SCHEMA
 from tests.owner.test_snapshot_store import create_store
 
@@ -55,22 +58,37 @@ def test_a_fetch_that_does_not_fit_writes_nothing_until_there_is_space(tmp_path,
 
 
 def upload_snapshot(directory, *outcomes):
-    """Upload to replicas whose installation returns or raises an outcome, or hangs for None."""
+    """Upload to members whose installation returns or raises an outcome, or hangs for None.
 
-    def create_endpoint(outcome):
+    The profile lists only the first three.
+    """
+    addresses = {f"node-{index}": str(index) for index in range(len(outcomes))}
+
+    def create_endpoint(address, *_):
         async def answer_call(call, _timeout_seconds):
+            outcome = outcomes[int(address)]
             if isinstance(call, InstallSnapshot) and outcome is None:
                 await asyncio.Event().wait()
             if isinstance(outcome, Exception):
                 raise outcome
             return outcome
 
-        return SimpleNamespace(call=answer_call)
+        return mock.Mock(call=answer_call)
 
-    client = operator.OperatorClient.__new__(operator.OperatorClient)
-    client._require_role = mock.Mock()
-    client._get_hospital = lambda: SimpleNamespace(endpoints=list(map(create_endpoint, outcomes)))
-    return asyncio.run(asyncio.wait_for(client.upload_snapshot(directory), 20))
+    client = mock.Mock(_install_snapshot=partial(OperatorClient._install_snapshot, None))
+    client._list_upload_addresses = partial(OperatorClient._list_upload_addresses, client)
+    client._get_hospital().endpoints = list(map(create_endpoint, "012"))
+    statuses = {key: create_status(name, "node-0", addresses) for name, key in addresses.items()}
+    client.get_group_status = mock.AsyncMock(return_value=statuses)
+    with mock.patch.object(operator, "Endpoint", create_endpoint):
+        return asyncio.run(asyncio.wait_for(OperatorClient.upload_snapshot(client, directory), 20))
+
+
+def test_an_upload_reaches_the_members_that_the_profile_lacks(tmp_path):
+    down = UnavailableError("down")
+    assert upload_snapshot(tmp_path, True, down, down, True, True) == tmp_path.name
+    with pytest.raises(UnavailableError):
+        upload_snapshot(tmp_path, True, True, down, down, down)
 
 
 def test_an_upload_does_not_wait_for_a_replica_with_a_stalled_disk(tmp_path, monkeypatch):

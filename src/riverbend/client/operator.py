@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from riverbend.client.base import BaseClient
 from riverbend.client.changes import CONCURRENT_CHANGES_MESSAGE, MAX_ATTEMPT_COUNT, make_change
+from riverbend.client.group_status import describe_group
 from riverbend.client.membership import change_membership
 from riverbend.client.researcher import Epsilon
 from riverbend.client.row_loss import check_row_loss
@@ -51,12 +52,12 @@ def _get_known_index(statuses: list[calls.NodeStatus]) -> int:
     return max(status.replica.commit_index for status in statuses)
 
 
-async def _wait_for_majority(uploads: list["asyncio.Task[bool]"]) -> bool:
-    """Return whether most uploads have succeeded. A cancelled one's replica fetches by itself."""
+async def _wait_for_majority(uploads: list["asyncio.Task[bool]"], member_count: int) -> bool:
+    """Return whether most members have the snapshot. The others fetch it by themselves."""
     loop = asyncio.get_running_loop()
     start_time, pending, success_count = loop.time(), set(uploads), 0
     try:
-        while pending and success_count <= len(uploads) // 2:
+        while pending and success_count <= member_count // 2:
             done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
             success_count += sum(not task.exception() and task.result() for task in done)
         if pending:
@@ -66,7 +67,7 @@ async def _wait_for_majority(uploads: list["asyncio.Task[bool]"]) -> bool:
         for task in uploads:
             task.cancel()
         await asyncio.gather(*uploads, return_exceptions=True)
-    return success_count > len(uploads) // 2
+    return success_count > member_count // 2
 
 
 class OperatorClient(BaseClient):
@@ -170,7 +171,8 @@ class OperatorClient(BaseClient):
         self._require_role("upload snapshots", "operator")
         directory = Path(snapshot_directory).resolve()
         paths = sorted(directory.iterdir(), key=lambda path: path.name == MANIFEST_NAME)
-        endpoints = self._get_hospital().endpoints
+        addresses, member_count = await self._list_upload_addresses()
+        endpoints = [Endpoint(address, self.credentials, self.group) for address in addresses]
         total_bytes = sum(path.stat().st_size for path in paths) * len(endpoints)
         sent_bytes = 0
 
@@ -192,12 +194,32 @@ class OperatorClient(BaseClient):
             return await self._install_snapshot(endpoint, directory.name)
 
         uploads = [asyncio.create_task(upload(endpoint)) for endpoint in endpoints]
-        if not await _wait_for_majority(uploads):
+        try:
+            has_majority = await _wait_for_majority(uploads, member_count)
+        finally:
+            for endpoint in endpoints:
+                endpoint.close()
+        if not has_majority:
             errors = list(filter(None, (task.exception() for task in uploads)))
             # A replica that is down does not explain the failure, if another one lacks space.
             errors.sort(key=lambda error: isinstance(error, UnavailableError))
-            raise errors[0] if errors else InvalidRequestError(f"snapshot {directory} is damaged")
+            if errors:
+                raise errors[0]
+            if not all(task.result() for task in uploads):
+                raise InvalidRequestError(f"snapshot {directory} is damaged")
+            raise UnavailableError(f"no majority of the {member_count} replicas answers")
         return directory.name
+
+    async def _list_upload_addresses(self) -> tuple[list[str], int]:
+        """Return the addresses of the members, which the profile may lack, and their number."""
+        self._get_hospital()
+        statuses = await self.get_group_status()
+        # A replica may answer at its address in the profile, and at another in the group.
+        addresses = {item.replica.name: address for address, item in statuses.items() if item}
+        rows = describe_group(statuses)
+        member_addresses = {addresses.get(row["name"], row["address"]) for row in rows}
+        member_count = len({row["name"] for row in rows if row["name"]}) or len(rows)
+        return sorted(member_addresses), member_count
 
     async def _install_snapshot(self, endpoint: Endpoint, snapshot_id: str) -> bool:
         """Verification may take minutes, so status calls tell a busy replica from a paused one."""

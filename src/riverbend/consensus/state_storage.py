@@ -8,10 +8,12 @@ file. So the file either matches the manifest, or does so once the WAL has been 
 
 import contextlib
 import errno
+import fcntl
 import os
 import struct
 import time
 from array import array
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NoReturn
 
@@ -32,7 +34,8 @@ from riverbend.consensus.page_checksum import (
     read_page_numbers,
 )
 from riverbend.consensus.records import SnapshotInfo
-from riverbend.system.files import replace_file, sync_path
+from riverbend.system.files import replace_file, sync_path, try_lock_file
+from riverbend.system.retries import iterate_attempts
 
 _MAGIC = b"RBSTATE_"
 # The generation, which names the database file, and that file's checksum.
@@ -40,6 +43,8 @@ _MANIFEST = struct.Struct("!QQ")
 # The kernel caches the files, so a miss costs only a system call.
 _CACHE_KIBIBYTES = 2 * 1024
 _CHECKPOINT_RETRY_SECONDS = 0.1
+# A copy waits this long for a running checkpoint, whose process may be paused.
+_CHECKPOINT_TIMEOUT_SECONDS = 30.0
 
 
 def _read_snapshot_info(database: apsw.Connection) -> SnapshotInfo:
@@ -72,6 +77,23 @@ def _run_checkpoint(path: Path) -> None:
             if not is_busy and frame_count == copied_frame_count:
                 return
             time.sleep(_CHECKPOINT_RETRY_SECONDS)
+
+
+@contextlib.contextmanager
+def defer_checkpoints(directory: Path) -> Iterator[None]:
+    """Keep the replica that runs on directory from starting a checkpoint, for a copy of its files.
+
+    That is a shared flock on the database. A stop, a fetched snapshot or an oversized log overrides
+    it, so the copy must still be verified. Never call this in the replica's own process.
+    """
+    with contextlib.ExitStack() as stack:
+        for path in directory.glob("state-[0-9]*.sqlite"):
+            with contextlib.suppress(FileNotFoundError):
+                descriptor = stack.enter_context(path.open("rb")).fileno()
+                for _ in iterate_attempts(_CHECKPOINT_TIMEOUT_SECONDS, _CHECKPOINT_RETRY_SECONDS):
+                    if try_lock_file(descriptor, fcntl.LOCK_SH):
+                        break
+        yield
 
 
 class StateStorage:
@@ -234,6 +256,16 @@ class StateStorage:
     def get_file_size(self) -> int:
         """Return the size of the database file."""
         return self._get_path().stat().st_size
+
+    @contextlib.contextmanager
+    def exclude_copies(self) -> Iterator[bool]:
+        """Make defer_checkpoints wait during the block. Yield False if one is in effect already."""
+        descriptor = self._descriptor
+        assert descriptor is not None
+        try:
+            yield try_lock_file(descriptor)
+        finally:
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
 
     def commit_transaction(self, snapshot: SnapshotInfo) -> bool:
         """Commit the applied state for write_checkpoint, or return False if a cursor is open."""

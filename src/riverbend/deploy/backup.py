@@ -21,6 +21,7 @@ import msgspec
 
 from riverbend.consensus.raft_state import StoredState
 from riverbend.consensus.state_machine import apply_entry
+from riverbend.consensus.state_storage import defer_checkpoints
 from riverbend.consensus.storage import RESTORE_MARKER_NAME, Storage
 from riverbend.consensus.witness import Witness
 from riverbend.deploy.files import check_file_is_new, link_new_file
@@ -100,9 +101,10 @@ def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
             copy.mkdir(mode=0o700)
             # The log may reference blobs that are archived and deleted, or extended, meanwhile.
             _copy_blobs(config.blob_directory, copy)
-            is_copied = _copy_files(source, copy)
+            with defer_checkpoints(source):
+                is_copied = _copy_files(source, copy)
             _copy_blobs(config.blob_directory, copy)
-            # A checkpoint or a compaction during the copy makes it fail here, and it is repeated.
+            # A checkpoint that could not be deferred makes the copy fail here, and it is repeated.
             if not is_copied or (verified := _verify_copy(config, copy)) is None:
                 problem = f"{_COPY_ATTEMPT_COUNT} copies of {source} failed verification"
                 continue
