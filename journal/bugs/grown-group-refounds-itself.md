@@ -47,6 +47,10 @@ Only never having a fourth voter while one is down avoids (2), and then a dead v
 it loses data in every history that this one does, and also in the tester's original one with two empty disks. A growth under release 0.2 is never provisional, but the
 upgrade's `group wait` passes only once the missing voter has caught up or is removed, which is the same condition.
 
+A later review proposed to refuse `group add` while a voter is down, unless the operator names it as the one to be replaced. That saves no data, and was not built.
+After the refusal the group stays three and goes on acknowledging writes on two disks. The same two machines then return to the same images, the same
+voter starts, and the three elect a leader without those writes. `test_the_same_faults_lose_the_write_without_any_addition` in `tests/simulation/test_lost_histories.py` runs that history.
+
 `NAME.membership` stays, since it covers this case whenever only the data disks are old. It is [written before the addition](membership-write-not-retried.md).
 
 **Tests.** `tests/simulation/test_provisional_growth.py`, whose random histories return two machines to images of any age;

@@ -13,4 +13,8 @@ other replicas or to its log, and a declined run gives the hub only a fixed reas
 
 **Cost.** None.
 
+**What remains.** A replica that was down during an import reports this problem only if a row has changed, since it otherwise has the snapshot
+already. An admin who polls it at that moment learns that one bit. Hiding the problem from her would close it, but the local cluster and the fault
+tests wait for readiness with her status call, and would need each hospital's operator instead. That was not built. An expected failure in the same file shows it.
+
 **Test.** `test_the_problem_of_a_missing_snapshot_does_not_depend_on_its_id` in `tests/simulation/test_sync_health.py`.

@@ -104,6 +104,19 @@ def test_old_disks_and_an_uninformed_voter_do_not_refound_a_group(empty_count, i
     grow_and_restore_founders(empty_count, is_removed=is_removed)
 
 
+def test_the_same_faults_lose_the_write_without_any_addition():
+    """So refusing an addition while a voter is down would not prevent the loss above."""
+    scenario = create_unchecked_scenario()
+    first, second, third = scenario.replicas
+    disks = copy_disks([first, second])
+    third.lose_power()
+    key = scenario.commit_write(first)
+    restore_disks(disks, is_rebooted=True)
+    third.start()
+    scenario.group.wait_until_converged()
+    assert not has_key(scenario.group.find_leader(), key)
+
+
 def test_empty_founders_found_no_group_while_later_voters_run():
     scenario = Scenario(3)
     added = [add_voter(scenario), add_voter(scenario)]
