@@ -1,6 +1,7 @@
 """A result that was read stays readable, and a client serves its other calls meanwhile."""
 
 import threading
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -85,6 +86,17 @@ def test_submission_examines_a_code_list_only_until_a_match(cluster, rika, monke
     monkeypatch.setattr(TextChecker, "_find_mismatch", count_call)
     assert rika.execute_run(request.id, {"codes": codes}).state == "complete"
     assert 0 < len(calls) < 10
+
+
+def test_check_is_no_earlier_run(cluster, rika):
+    request = approve_study(cluster, submit_study(cluster))
+    run = rika.execute_run(request.id).run
+    client = rika.asynchronous
+    question = client._build_run(request.id, None, None, None)
+    check = replace(rika.run_coroutine(client._complete_run(question, {})), is_check=True)
+    with stop_groups(cluster, "hospital-01"):
+        rika.run_coroutine(client._send_run(check, time.monotonic(), is_key_new=True))
+        assert rika.find_earlier_run(request.id).id == run.id
 
 
 def test_withdrawn_request_is_not_resubmitted_silently(cluster, rika):

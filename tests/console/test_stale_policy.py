@@ -81,7 +81,7 @@ def test_stale_tab_does_not_undo_a_lower_named_cap(owner, colleague, check_page,
 
 def test_blank_cap_removes_nothing_and_an_unknown_name_is_noted(owner, colleague, check_page):
     save_cap(owner, "rika", " ")
-    check_page(owner, "cap-blank", "That was not accepted")
+    check_page(owner, "cap-blank", "The policy stays as it is now", "he cap of rika must")
     assert colleague.get_budget(DATASET).named_caps["rika"] == 3
     owner.goto("budget")
     save_cap(owner, "rikka", "1")

@@ -92,6 +92,13 @@ def test_pages_compare_a_cost_with_its_part_of_the_budget(
     owner.set_policy(DATASET, library_cap="default")
 
 
+def test_budget_page_fits_a_small_phone(cluster, owner_page, check_page):
+    run_study(cluster, approve_study(cluster, submit_study(cluster)))
+    owner_page.set_viewport_size({"width": 320, "height": 600})
+    owner_page.goto("budget")
+    check_page(owner_page, "budget-phone", "Accountant")
+
+
 def test_expired_request_costs_nothing(cluster, owner_page, rika_page, check_page):
     request = submit_study(cluster, expires_on=get_utc_date() - datetime.timedelta(2))
     owner_page.goto(f"inbox?search={request.id}")

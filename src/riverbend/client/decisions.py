@@ -76,6 +76,7 @@ def assess_block(
     elif request.state == "rejected" and not is_rejection:
         remark = "The request was not yet integrated, so it is rejected for every hospital."
     if recorded and recorded.approval and recorded.approval.data_owner != data_owner:
+        remark = remark or f"You have {STATES_BY_KIND[decision.kind]} the request."
         remark += f" Your decision overrides the approval of {recorded.approval.data_owner}."
     return DecisionOutcome(request, remark.strip(), error_type)
 

@@ -7,7 +7,7 @@ from decimal import Decimal
 
 from riverbend.client import models
 from riverbend.client.researcher import ResearcherClient
-from riverbend.model.request_file import parse_request_text
+from riverbend.model.request_file import parse_dataset_names, parse_request_text
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
@@ -54,6 +54,7 @@ class LibraryClient(ResearcherClient):
             raise InvalidRequestError(
                 f"schema must be {' or '.join(LIBRARY_SCHEMAS)}, got {quote_value(schema)}"
             )
+        datasets = None if datasets is None else parse_dataset_names(datasets)
         found = [item for item in await self.list_datasets(datasets) if item.schema.table == schema]
         missing_names = set(datasets or ()).difference(item.name for item in found)
         if missing_names or not found:

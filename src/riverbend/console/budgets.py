@@ -15,7 +15,12 @@ from riverbend.model.design import FIT_ID
 from riverbend.model.epsilon import to_decimal
 from riverbend.protocol.budgets import get_preset
 from riverbend.protocol.encoding import encode
-from riverbend.system.errors import ConflictError, NotFoundError, UnavailableError
+from riverbend.system.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    UnavailableError,
+)
 from riverbend.views.formatting import format_value
 from riverbend.views.svg import render_spending
 
@@ -112,11 +117,13 @@ async def change_policy(request: web.Request) -> web.Response:
     labels = _FIELD_LABELS | {"named_caps": f"cap of {researcher}"}
     try:
         is_confirmed = await _send_changes(page, form, changes)
-    except ConflictError as error:
+    except (ConflictError, InvalidRequestError) as error:
         # In the form, a refused value would be sent again with the next change of another field.
         values = changes | {"named_caps": form.get("cap", "default")}
         entries = ", ".join(f"{labels.get(name, name)} {values[name]}" for name in changes)
-        details = [str(error), f"Not saved: {entries}."]
+        subject, _, rest = str(error).partition(" ")
+        label = labels.get(subject.partition(".")[0])
+        details = [f"the {label} {rest}" if label else str(error), f"Not saved: {entries}."]
         return page.build_redirect(
             path, Notice("failure", "The policy stays as it is now.", details)
         )

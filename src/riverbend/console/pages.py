@@ -223,7 +223,7 @@ def _format_sentence(message: str) -> str:
     """Capitalize an error message, unless it starts with a name or a key."""
     if re.match(r"(an?|the|no|only|cannot|invalid|unknown|parameter|several|this) ", message):
         message = message[0].upper() + message[1:]
-    return message if message.endswith(".") or "\n" in message else f"{message}."
+    return message if message.endswith((".", "?")) or "\n" in message else f"{message}."
 
 
 def _format_time(time: datetime.datetime) -> str:

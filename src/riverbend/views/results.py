@@ -38,6 +38,7 @@ _EXCLUSION_DESCRIPTIONS = {
     "library_cap": "The run would pass its cap for one researcher's runs of requests open to all.",
     "unknown": "It has not confirmed its approval since a power loss or a restore of the hub.",
     "revoked": "Its data owner has revoked the approval.",
+    "not_asked": "The catalog's latest run named only other datasets.",
     "removed": "It has left the network.",
     "not_upgraded": "It has not upgraded from release 0.1 yet.",
     "not_integrated": "Its schema has changed, or it could not verify the approvals.",
