@@ -10,8 +10,15 @@ LONGEST_TESTS = (
     "tests/deploy/test_upgrade_from_",
     "tests/engine/test_engine_sanitizer.py",
     "tests/fuzz/",
+    "tests/privacy/test_large_patients.py",
     "tests/simulation/",
 )
+
+
+def pytest_configure(config):
+    config.addinivalue_line(
+        "markers", "serial: has a tight time limit, so `make test` runs it alone"
+    )
 
 
 def pytest_collection_modifyitems(items):

@@ -160,7 +160,7 @@ def simulate_estimates(release, totals, trial_count):
 def test_a_curve_with_fine_bins_has_no_bias_away_from_1():
     release = compile_life_table(CURVES[0], "sum(e) OVER (ORDER BY k DESC)", 100)
     totals = [300] + [0] * 99 + [300] + [30] * 98 + [1_760]
-    errors = np.array(list(simulate_estimates(release, totals, 150))) - 0.94
+    errors = np.array(list(simulate_estimates(release, totals, 600))) - 0.94
     assert abs(errors[:, 20:60].mean()) < 0.002
 
 
@@ -182,7 +182,7 @@ def test_a_curve_falls_although_its_sql_does_not_prove_the_number_at_risk(curve,
     release = compile_life_table(curve, at_risk, 10)
     deaths, exits = [0, 0, 80, 0, 0, 1, 0, 1, 0, 0], [200, 200, 200, 200, 185, 5, 4, 3, 2, 1]
     totals = deaths + exits + [1_000] * ("visits" in at_risk)
-    curves = list(simulate_estimates(release, totals, 15))
+    curves = list(simulate_estimates(release, totals, 150))
     for values in curves:
         points = [1, *(value for value in values if value is not None), 0]
         assert points == sorted(points, reverse=True)

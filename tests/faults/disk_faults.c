@@ -41,6 +41,8 @@ struct control_block {
     /* The low 31 bits of the inode whose reads fail with EIO, or 0. */
     int32_t unreadable_inode;
     int32_t injected_error_count;
+    /* The syncs that have fixed which writes they cover. */
+    int32_t started_sync_count;
 };
 
 /* With offset SYNC_MARKER, file_size is the length of the undo log that a sync has covered. */
@@ -179,6 +181,7 @@ static int prepare_change(int descriptor, int64_t offset, int64_t byte_count) {
 }
 
 static int run_sync(int descriptor, int (*sync_function)(int)) {
+    __sync_fetch_and_add(&control->started_sync_count, 1);
     if (control->sync_delay_microseconds) usleep(control->sync_delay_microseconds);
     if (__sync_lock_test_and_set(&control->fails_next_sync, 0)) return inject_error(EIO);
     return is_failing_call() ? inject_error(EIO) : sync_function(descriptor);

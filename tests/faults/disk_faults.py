@@ -12,6 +12,7 @@ _CONTROL_FIELDS = (
     "failing_call_number",
     "unreadable_inode",
     "injected_error_count",
+    "started_sync_count",
 )
 _CONTROL_FIELD = struct.Struct("i")
 _UNDO_HEADER = struct.Struct("qqq")

@@ -112,11 +112,21 @@ async def _restore_hub_until(scenario, seed, end_time):
         await _restore_hub(scenario, backup, generator)
 
 
+def _has_unconfirmed_exclusion(workload):
+    return any("budget_unconfirmed" in item.excluded.values() for item in workload.results.values())
+
+
 async def _confirm_budget(scenario, request_id, dataset):
     """Do what a data owner must after a double loss, if there has been one."""
     client = scenario.recorder.get_client(scenario.recorder.get_data_owner(dataset))
     with contextlib.suppress(UnavailableError):
         if (budget := await client.get_budget(dataset)).needs_confirmation:
+            if not _has_unconfirmed_exclusion(scenario.workload):
+                # A slow load might bring no run before the confirmation.
+                await scenario.workload.execute_run(
+                    scenario.workload.plan_run(request_id, [dataset])
+                )
+                return
             operator = scenario.recorder.get_client(f"{client.group}-operator")
             for name in scenario.recorder.data_owners[client.group]:
                 with contextlib.suppress(ConflictError):

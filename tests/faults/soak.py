@@ -30,6 +30,8 @@ class GroupFaults:
     def __init__(self, faults, group, seed, can_lose_dataset=True):
         self._faults, self._group, self._can_lose_dataset = faults, group, can_lose_dataset
         self._names = faults.list_nodes(group)
+        # The leader comes first, so that a seed fixes the roles of a fault's targets.
+        self._names_by_role = self._names
         self._random = random.Random(f"{seed} {group}")
         self._methods = [getattr(self, name) for name in dir(self) if name.startswith("_inject_")]
 
@@ -40,7 +42,7 @@ class GroupFaults:
 
     async def run_fault(self, start_time=0.0):
         """Inject one random fault, not before the monotonic start_time, and repair it."""
-        leader, *followers = await self._faults.list_leader_first(self._group)
+        leader, *followers = self._names_by_role = await self._faults.list_leader_first(self._group)
         target = self._random.choice([leader, self._random.choice(followers)])
         await asyncio.sleep(max(0, start_time - time.monotonic()))
         await self._random.choice(self._methods)(target)
@@ -103,7 +105,7 @@ class GroupFaults:
         await asyncio.sleep(self._random.uniform(*_FAULT_SECONDS))
 
     def _choose_nodes(self, target):
-        others = [name for name in self._names if name != target]
+        others = [name for name in self._names_by_role if name != target]
         return [target, *self._random.sample(others, self._random.randint(0, len(others)))]
 
     async def _hold_cut(self, links):
@@ -139,7 +141,7 @@ class GroupFaults:
         await self._hold_cut(self._faults.isolate(target))
 
     async def _inject_partition(self, target):
-        sides = [[target], self._choose_nodes(self._random.choice(self._names))]
+        sides = [[target], self._choose_nodes(self._random.choice(self._names_by_role))]
         self._random.shuffle(sides)
         await self._hold_cut(self._faults.cut_links(*sides, self._random.random() < 0.6))
 

@@ -45,13 +45,19 @@ os.rename("file", "renamed")
 @pytest.mark.parametrize("later_write_count", [0, 1])
 def test_overlapping_syncs_cover_only_earlier_writes(disk, tmp_path, later_write_count):
     script = f"""
-import threading, time
+import pathlib, struct, threading, time
+def wait_for_started_syncs(count):
+    path = pathlib.Path(os.environ["DISK_FAULTS_STATE_DIRECTORY"], "control")
+    while struct.unpack("i", path.read_bytes()[-4:])[0] < count:
+        time.sleep(0.01)
 descriptor = os.open("file", os.O_WRONLY | os.O_CREAT)
 os.write(descriptor, b"synced")
 first_sync, second_sync = (threading.Thread(target=os.fsync, args=[descriptor]) for _ in "12")
 first_sync.start()
+wait_for_started_syncs(1)
 time.sleep(0.3)
 second_sync.start()
+wait_for_started_syncs(2)
 first_sync.join()
 for _ in range({later_write_count}):
     os.write(descriptor, b"LOST")

@@ -3,6 +3,8 @@
 import asyncio
 import time
 
+import pytest
+
 from tests.faults.scenario import run_scenario
 
 ANSWERING, PAUSED = "hospital-01", "hospital-02"
@@ -13,6 +15,7 @@ async def read_provisional_result(scenario, run):
     return (await scenario.recorder.read_provisional_result(run)).view
 
 
+@pytest.mark.serial
 async def test_only_a_silent_hospital_is_missing_from_a_provisional_result(tmp_path):
     async with run_scenario(tmp_path, hospital_count=3) as scenario:
         workload, faults = scenario.workload, scenario.faults

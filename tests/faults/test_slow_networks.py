@@ -5,6 +5,8 @@ import pytest
 from tests.faults.scenario import run_scenario
 
 HOSPITAL = "hospital-01"
+# A stall of the machine also makes an owner repeat its claims.
+pytestmark = pytest.mark.serial
 
 
 @pytest.mark.parametrize(

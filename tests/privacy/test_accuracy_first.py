@@ -194,10 +194,14 @@ def test_commands(cluster, cli):  # noqa: F811
     output = cli.read_json(*command, "--margin", "n=700")
     assert output["rows"][0]["n"] - output["intervals"][0]["n"][0] == 700
     assert "The best margin now is ±" in cli.read_error(3, *command, "--margin", 1)
-    assert (
-        "The relative noise margin was met" in cli.run(*command, "--relative-margin", "10%").stdout
-    )
     assert "only one of" in cli.read_error(3, *command, "--margin", 700, "--epsilon", 1)
+
+    # The probe's margin is about 3%. A plan stops as no_progress if noise raises the probe's count
+    # by a third, which here takes 45 times its scale.
+    request_id = integrate_study(cluster, 3, noise="laplace", epsilon=160)
+    command = ("run", "submit", request_id, *command[3:], "--relative-margin", "1.25%")
+    assert "The relative noise margin was met" in cli.run(*command).stdout
+    assert len(list_debits(cluster, request_id)) > 1
 
 
 def test_console(cluster):

@@ -53,6 +53,7 @@ def snapshots(tmp_path_factory):
     ]
 
 
+@pytest.mark.serial
 @pytest.mark.parametrize(("source", "term"), CASES, ids=[term[:20] for _, term in CASES])
 def test_padding_covers_the_largest_patient_in_costly_kernels(snapshots, source, term):
     terms = " + ".join(term.format(c=name, i=index) for index, name in enumerate(COLUMNS, 1))

@@ -5,6 +5,7 @@ import resource
 import time
 from pathlib import Path
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -74,6 +75,7 @@ def test_waits_outside_the_scan_do_not_change_the_time_of_a_long_job():
     assert measure_wait(0.002) == measure_wait(0.04) < 30
 
 
+@pytest.mark.serial
 def test_padding_covers_the_largest_patient_in_a_costly_function(tmp_path):
     terms = "+".join(f"pow(total_cost + {index}, age / 100)" for index in range(40))
     plan = compile_plan(f"SELECT count(*) FROM visits WHERE 1 < {terms}")
@@ -111,14 +113,15 @@ def test_answer_time_does_not_reveal_the_largest_patient_on_starved_cores():
 
 
 def test_forty_statistics_do_not_reveal_a_covered_patient():
-    assert compute_accuracy(list_log_ratios(PAIR_CASE, "tuned", 6, statistic_count=40)) < 0.61
+    assert compute_accuracy(list_log_ratios(PAIR_CASE, "tuned", 20, statistic_count=40)) < 0.61
 
 
 def test_estimate_covers_the_measured_time_of_a_deviation_over_pairs():
-    # A patient with 1,500 rows was measured at 0.10 s, and machines differ by a factor of two.
-    assert compile_plan(PAIR_SQL.format("stddev")).patient_seconds >= 0.2
+    # A patient with 1,500 rows was measured at 0.10 s here, and the limit allows a slower machine.
+    assert compile_plan(PAIR_SQL.format("stddev")).patient_seconds >= 0.33
 
 
+@pytest.mark.serial
 @pytest.mark.parametrize(
     "condition",
     [
@@ -138,6 +141,7 @@ def test_padding_covers_a_replacement_that_rescans_the_text_of_her_code(tmp_path
     assert time.thread_time() - start_time < 4 * plan.patient_seconds
 
 
+@pytest.mark.serial
 @pytest.mark.parametrize(
     "pattern", [r"\C{1,99}" * 90, "a{0,999}" * 9, r"\pL{13}"], ids=["bytes", "optional", "letters"]
 )
@@ -169,7 +173,7 @@ def try_scans_with_little_memory(sql, directories, is_short_at_start, is_fragmen
         try:
             reserve_memory(plan)
             outcomes.append(bool(execute_with_recovery(statistic, [{}])))
-        except Exception:
+        except (MemoryError, ImportError, duckdb.OutOfMemoryException):
             outcomes.append(False)
     return outcomes
 

@@ -53,9 +53,7 @@ def test_estimate_follows_the_number_of_wide_sorts(source, snapshot, monkeypatch
     prepare_statistic(plan, snapshot).execute({})
     # One such sort of 100,000 rows was measured to take 8 to 9 ms.
     assert (
-        0.008 * sort_spans.call_count
-        < plan.patient_seconds
-        < 0.016 * sort_spans.call_count + 0.0016
+        0.008 * sort_spans.call_count < plan.patient_seconds < 0.016 * sort_spans.call_count + 0.001
     )
 
 

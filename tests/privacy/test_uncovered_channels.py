@@ -1,5 +1,6 @@
 """Ways in which one patient could change a scan's time by more than padding covers."""
 
+import statistics
 import time
 from decimal import Decimal
 
@@ -36,15 +37,22 @@ def measure_seconds(plan, snapshot):
 
 
 def assert_is_covered(plan, *snapshots):
-    """The snapshots alternate, so that a change of the machine's load affects both."""
-    pairs = [[measure_seconds(plan, item) for item in snapshots] for _ in range(20)]
-    durations = list(map(min, zip(*pairs, strict=True)))
-    assert abs(durations[1] - durations[0]) < plan.patient_seconds
+    """Each scan is the first of a newly opened snapshot, so that no cache hides a cost.
+
+    The snapshots alternate, so that a change of the machine's load affects both.
+    """
+    pairs = [
+        [measure_seconds(plan, open_snapshot(item.directory)) for item in snapshots]
+        for _ in range(20)
+    ]
+    added_seconds = statistics.median(second - first for first, second in pairs)
+    assert abs(added_seconds) < plan.patient_seconds
 
 
 CODE_LIST = f"(VALUES {', '.join(f'({str(code)!r})' for code in range(100))}) t(code)"
 
 
+@pytest.mark.serial
 @pytest.mark.parametrize(
     "clause",
     [
@@ -125,6 +133,7 @@ def test_one_row_does_not_decide_whether_a_whole_scan_uses_an_index(tmp_path):
     assert partition_counts == [2, 2]
 
 
+@pytest.mark.serial
 @pytest.mark.parametrize("aggregate", ["sum(age)", "count(DISTINCT patient_id)"])
 def test_padding_covers_a_small_patient_who_changes_the_method_of_her_block(tmp_path, aggregate):
     """She alone is over the bound on rows, and has two values of the key."""
