@@ -19,6 +19,15 @@ FORMAT_VERSION = 3
 INDEFINITE_ERRORS = ("UnavailableError", "CancelledError")
 # While the hub is available, a run closes at most this long after its deadline.
 MAX_CLOSURE_SECONDS = 1.0
+# After these actions, a replica is not active until it has caught up.
+_DISK_LOSSES = (
+    "cut_power",
+    "restore",
+    "erase_disk",
+    "damage",
+    "delete_witness",
+    "set_disk_faults ",
+)
 # A partial of one value, or the digest of a longer one.
 PartialView = list[int] | str
 
@@ -232,6 +241,33 @@ class Fault(Record, kw_only=True):
     # Of restore_group: when the backup began, unless that is unknown or there is none.
     backup_at: float | None = None
 
+    def is_disk_loss(self):
+        return self.action.startswith(_DISK_LOSSES) and not self.action.endswith("_seconds")
+
+
+class GroupRecovery(Record, kw_only=True):
+    """A poll that found all replica_count voters of group active, under one leader."""
+
+    group: str
+    replica_count: int
+    invoked_at: float
+    completed_at: float
+
+
+class OwnerSync(Record, kw_only=True):
+    """A poll that found that a hospital and the recovered hub have each other's records."""
+
+    owner: str
+    invoked_at: float
+    completed_at: float
+
+
+class ClosureArrival(Record, kw_only=True):
+    """When a process that does nothing else got the closure of a run."""
+
+    run_id: str
+    arrived_at: float
+
 
 class Burst(Record, kw_only=True):
     """The runs that were scheduled within a second from started_at."""
@@ -385,6 +421,9 @@ Event = (
     | OwnerAnswer
     | HubVerdict
     | Fault
+    | GroupRecovery
+    | OwnerSync
+    | ClosureArrival
     | Burst
     | ValueCheck
     | ExportCheck

@@ -18,6 +18,7 @@ from riverbend.deploy.backup import create_backup, restore_backup
 from riverbend.deploy.local.cluster import LocalCluster
 from tests.faults import history
 from tests.faults.disk_faults import FaultyDisk, compile_library
+from tests.faults.recovery_monitor import RecoveryMonitor
 
 RECOVERY_TIMEOUT_SECONDS = 120.0
 _POLL_SECONDS = 0.05
@@ -98,6 +99,7 @@ class FaultInjector:
         self.configs = {name: cluster.load_node_config(name) for name in cluster.get_node_names()}
         self._paused_names, self._cut_links, self._armed_owners = set(), set(), set()
         self._link_conditions = {}
+        self.monitor = RecoveryMonitor(self, recorder.writer)
 
     def list_nodes(self, group):
         return [name for name, config in self.configs.items() if config.group == group]
@@ -110,10 +112,11 @@ class FaultInjector:
             injected_at=time.monotonic(), action=action, targets=list(targets), backup_at=backup_at
         )
         self._recorder.writer.append(event)
+        self.monitor.observe_fault(event)
 
     async def get_status(self, name):
         """Return a node's status, or None if it does not answer."""
-        if name in self._paused_names:
+        if name in self._paused_names or name not in self.configs:
             return None
         admin, group = self._recorder.get_client("admin"), self.configs[name].group
         with contextlib.suppress(UnavailableError):

@@ -1,6 +1,7 @@
 """A local cluster with a tap, a workload and a fault injector, whose history is checked at exit."""
 
 import asyncio
+import collections
 import contextlib
 import functools
 import itertools
@@ -19,6 +20,7 @@ from riverbend.storage.snapshot import open_snapshot
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.report import Report
+from tests.faults.closure_observer import observe_closures
 from tests.faults.injector import RECOVERY_TIMEOUT_SECONDS, FaultInjector, FaultyCluster, wait_until
 from tests.faults.proxy import build_proxy_url
 from tests.faults.recorder import MINIMUM_AGES, Recorder, load_profiles
@@ -182,15 +184,25 @@ async def run_scenario(
         workload = create_workload(recorder, cluster.datasets, epsilon, deadline_seconds, seed)
         faults = FaultInjector(cluster, proxies, recorder, random.Random(seed))
         scenario = Scenario(cluster, workload, faults, paths[1])
+        if deadline_slack_seconds is not None:
+            stack.enter_context(observe_closures(cluster.directory / "profiles", paths[0]))
+        faults.monitor.record_initial_state()
+        monitor_task = asyncio.create_task(faults.monitor.record_recoveries())
         try:
             yield scenario
             await faults.repair_all()
             is_finished = await workload.finish(RECOVERY_TIMEOUT_SECONDS)
+            if monitor_task.done():
+                monitor_task.result()
         finally:
+            monitor_task.cancel()
             await workload.cancel_tasks()
             await recorder.aclose()
     scenario.report = Report(history.load_events(paths), deadline_slack_seconds)
-    assert is_finished, f"operations stalled after all repairs; see {directory}\n{scenario.report}"
-    assert not scenario.report.violations, f"see {directory}\n{scenario.report}"
+    # A summary of a test run shows only the first line of each message.
+    rule_counts = dict(collections.Counter(item.rule for item in scenario.report.violations))
+    details = f"violations {rule_counts}; see {directory}\n{scenario.report}"
+    assert is_finished, f"operations stalled after all repairs; {details}"
+    assert not rule_counts, details
     assert not cluster.list_crashes(), f"see {directory}\n{cluster.list_crashes()[0]}"
     assert "Traceback" not in paths[1].with_suffix(".log").read_text(), f"see {directory}/tap.log"

@@ -199,6 +199,14 @@ def resume_run(history):
     ]
 
 
+def resume_in_an_earlier_generation(history):
+    """No fault is recorded, but the generation that resumes the run has closed an earlier one."""
+    earlier_view = copy.deepcopy(history.result.view)
+    resume_run(history)
+    del history.additions[0]
+    add_copy("run", run_id="earlier", view=earlier_view, **build_interval(5))(history)
+
+
 def lose_both_copies(history):
     """The hub and the owner first return to backups that lack the run, and then continue."""
     history.ledger.debits = []
@@ -272,10 +280,10 @@ def add_restore(group):
     return lambda history: history.additions.append(fault)
 
 
-def add_unknown_read(time, action="cut_power", target="hub-1", state="integrated", run_count=1):
+def add_unknown_read(time, action="cut_power", group="hub", state="integrated", run_count=1):
     """Return a mutation that adds a fault at time 18.5, and a read without the second decision."""
     read = model.RequestRead(**build_request_fields(time, state, "approved", "unknown", run_count))
-    fault = model.Fault(injected_at=18.5, action=action, targets=[target])
+    fault = model.Fault(injected_at=18.5, action=action, targets=[f"{group}-1", f"{group}-2"])
     return lambda history: history.additions.extend([fault, read])
 
 
@@ -301,7 +309,7 @@ BAD_HISTORIES = [
     ("unknown_decisions_follow_an_epoch", add_unknown_read(17)),
     ("unknown_decisions_follow_an_epoch", add_unknown_read(21)),
     ("unknown_decisions_follow_an_epoch", add_unknown_read(19, action="kill")),
-    ("unknown_decisions_follow_an_epoch", add_unknown_read(19, target="second-1")),
+    ("unknown_decisions_follow_an_epoch", add_unknown_read(19, group="second")),
     ("decisions_have_a_cause", set_field("first_approval", None)),
     ("decisions_have_a_cause", set_field("pending_read.view.state", "withdrawn")),
     ("reads_reflect_decisions", add_copy("second_approval", view=None, **build_interval(2))),
@@ -400,6 +408,11 @@ BAD_HISTORIES = [
         "interruptions_follow_an_epoch",
         combine_mutations(resume_run, set_field("additions.0.action", "kill")),
     ),
+    (
+        "interruptions_follow_an_epoch",
+        combine_mutations(resume_run, set_field("additions.0.targets", ["hub-3"])),
+    ),
+    ("interruptions_follow_an_epoch", resume_in_an_earlier_generation),
     (
         "run_reads_are_monotonic",
         combine_mutations(resume_run, add_copy("run", **build_interval(8.61, 8.65))),
@@ -568,6 +581,24 @@ def test_only_an_earlier_revocation_of_a_listed_source_excuses_an_exclusion(
     ]
     rules = {violation.rule for violation in Report(list_events(history)).violations}
     assert ("exclusions_have_a_cause" not in rules) == has_cause
+
+
+@pytest.mark.parametrize(("arrived_at", "is_late"), [(17.4, False), (17.6, True)])
+def test_a_run_ends_when_its_closure_arrives(arrived_at, is_late):
+    history = build_history()
+    history.result.completed_at = 18.9
+    history.additions.append(model.ClosureArrival(run_id="run", arrived_at=arrived_at))
+    report = Report(list_events(history), deadline_slack_seconds=1)
+    assert [item.rule for item in report.violations] == ["runs_end_by_their_deadline"] * is_late
+
+
+@pytest.mark.parametrize(("reserved", "is_covered"), [(EPSILON, True), (0, False)])
+def test_the_debit_of_a_resumed_run_is_reserved_until_its_verdict_arrives(reserved, is_covered):
+    history = build_history()
+    resume_run(history)
+    add_copy("early_budget", reserved=reserved, **build_interval(17))(history)
+    rules = [violation.rule for violation in Report(list_events(history)).violations]
+    assert rules == ([] if is_covered else ["budget_reads_cover_releases"])
 
 
 def test_a_fault_of_the_hub_excuses_a_late_closure():

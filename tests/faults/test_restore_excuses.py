@@ -4,7 +4,14 @@ import pytest
 
 from tests.faults import history as model
 from tests.faults.checker.report import Report
-from tests.faults.test_checker import BAD_HISTORIES, build_history, list_events, lose_both_copies
+from tests.faults.test_checker import (
+    BAD_HISTORIES,
+    build_history,
+    build_interval,
+    list_events,
+    lose_both_copies,
+    resume_run,
+)
 
 
 def list_broken_rules(history):
@@ -16,6 +23,46 @@ def restore_hub(history, backup_at, injected_at=18.5):
     history.additions.append(model.Fault(action="restore_group", targets=["hub"], **fields))
 
 
+def add_fault(history, injected_at, action, *targets, **fields):
+    fault = model.Fault(injected_at=injected_at, action=action, targets=[*targets], **fields)
+    history.additions.append(fault)
+
+
+def add_recovery(history, time, group="hub", replica_count=3):
+    fields = {"group": group, "replica_count": replica_count}
+    history.additions.append(model.GroupRecovery(**fields, **build_interval(time, time + 0.1)))
+
+
+@pytest.mark.parametrize(
+    ("power_losses", "recovery_times", "replica_count", "may_interrupt"),
+    [
+        # The run is submitted at time 6.
+        ({1: "12"}, [], 3, True),
+        ({1: "12"}, [7], 3, True),
+        ({1: "12"}, [5], 3, False),
+        ({1: "1", 3: "2"}, [7], 3, True),
+        ({1: "1", 3: "1"}, [7], 3, False),
+        ({1: "1", 3: "2"}, [2, 7], 3, False),
+        ({1: "12"}, [0], 5, False),
+        ({1: "123"}, [0], 5, True),
+        ({}, [0], 3, False),
+    ],
+)
+def test_an_epoch_lies_between_the_loss_of_a_majority_and_the_next_recovery(
+    power_losses, recovery_times, replica_count, may_interrupt
+):
+    history = build_history()
+    resume_run(history)
+    del history.additions[0]
+    for time, numbers in power_losses.items():
+        names = [f"hub-{number}" for number in numbers]
+        add_fault(history, time, "cut_power", *names)
+        add_fault(history, time + 0.5, "start", *names)
+    for time in recovery_times:
+        add_recovery(history, time, replica_count=replica_count)
+    assert ("interruptions_follow_an_epoch" not in list_broken_rules(history)) == may_interrupt
+
+
 # Whether a hospital has synced since an earlier restore is not in these histories.
 @pytest.mark.parametrize(
     ("rule", "mutate"),
@@ -25,6 +72,7 @@ def test_a_restore_excuses_nothing_about_later_requests_and_runs(rule, mutate):
     history = build_history()
     mutate(history)
     restore_hub(history, -20, -10)
+    add_recovery(history, -9)
     assert rule in list_broken_rules(history)
 
 

@@ -113,12 +113,22 @@ def _list_releases(index, log, year):
     )
 
 
+def _find_unsettled_time(index, run):
+    """Return from when a released partial of run can have a reserved debit, or infinity.
+
+    The debit of an interrupted run, or one whose verdict a restored hub lacks, is reserved until
+    its hospital gets the acceptance or the closure. A client can have the result before that.
+    """
+    is_resumed = run.result and run.result.is_resumed
+    return run.ended_at if is_resumed else max(run.ended_at, index.find_run_loss(run))
+
+
 def check_budget_bounds(index):
     """Unlike check_budget_reads, this also covers the reads before and during a recovery."""
     for dataset in index.budget_operations.keys() & index.ledgers.keys():
         log, operations = index.ledgers[dataset], index.budget_operations[dataset]
-        late_holds = [
-            (log.holds[run_id], index.runs[run_id])
+        late_charges = [
+            (_find_unsettled_time(index, index.runs[run_id]), log.holds[run_id].charge)
             for run_id in log.holds.keys() & index.runs.keys()
             if log.states[run_id][-2:] == ["reserved", "settled"]
         ]
@@ -128,12 +138,7 @@ def check_budget_bounds(index):
             totals = list(itertools.accumulate((charge for _, charge in releases), initial=0))
             for read in (item for item in operations if item.view and item.view.year == year):
                 released = totals[bisect.bisect_left(releases, (read.invoked_at,))]
-                # A debit whose verdict a restored hub lacks is reserved until its closure returns.
-                unsettled = sum(
-                    hold.charge
-                    for hold, run in late_holds
-                    if max(run.ended_at, index.find_run_loss(run)) < read.completed_at
-                )
+                unsettled = sum(charge for time, charge in late_charges if time < read.completed_at)
                 if read.view.spent + min(read.reserved, unsettled) < released:
                     yield Violation("budget_reads_cover_releases", dataset, (read, released))
                 if read.view.spent > read.view.limit:

@@ -6,25 +6,16 @@ import functools
 import itertools
 import math
 import operator
-import re
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
+from tests.faults.checker.recoveries import build_group_logs
 
 FINAL_RUN_STATES = ("complete", "incomplete", "failed")
 _HUB_RECOVERY_SECONDS = 5.0
-# After these, a replica is not active until it has caught up, so its group may start an epoch.
-_DISK_LOSSES = (
-    "cut_power",
-    "restore",
-    "erase_disk",
-    "damage",
-    "delete_witness",
-    "set_disk_faults ",
-)
 # The multiples of a debit's charge that are spent, held and reserved in each of its states.
 _MULTIPLES = {
     None: (0, 0, 0),
@@ -257,16 +248,13 @@ class HistoryIndex:
             if isinstance(event, history.ExactCounts)
         }
         faults = sorted(self.list_events(history.Fault), key=lambda item: item.injected_at)
-        self._has_faults = bool(faults)
         # By group.
+        self.groups = build_group_logs(events)
+        self._has_faults = bool(self.groups)
         self.restores = collections.defaultdict(list)
-        self._disk_loss_times = collections.defaultdict(list)
         for fault in faults:
             if fault.action == "restore_group":
                 self.restores[fault.targets[0]].append(fault)
-            if fault.action.startswith(_DISK_LOSSES) and not fault.action.endswith("_seconds"):
-                for group in {re.sub(r"-\d$", "", name) for name in fault.targets}:
-                    self._disk_loss_times[group].append(fault.injected_at)
         self.other_closures = _group_events(events, history.OtherClosure, lambda item: item.run_id)
         self.verdicts = _group_events(
             events, history.HubVerdict, lambda item: (item.owner, item.run_id)
@@ -283,7 +271,7 @@ class HistoryIndex:
         times = [
             item.injected_at for item in faults if "".join(item.targets[:1]).startswith(HUB_GROUP)
         ]
-        return sorted(times) if faults else None
+        return sorted(times) if self._has_faults else None
 
     def is_hub_undisturbed(self, start_time, end_time):
         """Return whether the history records its faults, and none hit the hub in or near a span."""
@@ -298,13 +286,11 @@ class HistoryIndex:
 
     def count_epochs(self, group, time):
         """Return a number that differs for two times between which group may have had an epoch."""
-        return bisect.bisect(self._disk_loss_times[group], time)
+        return bisect.bisect(self.groups[group].loss_times, time)
 
     def may_have_epoch(self, group, start_time, end_time):
         """A history without faults may have had some that came from elsewhere."""
-        return not self._has_faults or (
-            self.count_epochs(group, start_time) < self.count_epochs(group, end_time)
-        )
+        return not self._has_faults or self.groups[group].may_have_epoch(start_time, end_time)
 
     def count_restores(self, group, time):
         return sum(fault.injected_at < time for fault in self.restores[group])

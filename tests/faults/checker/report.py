@@ -24,6 +24,7 @@ _CHECKS = (
     governance.check_revocations,
     runs.check_errors,
     runs.check_run_reads,
+    runs.check_generations,
     runs.check_closures,
     runs.check_recovery,
     runs.check_results,

@@ -77,6 +77,19 @@ def check_errors(index):
             yield Violation("acknowledged_writes_are_found", operation.client, operation)
 
 
+def check_generations(index):
+    """Unlike check_run_reads, this needs no record of the faults.
+
+    Only a generation that starts after a run's submission can resume it.
+    """
+    first_times = {}
+    for run in sorted(index.runs.values(), key=lambda item: item.ended_at):
+        if run.result:
+            first_time = first_times.setdefault(run.result.generation, run.ended_at)
+            if run.result.is_resumed and first_time < run.submitted_at:
+                yield Violation("interruptions_follow_an_epoch", run.id, run.results[0])
+
+
 def check_run_reads(index):
     for run in index.runs.values():
         for reads, is_at_most in _list_ordered_reads(index, run):
@@ -197,9 +210,13 @@ def check_exclusions(index):
                 and fault.injected_at < seen_at
                 for fault in index.list_events(history.Fault)
             )
-        if reason == "restored":
-            return index.find_loss(get_owner(dataset), run.submitted_at, seen_at) < seen_at
         log = index.ledgers.get(dataset)
+        if reason == "restored":
+            # After a double loss, an open run without a debit may have had a partial.
+            return index.find_loss(get_owner(dataset), run.submitted_at, seen_at) < seen_at or any(
+                run.submitted_at < loss.recorded_at < seen_at
+                for loss in (log.losses if log else ())
+            )
         if reason in ("budget_unconfirmed", "needs_approval") and log:
             groups = (HUB_GROUP, log.owner)
             return log.losses and all(index.count_epochs(group, seen_at) for group in groups)
@@ -327,7 +344,9 @@ def check_recovery(index):
 
 def check_deadlines(index, slack_seconds):
     """Hold each run to its deadline, counted from the acknowledgment of its submission."""
+    arrivals = {item.run_id: item.arrived_at for item in index.list_events(history.ClosureArrival)}
     for run in index.runs.values():
-        overrun_seconds = run.ended_at - run.first_seen_at - run.submission.deadline_seconds
+        ended_at = min(run.ended_at, arrivals.get(run.id, math.inf))
+        overrun_seconds = ended_at - run.first_seen_at - run.submission.deadline_seconds
         if run.observations and overrun_seconds > slack_seconds:
             yield Violation("runs_end_by_their_deadline", run.id, f"{overrun_seconds:.2f} s late")

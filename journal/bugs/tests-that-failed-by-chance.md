@@ -1,0 +1,24 @@
+# Tests that failed by chance
+
+**Found by** an independent model audit of the test suite, which ran it on a loaded machine and simulated the tests that draw noise.
+
+| Test | Cause | Fix |
+|---|---|---|
+| A paused hospital, and an owner that goes silent | The limit of 1 s after a deadline included the recorder's own backlog. It decrypts every researcher's results in one thread, and once started no call for 0.95 s. | A separate process, which opens no result, records when the closure arrives. The limit stays, and the tests run alone. |
+| Provisional results, slow networks, and padding against CPU time | Limits on elapsed or CPU time, beside 11 other test processes | The mark `serial`: `make test` runs them one at a time after the others. The limits stay. |
+| Padding of one scan | The difference of two minimums of 20 scans followed a single fast scan. With reopened snapshots it reached 1.57 times the limit. | The median of 20 paired differences, at most 0.75 of the limit in 50 trials at a load average near 80 |
+| `test_implied_ranges` | 15 trials missed a tolerance in 2.8% of new draws. | 150 trials for 15, and 600 for 150. The tolerances stay. |
+| `test_accuracy_first.py::test_commands` | Noise raised a probe's count by a third in 4 of 150,000 plans, which ends the plan as `no_progress`. | A request whose probe has an eighth of the noise, and a target that still needs a refinement |
+| Overlapping syncs | A sleep ordered two threads. | The fault library counts the syncs that have started. |
+| Overlapping restores | A run had to arrive before a poll confirmed the budget. | The first confirmation waits for a declined run. |
+| The short soak | Unknown, since the failed run kept no history. | See below. |
+
+The short soak has two false alarms that can explain its failure. One is [the date of an epoch](checker-dates-an-epoch-at-its-fault.md). The other
+is `budget_reads_cover_releases`: the debit of a resumed run is reserved until its hospital gets the verdict, and the researcher can have the result
+before that. The rule now counts that debit, if the read shows it in the reserve. Neither is proven to be the cause. So a failure now names its rules
+in its first line, and a seed now fixes whether a fault hits the leader.
+
+**Considered.** Subtracting measured scheduling delays from a run's time would have let a late hub pass during any stall. Scaling a CPU limit by a
+reference kernel would have hidden that the product's constants are too small for a machine.
+
+**Cost.** The serial tests add about three minutes to `make test`.
