@@ -160,10 +160,11 @@ class InProcessHub:
     async def _listen(self, listener, credentials, accept_connection):
         self._accept_connection = accept_connection
 
-    def start_call(self, credentials, call):
-        """Return the future of the decoded reply."""
+    def start_call(self, credentials, call, connection_time=None):
+        """Return the future of the decoded reply. Its connection is by default a new one."""
         future = self.loop.create_future()
         connection = mock.Mock(
+            creation_time=self.loop.time() if connection_time is None else connection_time,
             peer=credentials.identity,
             peer_certificate=credentials.certificate,
             reply=lambda _, body: future.set_result(call.decode_reply(body)),

@@ -97,7 +97,7 @@ def test_a_delayed_copy_of_a_refused_submission_is_refused(cluster):
             rika.submit_run(request_id, PARAMETERS, idempotency_key="key")
         approve_request(cluster, request_id)
         (submission,) = [call for call in calls if isinstance(call, hub_calls.SubmitRun)]
-        with pytest.raises(riverbend.ConflictError, match="was pending"):
+        with pytest.raises(riverbend.ConflictError, match=hub_calls.STALE_ATTEMPT_MESSAGE):
             rika.run_coroutine(call_hub(submission))
         assert rika.submit_run(request_id, PARAMETERS, idempotency_key="key").id
 

@@ -21,6 +21,7 @@ class SimulatedConnection:
         self.progress_notice_time = self.transfer_time = -1.0
         self._client, self._server, self._identity = client, server, identity
         self._simulation = client.simulation
+        self.creation_time = server.time()
         self._gateway_end = server.accept_connection(self, identity)
         self._futures = {}
         self._last_call_id = 0

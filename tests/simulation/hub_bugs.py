@@ -13,11 +13,11 @@ from riverbend.hub.gateway_api import GatewayApi
 from riverbend.hub.link import ReplicaLink
 from riverbend.hub.request_api import RequestApi
 from riverbend.hub.state import verdicts, votes
+from riverbend.hub.state.attempts import AttemptTable
 from riverbend.hub.state.blobs import BlobTable
 from riverbend.hub.state.commands import LoggedReport
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.owners import OwnerTable
-from riverbend.hub.state.requests import RequestTable
 from riverbend.hub.state.runs import RunTable
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.system.errors import UnavailableError
@@ -171,7 +171,7 @@ HUB_BUGS = {
     ),
     "admitting the hedge of a refused submission": (
         "both refused and admitted",
-        replace_result(RequestTable, "check_attempt"),
+        replace_result(AttemptTable, "check_attempt"),
     ),
     "reading a run without a barrier": (
         "stale or invented|no run has the id",

@@ -51,7 +51,7 @@ class HubLogChecker:
         self._simulation = deployment.simulation
         self._path_counts = deployment.simulation.path_counts
         self._generation_start_time, self._generations = 0.0, set()
-        # Whether each attempt_id has admitted a run, or its client has been refused.
+        # Whether each (run id, attempt_id) has admitted its run, or its client has been refused.
         self._submission_outcomes = {}
         # By (owner, session): the owner's loss count at its start, and its last report's number.
         self._session_loss_counts, self._report_numbers = {}, {}
@@ -133,7 +133,9 @@ class HubLogChecker:
 
     def _observe_admission(self, admission, entry):
         if isinstance(entry, RiverbendError):
-            is_refused = self._submission_outcomes.get(admission.attempt_id) is False
+            is_refused = (
+                self._submission_outcomes.get((admission.run_id, admission.attempt_id)) is False
+            )
             is_late = self._checker.requests.states.get(admission.request_id) == "integrated"
             path = "hedge of a refused submission after the integration"
             self._path_counts[path] += is_refused and is_late
@@ -141,10 +143,10 @@ class HubLogChecker:
             self._path_counts["run submitted again"] += 1
             self._path_counts["archived run submitted again"] += blob_checker.is_archived(entry)
         elif admission.attempt_id:
-            self.observe_submission(admission.attempt_id, is_admitted=True)
+            self.observe_submission(admission.run_id, admission.attempt_id, is_admitted=True)
 
-    def observe_submission(self, attempt_id, is_admitted):
-        first_outcome = self._submission_outcomes.setdefault(attempt_id, is_admitted)
+    def observe_submission(self, run_id, attempt_id, is_admitted):
+        first_outcome = self._submission_outcomes.setdefault((run_id, attempt_id), is_admitted)
         assert first_outcome == is_admitted, "a submission was both refused and admitted"
 
     # Reports

@@ -242,13 +242,16 @@ class NetworkWorkload(StaffWorkload):
         """Submit as a client that has not seen the request integrated, with a delayed hedge."""
         researcher, document = self.create_run(request_id, datasets, self.epsilon, 1500)
         signed = researcher.credentials.sign("run", encode(document))
-        call = hub_calls.SubmitRun(signed, attempt_id=self._random.randbytes(16))
+        attempt = hub_calls.Attempt(self._checker.hub.generation or 0)
+        call = hub_calls.SubmitRun(signed, attempt_id=attempt.encode_id())
         loss_count = self._checker.losses.counts["hub"]
         try:
             await researcher.call_hub(call)
         except ConflictError as error:
             if "pending" in str(error) and loss_count == self._checker.losses.counts["hub"]:
-                self._checker.hub.observe_submission(call.attempt_id, is_admitted=False)
+                self._checker.hub.observe_submission(
+                    document.compute_id(), call.attempt_id, is_admitted=False
+                )
                 await asyncio.sleep(self._random.expovariate(1))
                 with contextlib.suppress(ConflictError):
                     await researcher.call_hub(call)

@@ -2,6 +2,7 @@
 
 import contextlib
 
+from riverbend.client.submissions import RunSubmitter
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import RunRecord, decode_closure
 from riverbend.protocol.documents import RunDocument
@@ -26,6 +27,7 @@ class Researcher:
         self.records = {}
         self._workload, self._checker = workload, deployment.checker
         self._path_counts = deployment.simulation.path_counts
+        self._submitter = RunSubmitter(self.call_hub)
 
     async def call_hub(self, call):
         return await self._workload.call_group(self.credentials, HUB_GROUP, call)
@@ -34,8 +36,10 @@ class Researcher:
         """Return the checked RunStatus that is the reply to call."""
         results = self._checker.results
         read = results.start_read(run_id)
+        is_submission = isinstance(call, hub_calls.SubmitRun)
+        send_call = self._submitter.send_submission if is_submission else self.call_hub
         try:
-            status = await self.call_hub(call)
+            status = await send_call(call)
         except (ConflictError, NotFoundError, OverloadedError) as error:
             if is_lost_result(error):
                 results.check_lost_result(read)

@@ -96,7 +96,6 @@ class BaseClient:
             )
         self._requests: LruCache[str, tuple[Signed, RunLimits]] = LruCache(_MAX_CACHED_REQUESTS)
         self._node_call_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_NODE_CALLS)
-        self._integrated_request_ids: set[str] = set()
         self._fetches: dict[str, asyncio.Task[tuple[Signed, RunLimits]]] = {}
 
     async def __aenter__(self) -> Self:
@@ -230,8 +229,6 @@ class BaseClient:
         _, limits = await self._load_request(request_id)
         call = hub_calls.GetRequestStatus(request_id, wait)
         status = await self.call_hub(call, WAIT_HEDGE_SECONDS if wait else DEFAULT_HEDGE_SECONDS)
-        if status.state == "integrated":
-            self._integrated_request_ids.add(request_id)
         return models.build_request(request_id, limits.request, status)
 
     async def wait_for_request(

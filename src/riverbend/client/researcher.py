@@ -6,7 +6,6 @@ import contextlib
 import functools
 import itertools
 import numbers
-import os
 import sys
 import time
 from collections.abc import AsyncIterator, Mapping, Sequence
@@ -331,18 +330,15 @@ class ResearcherClient(RunReader):
     ) -> hub_calls.RunStatus:
         signed = self.credentials.sign("run", run.encode_for_signature())
         waited_milliseconds = int((time.monotonic() - started_at) * 1000)
-        attempt_id = b"" if run.request_id in self._integrated_request_ids else os.urandom(16)
         call = hub_calls.SubmitRun(
             signed,
             waited_milliseconds,
-            attempt_id,
-            list(non_text_names),
-            is_key_new,
+            non_text_parameters=list(non_text_names),
+            is_key_new=is_key_new,
             omits_partials=True,
             is_unchecked=is_unchecked,
         )
-        status = await self.call_hub(call)
-        self._integrated_request_ids.add(run.request_id)
+        status = await self._submitter.send_submission(call)
         if len(self._own_runs) >= _MAX_OWN_RUN_COUNT:
             del self._own_runs[next(iter(self._own_runs))]
         self._own_run_ids.add(run.compute_id())
@@ -376,12 +372,19 @@ class ResearcherClient(RunReader):
                 await self._check_texts(request.draft.statistic, run.datasets, run.parameters)
         except InvalidRequestError:
             # A used idempotency key still returns its run.
-            if is_key_new or not await self.is_key_used(run.request_id, run.idempotency_key):
+            if is_key_new or not await self._is_run_admitted(run):
                 raise
         # The check of a fit has covered all of its rounds.
         if not (is_checked or request.draft.paced) or request.draft.statistic.model:
             return await self._send_run(run, started_at, is_key_new)
         return await self._send_checked_run(run, started_at, is_key_new, quote)
+
+    async def _is_run_admitted(self, run: RunDocument) -> bool:
+        """After False, the hub admits no earlier submission of run, so a refusal is final."""
+        if self._store.load_record(run.compute_id()):
+            return True
+        refusal = hub_calls.RefuseAttempts(run.request_id, run.idempotency_key)
+        return await self.call_hub(refusal) is None
 
     async def _send_checked_run(
         self, run: RunDocument, started_at: float, is_key_new: bool, quote: "MarginQuote | None"
@@ -457,9 +460,7 @@ class ResearcherClient(RunReader):
         names = await self._list_active_datasets(run.request_id, run.datasets)
         possible = [item for item in declines if item and item.budget.dataset in names]
         # A used idempotency key still returns its run.
-        if not possible or (
-            not is_key_new and await self.is_key_used(run.request_id, run.idempotency_key)
-        ):
+        if not possible or (not is_key_new and await self._is_run_admitted(run)):
             return []
         budgets_by_name = {budget.dataset: budget for budget in budgets}
         budgets = [budgets_by_name[item.budget.dataset] for item in possible]

@@ -27,6 +27,7 @@ from riverbend.client.open_runs import OpenRuns
 from riverbend.client.result import Result
 from riverbend.client.result_store import ResultStore, build_status, index_partials
 from riverbend.client.revoked_signers import check_partial_signers
+from riverbend.client.submissions import RunSubmitter
 from riverbend.model.relations import Join, walk_relation
 from riverbend.protocol import hub_calls
 from riverbend.protocol.calls import Call
@@ -85,6 +86,10 @@ class RunReader(BaseClient):
     @functools.cached_property
     def _open_runs(self) -> OpenRuns:
         return OpenRuns()
+
+    @functools.cached_property
+    def _submitter(self) -> RunSubmitter:
+        return RunSubmitter(self.call_hub)
 
     @functools.cached_property
     def _partial_key(self) -> X25519PrivateKey:
@@ -155,7 +160,7 @@ class RunReader(BaseClient):
             if run_id not in self._own_runs:
                 raise
             call = hub_calls.SubmitRun(self._own_runs[run_id], omits_partials=True)
-            status = await self.call_hub(call)
+            status = await self._submitter.send_submission(call)
         return await self._show_run(run_id, status)
 
     async def wait_for_result(

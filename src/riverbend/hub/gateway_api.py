@@ -23,6 +23,7 @@ from riverbend.hub.sync_window import wait_for_access
 from riverbend.node.service import Service
 from riverbend.node.store import Command
 from riverbend.protocol.budgets import BudgetStatus
+from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import decode, encode
 from riverbend.system.errors import InvalidRequestError, NotFoundError, RiverbendError
 from riverbend.system.text import quote_value
@@ -115,15 +116,21 @@ class GatewayApi:
         """Each hospital checks its own accountant. This keeps the others from paying in vain."""
 
         def list_basic_datasets() -> list[str]:
-            statuses = Listings(self._state).list_datasets(list(call.datasets), True)
+            # The hub may have lost an unsynced hospital's latest policy.
+            is_synced = self._state.owners.is_synced
+            names = [name for name in call.datasets if is_synced(get_owner(name))]
+            statuses = Listings(self._state).list_datasets(names, True)
             budgets = (decode(bytes(item), _ReportedBudget).budget for item in statuses)
             return [budget.dataset for budget in budgets if budget.policy.accountant != "zcdp"]
 
+        await self._wait_for_access()
         if not list_basic_datasets():
             return
         # A refusal takes a linearizable read: this replica may lack the run, or a new policy.
         await self._pass_barrier()
-        if (names := list_basic_datasets()) and not self._state.runs.find_entry(call.run_id):
+        names, refusal = list_basic_datasets(), commands.RefuseRunAttempts(call.run_id)
+        # Otherwise a delayed copy would be admitted once the policies have changed.
+        if names and await self._commit_command(refusal):
             others = f" and {len(names) - 5} more" if names[5:] else ""
             raise InvalidRequestError(
                 'noise = "gaussian" needs the zcdp accountant at every dataset, but it is basic at '
@@ -131,10 +138,13 @@ class GatewayApi:
                 "or ask the data owners for `riverbend dataset policy --accountant zcdp`"
             )
 
-    async def _admit_runs(self, _caller: Identity, call: messages.AdmitRuns) -> list[object]:
+    async def _wait_for_access(self) -> None:
         if self._state.generations.find_access_error():
             await self._pass_barrier()
             await wait_for_access(self._state)
+
+    async def _admit_runs(self, _caller: Identity, call: messages.AdmitRuns) -> list[object]:
+        await self._wait_for_access()
         results: dict[int, RunEntry | RiverbendError] = {}
         proposed: dict[int, commands.Admission] = {}
         try:

@@ -33,6 +33,7 @@ class ReplicaLink:
         self.handlers: dict[type, list[Callable[[Any], None]]] = {
             messages.SetRevocations: [self._set_revocations],
             messages.SetNetworkRecords: [self._set_network_records],
+            messages.SetGeneration: [self._set_generation],
             messages.StoreMap: [],
             messages.SetOutage: [],
             messages.Feed: [self._record_feed_time],
@@ -44,6 +45,7 @@ class ReplicaLink:
         self._credentials = credentials
         self._loop = asyncio.get_running_loop()
         self._feed_time = -math.inf
+        self._generation, self._generation_time = 0, math.inf
         self._barriers: Batcher[None, None] = Batcher(
             functools.partial(self._await_feed, messages.PassBarrier()), _BARRIER_PERIOD_SECONDS
         )
@@ -62,6 +64,13 @@ class ReplicaLink:
 
     def _set_network_records(self, message: messages.SetNetworkRecords) -> None:
         self.network_records = message.records
+
+    def _set_generation(self, message: messages.SetGeneration) -> None:
+        self._generation, self._generation_time = message.generation, self._loop.time()
+
+    def get_generation_before(self, time: float) -> int:
+        """Return the latest generation if it had begun before time, and otherwise 0."""
+        return self._generation if self._generation_time < time else 0
 
     def _record_feed_time(self, feed: messages.Feed) -> None:
         self._feed_time = feed.sent_at

@@ -57,6 +57,12 @@ class SetNetworkRecords(_NodeMessage):
     records: NetworkRecords
 
 
+class SetGeneration(_NodeMessage):
+    """The generation that the replica has applied, or 0 between two."""
+
+    generation: int
+
+
 class StoreMap(_NodeMessage):
     """The hub's machines."""
 
@@ -127,7 +133,7 @@ class AnnounceProgress(_NodeMessage):
     """The replica has just completed a proposal or a read barrier, so it is not cut off."""
 
 
-Setting = SetRevocations | SetNetworkRecords | StoreMap | SetOutage
+Setting = SetRevocations | SetNetworkRecords | SetGeneration | StoreMap | SetOutage
 NodeMessage = Setting | Feed | AnnounceProgress
 
 

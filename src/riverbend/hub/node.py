@@ -201,6 +201,7 @@ class HubNode(Node):
         self._feed.publish_setting(messages.SetRevocations(self.state.store.revocations))
         records = self.state.owners.get_network_records()
         self._feed.publish_setting(messages.SetNetworkRecords(records))
+        self._feed.publish_setting(messages.SetGeneration(self.state.generations.current))
         generation, other_names = self.state.blobs.generation, frozenset(addresses) - names
         store_map = messages.StoreMap(
             addresses, len(names), incarnation, generation, other_names, membership_index

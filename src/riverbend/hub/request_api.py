@@ -17,7 +17,12 @@ from riverbend.node.store import Command
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
 from riverbend.protocol.catalogs import CatalogRow, ListCatalogs
-from riverbend.protocol.documents import RequestDocument, compute_request_id, get_owner
+from riverbend.protocol.documents import (
+    RequestDocument,
+    compute_request_id,
+    compute_run_id,
+    get_owner,
+)
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.system.errors import (
     ConflictError,
@@ -58,6 +63,7 @@ class RequestApi:
         register(hub_calls.SubmitRequest, ["researcher"], self._submit_request)
         register(hub_calls.ReturnRequest, ["data_owner"], self._return_request)
         register(hub_calls.WithdrawRequest, ["researcher"], self._withdraw_request)
+        register(hub_calls.RefuseAttempts, ["researcher"], self._refuse_attempts)
         register(hub_calls.GetRequestDocument, [*_USER_ROLES, "owner"], self._get_request_document)
         register(hub_calls.GetRequestStatus, _USER_ROLES, self._get_request_status)
         register(hub_calls.GetRequestState, _USER_ROLES, self._get_request_state)
@@ -125,6 +131,11 @@ class RequestApi:
             )
         if state != "withdrawn":
             raise ConflictError(f"the request is already {state}, so it cannot be withdrawn")
+
+    async def _refuse_attempts(self, caller: Identity, call: hub_calls.RefuseAttempts) -> object:
+        await self._find_request(caller, call.request_id)
+        run_id = compute_run_id(caller.name, call.request_id, call.idempotency_key)
+        return await self._commit_command(commands.RefuseRunAttempts(run_id, call.next_number))
 
     async def _get_request_document(
         self, caller: Identity, call: hub_calls.GetRequestDocument

@@ -5,7 +5,7 @@ users and decide nothing.
 """
 
 import enum
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
@@ -15,7 +15,7 @@ from riverbend.protocol.calls import Call
 from riverbend.protocol.closures import FinalRunState, RunRecord
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.network_records import NetworkRecords
-from riverbend.system.errors import NotFoundError, PermissionDeniedError
+from riverbend.system.errors import ConflictError, InvalidRequestError, PermissionDeniedError
 
 MAX_PAGE_SIZE = 10_000
 # The hub answers a waiting call after this long at the latest, which shows that it is alive.
@@ -43,6 +43,8 @@ Digest = Annotated[bytes, msgspec.Meta(max_length=32)]
 RESTORED_REASON = "restored"
 # The ConflictError of a SetMembership that must start again.
 STALE_MEMBERSHIP_MESSAGE = "a restore of the hub overtook this change"
+# The ConflictError of a SubmitRun that must be sent again after RefuseAttempts.
+STALE_ATTEMPT_MESSAGE = "the submission may precede a refusal of its run"
 # The start of the ConflictError for a final run with a partial that its hospital has lost too.
 LOST_RESULT_MESSAGE = "the hub lost the result"
 MAX_RUNS_MESSAGE = "the request has used all of its max_runs"
@@ -215,7 +217,8 @@ class WithdrawRequest(Call[None], frozen=True):
     request_id: Name
 
     def is_refusal_final(self, error: BaseException) -> bool:
-        return not isinstance(error, NotFoundError | PermissionDeniedError)
+        # The request has another outcome.
+        return isinstance(error, ConflictError)
 
 
 class ResolveId(Call[str], frozen=True):
@@ -223,6 +226,37 @@ class ResolveId(Call[str], frozen=True):
 
     kind: Literal["request", "run"]
     prefix: Name
+
+
+class Attempt(NamedTuple):
+    """Shows that a submission follows the refusals of its run that number counts.
+
+    A restore can lose a refusal, so an attempt holds only in its generation of the hub.
+    """
+
+    generation: Count
+    number: Count = 0
+
+    def encode_id(self) -> bytes:
+        """Return the SubmitRun.attempt_id."""
+        return self.generation.to_bytes(8) + self.number.to_bytes(8)
+
+    @classmethod
+    def from_id(cls, attempt_id: bytes) -> "Attempt":
+        """Invert encode_id. An empty attempt_id has generation 0, which admits no run."""
+        return cls(int.from_bytes(attempt_id[:8]), int.from_bytes(attempt_id[8:]))
+
+
+class RefuseAttempts(Call[Attempt | None], frozen=True):
+    """Commit that no earlier submission of the caller's run is admitted, and return the next.
+
+    The reply is None if the run has been admitted.
+    """
+
+    request_id: Name
+    idempotency_key: Name
+    # The attempts below this number are refused. With None, all attempts so far are.
+    next_number: Annotated[int, msgspec.Meta(ge=0, le=2**32)] | None = None
 
 
 class SubmitRun(Call[RunStatus], frozen=True):
@@ -234,8 +268,7 @@ class SubmitRun(Call[RunStatus], frozen=True):
     run: Signed
     # How long the researcher has waited already, for example for the connection.
     waited_milliseconds: Count = 0
-    # Random, from a client that has not read the request's state. If the call is refused because
-    # the request is pending, so is every delayed copy of it.
+    # An encoded Attempt. Empty for the first one, in the generation in which the connection opened.
     attempt_id: Annotated[bytes, msgspec.Meta(max_length=16)] = b""
     # The parameters that were given as numbers, dates or Booleans. None may be of type text.
     non_text_parameters: list[Name] = []
@@ -246,9 +279,10 @@ class SubmitRun(Call[RunStatus], frozen=True):
     is_unchecked: bool = False
 
     def is_refusal_final(self, error: BaseException) -> bool:
-        # A restore of the hub, or the caller's revocation, can follow another copy's admission.
+        # These follow from the signed bytes or from a final state, or else the log records them.
+        # A restored hub can find max_runs used after another copy's admission.
         is_exhausted = str(error).startswith(MAX_RUNS_MESSAGE)
-        return not (is_exhausted or isinstance(error, NotFoundError | PermissionDeniedError))
+        return isinstance(error, InvalidRequestError | ConflictError) and not is_exhausted
 
 
 class ResumeRun(Call[RunStatus], frozen=True):
@@ -258,6 +292,10 @@ class ResumeRun(Call[RunStatus], frozen=True):
     # True changes nothing unless RunStatus.may_resume.
     is_automatic: bool = False
     omits_partials: bool = False
+
+    def is_refusal_final(self, error: BaseException) -> bool:
+        # A holder can return the run between two copies.
+        return False
 
 
 class ReturnResult(Call[None], frozen=True):

@@ -121,6 +121,8 @@ class Connection(asyncio.Protocol):
         self._partial_frame_time = math.inf
         self._on_open = on_open
         self._loop = asyncio.get_running_loop()
+        # It precedes the handshake, and so every message of the peer.
+        self.creation_time = self._loop.time()
         self._transport: asyncio.Transport
         self._closed = asyncio.Event()
         self._input = bytearray()

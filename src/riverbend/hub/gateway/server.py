@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from riverbend.hub import messages
 from riverbend.hub.blobs.store import BlobStore
@@ -125,6 +126,10 @@ class Gateway:
         delay_seconds = _NOTICE_INTERVAL_SECONDS
         if isinstance(call, hub_calls.SubmitRun):
             _check_run(connection, call.run)
+            if not call.attempt_id:
+                # No call is older than its connection, so no earlier generation has refused it.
+                generation = self._link.get_generation_before(connection.creation_time)
+                body = encode(replace(call, attempt_id=hub_calls.Attempt(generation).encode_id()))
         elif isinstance(call, hub_calls.SubmitRequest):
             _check_request(connection, call.request)
         elif isinstance(call, hub_calls.GetRunStatus) and call.wait:

@@ -57,6 +57,7 @@ class Admission(_Record, frozen=True):
     deadline_milliseconds: Count
     # The part of the deadline that had passed before the admission was proposed.
     waited_milliseconds: Count
+    # An encoded Attempt. Empty if no earlier submission can have been refused.
     attempt_id: bytes = b""
     is_key_new: bool = False
     # Whether it counts toward max_runs. See protocol/fits.py.
@@ -205,6 +206,13 @@ class AddRequest(Command, frozen=True):
     endorsements: list[Signed] = []
 
 
+class RefuseRunAttempts(Command, frozen=True):
+    """Apply a RefuseAttempts, and return its reply."""
+
+    run_id: Name
+    next_number: Count | None = None
+
+
 class StartWithdrawal(Command, frozen=True):
     """Ask the undecided hospitals of a pending request for a veto."""
 
@@ -274,6 +282,7 @@ HubCommand = (
     | ShareDeadlines
     | CommitArchive
     | AddRequest
+    | RefuseRunAttempts
     | StartWithdrawal
     | StartSession
     | DrawChangeNumber

@@ -8,6 +8,7 @@ import apsw
 
 from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.state import commands
+from riverbend.hub.state.attempts import AttemptTable
 from riverbend.hub.state.blobs import BlobTable
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.receipts import ReceiptTable
@@ -24,6 +25,7 @@ from riverbend.protocol.documents import RequestDocument, compute_request_id, ge
 from riverbend.protocol.encoding import decode, decode_union
 from riverbend.protocol.hub_calls import (
     STALE_MEMBERSHIP_MESSAGE,
+    Attempt,
     Outcome,
     OwnerLoad,
     Report,
@@ -95,6 +97,7 @@ class HubState:
         self.owners = OwnerTable(store)
         self.receipts = ReceiptTable(store, self.blobs)
         self.requests = RequestTable(store)
+        self.attempts = AttemptTable(store)
         self.votes = VoteTable(store, self.owners, self.on_request_change, notify_owner)
         self.runs = RunTable(store, self.on_run_change)
         self.verdicts = VerdictRule(self.runs, self.owners, notify_owner)
@@ -115,6 +118,7 @@ class HubState:
         is_history_lost is True if that is known. The epoch may otherwise follow a mere power loss.
         """
         self.blobs.close_stores()
+        self.attempts.delete_refusals()
         self.generations.end_generation(is_history_lost)
         self._save_changes()
         self.on_epoch()
@@ -150,6 +154,8 @@ class HubState:
                 return self._open_session(index, command)
             case commands.AddRequest():
                 self._add_request(command)
+            case commands.RefuseRunAttempts():
+                return self._refuse_attempts(command)
             case commands.StartWithdrawal():
                 self._withdraw_request(command.request_id)
             case commands.OpenStore():
@@ -223,10 +229,19 @@ class HubState:
         error = generations.find_outcome_error(request_id) if is_pending else None
         if error := error or generations.find_key_error(admission):
             raise error
-        if admission.attempt_id:
-            self.requests.check_attempt(admission.attempt_id, quota.state)
+        if is_pending:
+            self.attempts.refuse_attempts(admission.run_id, generations.current)
+        elif admission.attempt_id and quota.state == "integrated":
+            attempt = Attempt.from_id(admission.attempt_id)
+            self.attempts.check_attempt(admission.run_id, attempt, generations.current)
         run = self.verdicts.open_run(admission, quota, generations.current, clock)
         return RunEntry(run.researcher, admission.fingerprint, [], run)
+
+    def _refuse_attempts(self, command: commands.RefuseRunAttempts) -> Attempt | None:
+        if self.runs.find_entry(command.run_id):
+            return None
+        generation = self.generations.current
+        return self.attempts.refuse_attempts(command.run_id, generation, command.next_number)
 
     def _add_request(self, command: commands.AddRequest) -> None:
         request_id = compute_request_id(command.request.payload)

@@ -86,14 +86,6 @@ class RequestTable:
             [(sequence, get_owner(dataset), dataset) for dataset in draft.datasets],
         )
 
-    def check_attempt(self, attempt_id: bytes, state: str) -> None:
-        """Refuse every copy of a submission that has once found its request pending."""
-        query = "SELECT 1 FROM refused_attempts WHERE id = ?"
-        if state == "pending":
-            self._execute("INSERT OR IGNORE INTO refused_attempts VALUES (?)", (attempt_id,))
-        elif self._execute(query, (attempt_id,)).fetchone():
-            raise ConflictError("the request was pending, and only an integrated request can run")
-
     def load_quota(self, request_id: str) -> RunQuota:
         """Return the quota of a request. save_quota stores the runs that it has counted."""
         query = "SELECT sequence, state, run_count, max_runs, is_library FROM requests WHERE id = ?"

@@ -1,0 +1,44 @@
+"""Sends runs to the hub, which admits none that may have been sent before a refusal of it."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from msgspec.structs import replace
+
+from riverbend.protocol import hub_calls
+from riverbend.protocol.calls import Call
+from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.encoding import decode
+from riverbend.protocol.hub_calls import Attempt
+from riverbend.system.errors import ConflictError, UnavailableError
+
+_MAX_ATTEMPT_COUNT = 5
+
+
+class RunSubmitter:
+    """Only a caller that still waits sends a further attempt, so a delayed copy stays refused."""
+
+    def __init__(self, call_hub: Callable[[Call[Any]], Awaitable[Any]]) -> None:
+        self._call_hub = call_hub
+        # A connection that is older than the hub's generation needs the latter in each call.
+        self._first_attempt_id = b""
+
+    async def send_submission(self, call: hub_calls.SubmitRun) -> hub_calls.RunStatus:
+        """Make call, again under a new attempt_id if the hub finds that stale."""
+        attempt_id = self._first_attempt_id
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            try:
+                status: hub_calls.RunStatus = await self._call_hub(
+                    replace(call, attempt_id=attempt_id)
+                )
+            except ConflictError as error:
+                if str(error) != hub_calls.STALE_ATTEMPT_MESSAGE:
+                    raise
+            else:
+                return status
+            run, number = decode(call.run.payload, RunDocument), Attempt.from_id(attempt_id).number
+            refusal = hub_calls.RefuseAttempts(run.request_id, run.idempotency_key, number + 1)
+            if attempt := await self._call_hub(refusal):
+                attempt_id = attempt.encode_id()
+                self._first_attempt_id = Attempt(attempt.generation).encode_id()
+        raise UnavailableError(f"{hub_calls.STALE_ATTEMPT_MESSAGE}; repeating the call is safe")
