@@ -63,10 +63,10 @@ class Network:
                 os.killpg(pid, signal.SIGCONT)
 
     @contextlib.contextmanager
-    def expect_absence(self, hospital):
-        """Yield a researcher's client, whose timeout outlasts the hub's sync window."""
+    def expect_absence(self, hospital, user="rika"):
+        """Yield the client of user, whose timeout outlasts the hub's sync window."""
         with (
-            connect(self.cluster.get_profile_path("rika"), timeout_seconds=8) as client,
+            connect(self.cluster.get_profile_path(user), timeout_seconds=8) as client,
             pytest.raises(UnavailableError, match=f"{hospital} has not connected since"),
         ):
             yield client
@@ -279,14 +279,20 @@ def test_a_list_counts_no_approval_of_a_hospital_that_is_absent_since_a_reboot(n
     network.wait_until_synced(A)
 
 
-def test_after_a_restore_an_absent_hospital_blocks_no_run(network):
+def test_after_a_restore_an_absent_hospital_blocks_only_the_runs_of_its_requests(network):
     rika, request_id = network.rika, network.integrate_request()
+    own_request = rika.submit_request(build_source() | {"datasets": [f"{A}/visits"]})
+    network.owners[A].approve_request(own_request.id)
     with network.pause_hospital(B):
         network.restore_hub(network.back_up_hub())
-        run = rika.submit_run(request_id, datasets=[f"{A}/visits"], epsilon=0.01)
+        run = rika.submit_run(own_request.id, epsilon=0.01)
         assert rika.wait_for_result(run.id).state == "complete"
-        run = rika.submit_run(request_id, epsilon=0.01, deadline_seconds=5)
-        assert rika.wait_for_result(run.id).excluded == {B: "deadline"}
+        # B may hold lost runs that have used max_runs.
+        with network.expect_absence(B) as client:
+            client.submit_run(request_id, datasets=[f"{A}/visits"], epsilon=0.01)
+    run = rika.submit_run(request_id, epsilon=0.01)
+    assert rika.wait_for_result(run.id).state == "complete"
+    assert rika.get_request(request_id).run_count == 1
 
 
 def test_a_generated_key_waits_for_no_absent_hospital(network):
@@ -308,12 +314,14 @@ def test_the_removal_of_the_only_hospital_that_knows_a_rejection_integrates_noth
         for _ in range(2):
             admin.set_hospital_removed(A)
         try:
-            assert network.owners[B].approve_request(request.id).state != "integrated"
-            with pytest.raises(ConflictError, match="only an integrated request can run"):
-                network.rika.submit_run(request.id)
+            with network.expect_absence(A, f"{B}-owner-1") as owner:
+                owner.approve_request(request.id)
+            with network.expect_absence(A) as rika:
+                rika.submit_run(request.id)
         finally:
             admin.set_hospital_removed(A, is_removed=False)
-    assert network.rika.get_request(request.id).state == "rejected"
+    request = network.rika.get_request(request.id)
+    assert (request.state, request.decisions[f"{B}/visits"].state) == ("rejected", "approved")
 
 
 def test_a_removal_and_a_certificate_revocation_survive(network):

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import hashlib
 import os
+import re
 
+import pytest
 from msgspec.structs import replace
 
 from riverbend.deploy.authority import CertificateAuthority
@@ -307,6 +309,14 @@ class Network:
 
     def list_members(self):
         return "".join(item.budget.dataset[0] for item in self.call(hub_calls.ListDatasets()))
+
+    def confirm_revocations(self):
+        """Follow the advice of the refusal that users get while most hospitals are absent."""
+        with pytest.raises(UnavailableError, match="--generation") as refusal:
+            self.call(hub_calls.ListDatasets())
+        self.authority.confirm_revocations(int(re.findall(r"\d+", str(refusal.value))[-1]))
+        with pytest.raises(UnavailableError, match="in force"):
+            self.publish_revocations()
 
     def publish_revocations(self, *names):
         if names:

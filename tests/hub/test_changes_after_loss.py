@@ -4,10 +4,9 @@ import contextlib
 
 import pytest
 
-from riverbend import PermissionDeniedError, UnavailableError
+from riverbend import ConflictError, PermissionDeniedError, UnavailableError
 from riverbend.protocol import hub_calls
 from tests.hub.histories import LOSSES
-from tests.hub.test_restore_limits import ABSENT_HOLDER, mark_limit
 
 
 @pytest.mark.parametrize("names", ["b", "ab"])
@@ -43,6 +42,58 @@ def test_a_hospital_that_was_removed_before_the_backup_blocks_no_key(network):
     network.reboot()
     network.sync("ac")
     assert network.submit_run(network.sign_run()).answers == ["pending", "removed"]
+
+
+def test_the_lost_runs_of_an_absent_hospital_count_toward_max_runs(network):
+    for key in ("first", "second"):
+        network.b.claim(network.start_run(key, names="b"))
+    network.restore("before the run")
+    network.sync("ac")
+    with pytest.raises(UnavailableError, match="b has not connected"):
+        network.start_run("third", names="a")
+    network.sync("b")
+    with pytest.raises(ConflictError, match="max_runs"):
+        network.start_run("third", names="a")
+
+
+def test_an_absent_hospital_delays_no_run_of_a_request_without_it(network):
+    network.restore("before the run")
+    network.sync("ab")
+    assert network.read_run(network.start_run()).state == "running"
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+def test_a_waiting_submission_does_not_stall_the_sync_that_it_waits_for(network, loss):
+    for key in ("first", "second"):
+        network.b.claim(network.start_run(key, names="b"))
+    network.restore("before the run", loss)
+    call = hub_calls.SubmitRun(network.sign_run("third", names="a"), is_key_new=True)
+    reply, start_time = network.hub.start_call(network.rika, call), network.hub.loop.time()
+    network.hub.run_for(0.1)
+    network.sync("bac")
+    assert network.hub.loop.time() - start_time < 1
+    network.hub.run_for(0.2)
+    with pytest.raises(ConflictError, match="max_runs"):
+        reply.result()
+
+
+def test_a_returned_revocation_shows_a_rollback_that_lost_its_admins_removal(network):
+    former_admin = network.issue_credentials("former", "admin", "consortium")
+    network.set_membership("b", True, former_admin)
+    network.publish_revocations("former")
+    network.restore("before the run", "machine image")
+    network.sync("abc")
+    assert network.list_members() == "ac"
+
+
+def test_an_admission_outlives_the_revocation_of_its_admin(network):
+    network.set_membership("b", is_removed=True)
+    backup = network.hub.create_backup()
+    network.set_membership("b", False, network.issue_credentials("former", "admin", "consortium"))
+    network.publish_revocations("former")
+    network.restore(backup)
+    network.sync("abc")
+    assert network.list_members() == "abc"
 
 
 def lose_revocation(network, *other_names):
@@ -100,8 +151,8 @@ def test_a_valid_removal_outlasts_that_of_a_revoked_admin(network, is_valid_firs
     assert network.list_members() == "abc"
 
 
-@mark_limit(ABSENT_HOLDER, pytest.fail.Exception)
-def test_a_revoked_admin_gives_a_revoked_member_no_access(network):
-    lose_revocation(network, "rika")
+@pytest.mark.parametrize("removed_names", ["", "c", "ac"])
+def test_a_revoked_admin_gives_a_revoked_member_no_access(network, removed_names):
+    remove_hospitals(network, removed_names, lose_revocation(network, "rika"))
     with pytest.raises((PermissionDeniedError, UnavailableError)):
         network.get_request_state()

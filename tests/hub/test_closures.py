@@ -88,8 +88,7 @@ def test_a_result_survives_by_the_clients_copy_while_its_hospitals_are_absent(
     run, expected = finish_run(network, answer)
     network.restore(backup_name)
     network.sync("c")
-    with pytest.raises(UnavailableError, match="in force"):
-        network.publish_revocations()
+    network.confirm_revocations()
     network.return_result(expected)
     assert network.read_run(run) == expected
     assert network.get_request_state() == "integrated"
@@ -187,12 +186,12 @@ def test_a_late_envelope_is_not_accepted_while_the_holder_of_the_closure_is_abse
 
 def test_a_returned_closure_ends_a_resumed_run_that_has_no_further_partial(network):
     run, expected = finish_run(network, "deadline")
-    network.a.fetch_closures()
     network.restore("answered")
-    network.sync("bc")
+    network.sync("abc")
     assert network.resume_run(run).state == "running"
     wait = network.hub.start_call(network.rika, hub_calls.GetRunStatus(get_run_id(run), True, 4))
-    network.sync("a")
+    network.return_result(expected)
+    network.hub.run_for(0.1)
     assert wait.result() == expected
     assert network.b.claim(run) == Outcome.REFUSED
 

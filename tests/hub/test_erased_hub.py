@@ -39,6 +39,8 @@ def test_the_hospitals_return_every_result_and_an_absent_one_blocks_only_its_own
         second_owner.approve_request(request_id)
         withdrawn_id = rika.submit_request(source | {"title": "Withdrawn"}).id
         rika.withdraw_request(withdrawn_id)
+        own_request = rika.submit_request(source | {"datasets": DATASETS[:1]})
+        first_owner.approve_request(own_request.id)
         runs = [rika.submit_run(request_id) for _ in range(100)]
         results = [rika.wait_for_result(run.id) for run in runs]
         cluster.stop(*ABSENT_NODES)
@@ -50,7 +52,7 @@ def test_the_hospitals_return_every_result_and_an_absent_one_blocks_only_its_own
         # Its hospital may not have fetched the newest closure, which the client's read returns.
         assert rika.resume_run(late_result.run.id).state == "incomplete"
         assert_results_are_served(cluster, "hub-1", [late_result])
-        own_run = rika.submit_run(request_id, datasets=DATASETS[:1])
+        own_run = rika.submit_run(own_request.id)
         assert rika.wait_for_result(own_run.id).state == "complete"
 
         for name in ABSENT_NODES:
@@ -60,7 +62,7 @@ def test_the_hospitals_return_every_result_and_an_absent_one_blocks_only_its_own
         with pytest.raises(ConflictError, match="interrupted"):
             rika.wait_for_result(open_id)
         assert rika.wait_for_result(rika.resume_run(open_id).id).state == "complete"
-        assert rika.get_request(request_id).run_count == 103
+        assert rika.get_request(request_id).run_count == 102
         # A debit that was reserved at the loss is settled once its hospital has the closure.
         wait_until(lambda: first_owner.get_budget(DATASETS[0]).spent == Decimal("1.03"))
         assert second_owner.get_budget(DATASETS[1]).spent == Decimal("1.01")

@@ -1,5 +1,8 @@
 """Memberships, revocations and the roster survive a loss, and no read omits what may return."""
 
+import contextlib
+from unittest import mock
+
 import pytest
 
 from riverbend import ConflictError, NotFoundError, PermissionDeniedError, UnavailableError
@@ -42,8 +45,7 @@ def test_the_latest_change_survives_whichever_hospital_returns_first(
     network, is_removed, loss, names
 ):
     network.set_membership("b", not is_removed)
-    backup = network.hub.create_backup()
-    network.b.session = network.c.session = None
+    backup, network.b.session = network.hub.create_backup(), None
     network.set_membership("b", is_removed)
     for restored in ("empty", backup):
         network.restore(restored, loss)
@@ -52,16 +54,19 @@ def test_the_latest_change_survives_whichever_hospital_returns_first(
         assert answers == ["pending", "removed" if is_removed else "pending"]
 
 
-def test_a_change_is_acknowledged_only_once_another_hospital_has_stored_it(network):
-    network.a.session = network.c.session = None
-    with pytest.raises(UnavailableError, match="no other hospital has stored"):
+@pytest.mark.parametrize("absent_names", ["ac", "bc"])
+def test_a_change_is_acknowledged_only_once_most_hospitals_have_stored_it(network, absent_names):
+    for name in absent_names:
+        network.hospitals[name].session = None
+    with pytest.raises(UnavailableError, match="most hospitals have not stored"):
         network.set_membership("b", is_removed=True)
     assert network.list_members() == "ac"
 
 
 def test_a_returned_admission_does_not_undo_a_removal_since_the_restore(network):
-    network.b.session = network.c.session = None
-    network.set_membership("b", is_removed=False)
+    network.c.session = None
+    with mock.patch("riverbend.hub.network_api.get_unix_milliseconds", return_value=2**45):
+        network.set_membership("b", is_removed=False)
     network.restore("before the run")
     network.sync("bc")
     network.set_membership("b", is_removed=True)
@@ -72,7 +77,8 @@ def test_a_returned_admission_does_not_undo_a_removal_since_the_restore(network)
 
 def test_a_run_waits_in_the_sync_window_for_the_holder_of_a_removal(network):
     network.b.session = network.c.session = None
-    network.set_membership("b", is_removed=True)
+    with pytest.raises(UnavailableError, match="b is removed"):
+        network.set_membership("b", is_removed=True)
     network.restore("before the run", "machine image")
     network.sync("bc")
     call = hub_calls.SubmitRun(network.sign_run(), is_key_new=True)
@@ -130,12 +136,18 @@ def test_a_revoked_member_reads_nothing_after_a_restore(network, backup_name):
                 network.call(call)
 
 
-def test_the_admin_lets_users_in_without_most_hospitals_by_removing_them(network):
+def test_the_admin_lets_users_in_without_most_hospitals_by_a_list_of_this_generation(network):
     network.restore("before the run")
     network.sync("a")
     with pytest.raises(UnavailableError, match="only 1 of 3"):
         network.get_request_state()
-    network.set_membership("c", is_removed=True)
+    network.confirm_revocations()
+    assert network.get_request_state() == "integrated"
+    for name in "bc":
+        with contextlib.suppress(UnavailableError):
+            network.set_membership(name, is_removed=True)
+    network.reboot()
+    network.sync("a")
     assert network.get_request_state() == "integrated"
 
 

@@ -4,9 +4,10 @@ import pytest
 
 from riverbend import PermissionDeniedError, UnavailableError
 from riverbend.protocol import hub_calls
-from riverbend.protocol.closures import decode_closure
+from riverbend.protocol.closures import RunRecord, decode_closure
 from riverbend.protocol.hub_calls import Outcome
 from tests.hub.histories import DEADLINE_SECONDS, LOSSES, get_run_id
+from tests.hub.test_closures import finish_run
 
 
 def test_an_interrupted_run_gives_no_verdict_and_a_read_does_not_resume_it(network):
@@ -153,10 +154,60 @@ def test_a_resumption_waits_in_the_sync_window_for_a_hospital_that_shows_a_rollb
 def test_a_new_run_waits_only_if_an_absent_hospital_may_know_its_key(network, loss):
     network.restore("before the run", loss)
     network.sync("ac")
+    network.set_membership("b", is_removed=True)
     with pytest.raises(UnavailableError, match="b has not connected"):
         network.submit_run(network.sign_run())
     assert network.submit_run(network.sign_run("other", names="a")).state == "running"
     assert network.submit_run(network.sign_run("new"), is_key_new=True).state == "running"
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_resumption_waits_for_an_absent_hospital_that_may_hold_the_closure(network, is_removed):
+    run, expected = finish_run(network, "deadline")
+    network.a.fetch_closures()
+    network.restore("answered")
+    network.sync("bc")
+    if is_removed:
+        network.set_membership("a", is_removed=True)
+    with pytest.raises(UnavailableError, match="a has not connected"):
+        network.resume_run(run)
+    assert network.b.pull_work() == []
+    network.sync("a")
+    assert network.resume_run(run) == expected
+
+
+def test_a_closure_with_an_exclusion_ends_the_pull_of_its_contributor(network):
+    network.a.claim(run := network.start_run())
+    version, session = network.a.network_records.version, network.a.session.number
+    pull = hub_calls.PullWork(9, 9, version, 1.0, session, with_closures=True)
+    network.a.call(pull)
+    reply = network.hub.start_call(network.a.credentials, pull)
+    network.b.decline(run, "budget_exhausted")
+    network.hub.run_for(0.1)
+    assert [item.closure for item in reply.result().closures.items] == [
+        network.read_run(run).closure
+    ]
+
+
+def test_a_hospital_is_told_of_a_returned_closure_if_a_later_one_has_excluded_it(network):
+    run, first = finish_run(network, "deadline")
+    network.restore("open")
+    # A hospital that has lost power has not stored the verdict, and is slow to answer again.
+    network.a.records[get_run_id(run)] = RunRecord(run)
+    network.sync("abc")
+    network.resume_run(run)
+    network.b.claim(run)
+    network.pass_deadline()
+    assert network.read_run(run).answers == ["deadline", "delivered"]
+    network.return_result(first)
+    pull = hub_calls.PullWork(
+        0, 9, network.a.network_records.version, 0.01, network.a.session.number
+    )
+    assert network.a.call(pull).missing_run_ids == [get_run_id(run)]
+    (record,) = network.a.call(hub_calls.FetchRunRecords([get_run_id(run)]))
+    assert record.closure == first.closure
+    network.pull_work()
+    assert network.a.call(pull).missing_run_ids == []
 
 
 def test_an_unsynced_hospital_gets_no_run_and_its_claim_is_not_accepted(network):

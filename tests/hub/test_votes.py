@@ -165,13 +165,45 @@ def test_a_withdrawal_does_not_replace_a_rejection_that_the_hub_has_lost(network
     assert network.get_request_state() == "rejected"
 
 
-def test_a_removal_ends_the_wait_of_a_rejection_for_a_lost_veto(network):
-    network.b.decide("reject")
+@pytest.mark.parametrize("outcome", ["withdrawn", "rejected"])
+def test_a_removal_does_not_end_the_wait_for_a_lost_vote(network, outcome):
+    network.b.session = None
+    network.withdraw_request() if outcome == "withdrawn" else network.a.decide("reject")
     network.restore("pending")
     network.sync("bc")
-    assert find_request_state(network) is None
     network.set_membership("a", is_removed=True)
+    assert find_request_state(network) is None
+    with pytest.raises(UnavailableError, match="a has not connected"):
+        network.withdraw_request()
+    network.b.pull_work()
+    network.b.decide("reject")
+    assert find_request_state(network) is None
+    network.sync("a")
+    assert network.get_request_state() == outcome
+
+
+def test_a_removed_hospital_that_has_approved_delays_no_rejection(network):
+    network.a.decide("approve")
+    network.set_membership("a", is_removed=True)
+    network.restore(network.hub.create_backup())
+    network.sync("bc")
+    assert network.get_request_state() == "pending"
+    network.b.decide("reject")
     assert network.get_request_state() == "rejected"
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+def test_a_read_waits_in_the_sync_window_for_the_veto_of_a_removed_hospital(network, loss):
+    network.set_membership("a", is_removed=True)
+    network.b.session = None
+    network.withdraw_request()
+    network.restore("pending", loss)
+    network.sync("bc")
+    reply = network.hub.start_call(network.rika, hub_calls.GetRequestState(network.request_id))
+    network.hub.run_for(1)
+    network.sync("a")
+    network.hub.run_for(0.5)
+    assert reply.result() == "withdrawn"
 
 
 def test_one_hospitals_integration_lets_runs_start_without_the_other(network):
@@ -181,6 +213,7 @@ def test_one_hospitals_integration_lets_runs_start_without_the_other(network):
     assert network.get_decision_states() == ["approved", "unknown"]
     integration = network.a.call(hub_calls.GetIntegration(network.request_id))
     assert integration.endorsements == [network.a.ledger[1], network.b.ledger[1]]
+    network.set_membership("b", is_removed=True)
     network.a.claim(run := network.start_run(names="a"))
     assert network.read_run(run).state == "complete"
 
@@ -215,8 +248,9 @@ def test_the_removal_of_an_absent_hospital_integrates_nothing(network):
     network.sync("ac")
     network.set_membership("b", is_removed=True)
     network.a.decide("approve")
-    assert network.get_request_state() == "pending"
-    assert network.get_decision_states() == ["approved", "unknown"]
+    assert find_request_state(network) is None
+    (row,) = network.call(hub_calls.ListRequests(None, None, None, None, 9))
+    assert (row.state, row.approval_count, row.unknown_decision_count) == ("pending", 1, 1)
 
 
 def test_a_removed_hospital_votes_and_gets_no_run(network):

@@ -149,14 +149,26 @@ def _save_certificate(certificate: x509.Certificate, path: Path) -> None:
 @click.argument("names", nargs=-1, metavar="[NAME]...", help="Members.")
 @click.option("--group", metavar="NAME", help="Every member of a hospital.")
 @click.option("--keep-newest-key", is_flag=True, help="Only the keys that have been replaced.")
+@click.option(
+    "--generation",
+    type=click.IntRange(1, 2**62),
+    metavar="ID",
+    help="Nobody: shows the restored hub that names this id that the list is current.",
+)
 def revoke_certificates(
-    directory: Path, names: Sequence[str], group: str | None, keep_newest_key: bool
+    directory: Path,
+    names: Sequence[str],
+    group: str | None,
+    keep_newest_key: bool,
+    generation: int | None,
 ) -> None:
     """Add every certificate of members to the revocation list."""
-    if bool(names) == bool(group):
-        raise InvalidRequestError("give either members' names or --group")
+    if sum(map(bool, (names, group, generation))) != 1:
+        raise InvalidRequestError("give either members' names or --group or --generation")
     authority = CertificateAuthority(directory)
     count = authority.revoke_certificates(*names, group=group, keep_newest_key=keep_newest_key)
+    if generation:
+        authority.confirm_revocations(generation)
     print_text(
         f"Revoked {count} certificate(s). This takes effect when an admin runs:\n"
         f"  riverbend certificate publish {directory / authority.revocation_list_path.name}"

@@ -30,6 +30,7 @@ from riverbend.deploy.files import check_file_is_new, write_private_file
 from riverbend.deploy.revocation_file import (
     BACKDATING,
     RevocationFile,
+    build_generation_entry,
     build_key_entry,
     build_limit_entry,
 )
@@ -323,6 +324,12 @@ class CertificateAuthority:
         if additions:
             self._revocation_file.append_entries(additions)
         return certificate_count
+
+    @_hold_lock
+    def confirm_revocations(self, generation: int) -> None:
+        """Add a hub generation's random id, which shows that hub that the list is current."""
+        if f"{generation:x}" not in self._revocation_file.read_current_revocations().serial_numbers:
+            self._revocation_file.append_entries([build_generation_entry(generation)])
 
     @_hold_lock
     def recover_revocations(self, published_pem: bytes) -> int:

@@ -159,6 +159,11 @@ def build_limit_entry(issue_limits: dict[str, int]) -> x509.RevokedCertificate:
     return _build_entry(x509.random_serial_number(), extension)
 
 
+def build_generation_entry(generation: int) -> x509.RevokedCertificate:
+    """Return an entry that revokes nothing: every certificate has a longer serial number."""
+    return _build_entry(generation, x509.CRLReason(x509.ReasonFlags.superseded))
+
+
 def _build_entry(serial_number: int, extension: x509.ExtensionType) -> x509.RevokedCertificate:
     builder = x509.RevokedCertificateBuilder(serial_number, datetime.datetime.now(datetime.UTC))
     return builder.add_extension(extension, critical=False).build()

@@ -69,6 +69,7 @@ class FeedPublisher:
         self._ended_runs: list[tuple[EndedRun, list[str]]] = []
         self._stall_timer = Timer(self.publish_changes)
         self._changed_owners: set[str] = set()
+        self._urgent_owners: set[str] = set()
         self._is_reset = False
         self._progress_time = -math.inf
 
@@ -117,6 +118,8 @@ class FeedPublisher:
             contributors = run.list_owners(DELIVERED)
             self._ended_runs.append((EndedRun(run.sequence, run.id, run.closure), contributors))
             if len(contributors) < len(run.owners):
+                # Without this closure, a resumption after a loss would give another result.
+                self._urgent_owners.update(contributors)
                 others = list(set(run.owners).difference(contributors))
                 self._ended_runs.append((EndedRun(run.sequence, run.id, None), others))
             for subscription in self._watchers.pop(run.id, ()):
@@ -186,6 +189,7 @@ class FeedPublisher:
             feed.opened_runs = subscription.select_items(opened_runs)
             feed.ended_runs = subscription.select_items(self._ended_runs)
             feed.changed_owners = sorted(subscription.owners & self._changed_owners)
+            feed.urgent_owners = sorted(subscription.owners & self._urgent_owners)
             feed.final_runs, subscription.final_runs = subscription.final_runs, []
             changes = (feed.opened_runs, feed.changed_owners, feed.final_runs, feed.is_reset)
             feed.stalled_run_ids, subscription.stalled_run_ids = subscription.stalled_run_ids, []
@@ -198,6 +202,7 @@ class FeedPublisher:
                 subscription.sent_at = now
                 child.send(encode(feed))
         self._changed_owners, self._ended_runs, self._is_reset = set(), [], False
+        self._urgent_owners.clear()
 
     def describe_run(self, run: Run) -> messages.OpenedRun:
         """Return what owners pull of a running run."""

@@ -127,6 +127,8 @@ class Feed(_NodeMessage):
     stalled_run_ids: list[str] = []
     # Each attempt that has ended, with the subscribed owners that get this item.
     ended_runs: list[tuple[EndedRun, list[str]]] = []
+    # The subscribed owners for which ended_runs has a closure that excludes another owner.
+    urgent_owners: list[str] = []
 
 
 class AnnounceProgress(_NodeMessage):

@@ -39,8 +39,22 @@ def _list_stored_versions(state: HubState, excluded_owner: str = "") -> list[int
 
 
 def is_membership_durable(state: HubState, version: int, owner: str) -> bool:
-    """Return whether a member other than owner has stored version, or there is none."""
-    return max(_list_stored_versions(state, owner), default=version) >= version
+    """Return whether any half of the members, owner included, has one that has stored version.
+
+    owner may be gone for good, so all the others suffice too. It cannot be the only holder.
+    """
+    versions = _list_stored_versions(state, owner)
+    holder_count = sum(item >= version for item in versions)
+    if holder_count == len(versions):
+        return True
+    record = state.owners.records.get(owner)
+    is_owner_holder = record is not None and record.records_version >= version
+    return 2 * (holder_count + is_owner_holder) > len(versions) + 1
+
+
+def is_catalog_durable(state: HubState, version: int) -> bool:
+    """Return whether a member has stored version, or there is none."""
+    return max(_list_stored_versions(state), default=version) >= version
 
 
 def is_revocation_durable(state: HubState, version: int) -> bool:
@@ -99,7 +113,7 @@ class NetworkApi:
     async def _publish_catalog(self, caller: Identity, call: PublishCatalog) -> None:
         await self._commit_command(commands.StoreCatalog(call.catalog, caller.name))
         if not await self._wait_until_stored(
-            lambda version: is_membership_durable(self._state, version, owner="")
+            lambda version: is_catalog_durable(self._state, version)
         ):
             raise UnavailableError(
                 "the catalog is in force, but no hospital has stored its key yet"
@@ -133,5 +147,5 @@ class NetworkApi:
         if not is_durable:
             effect = "removed" if membership.is_removed else "admitted"
             raise UnavailableError(
-                f"{owner} is {effect}, but no other hospital has stored that yet"
+                f"{owner} is {effect}, but most hospitals have not stored that yet"
             )

@@ -357,7 +357,7 @@ class StartMembershipChange(Call[Count], frozen=True):
 
 
 class SetMembership(Call[None], frozen=True):
-    """Apply the caller's signed MembershipDocument. The reply waits until a hospital has it."""
+    """Apply the caller's signed MembershipDocument. The reply waits until most have it."""
 
     membership: Signed
 
@@ -476,7 +476,7 @@ class PullWork(Call[Work], frozen=True):
     max_byte_count: Annotated[int, msgspec.Meta(ge=1, le=2**31)] = 2**31
     # If more runs wait than fit in the reply, those with less time than this are skipped.
     min_remaining_seconds: float = 0.0
-    # True adds the owner's ended runs to the reply. They end its wait only if they fill it.
+    # True adds the owner's ended runs to the reply. They end its wait if full or urgent.
     with_closures: bool = False
 
 

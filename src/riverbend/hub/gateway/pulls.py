@@ -33,6 +33,8 @@ class _Stream:
     inbox: messages.Inbox = field(default_factory=lambda: messages.Inbox(None, False))
     has_unsent_items: bool = False
     closures: ClosureQueue = field(default_factory=ClosureQueue)
+    # True ends a wait until closures is empty.
+    has_urgent_closure: bool = False
     acknowledged_sequence: int = 0
     sent_sequence: int = 0
     # True if the inbox must be read from the replica again.
@@ -72,6 +74,10 @@ class PullStreams:
             for owner in owners:
                 if stream := self._streams.get(owner):
                     stream.closures.add_item(ended_run)
+        for owner in feed.urgent_owners:
+            if stream := self._streams.get(owner):
+                stream.has_urgent_closure = True
+                self._waiters.notify_key(owner)
         for stream in self._streams.values() if feed.is_reset else ():
             stream.closures.discard_items()
         changed_streams: dict[str, _Stream] = {}
@@ -177,6 +183,8 @@ class PullStreams:
         if not call.with_closures:
             stream.closures.discard_items()
         free_byte_count = _get_page_bytes(call) - sum(len(run.signed) for run in page)
+        closures = stream.closures.take_page(free_byte_count) if call.with_closures else None
+        stream.has_urgent_closure &= stream.closures.byte_count > 0
         stream.has_unsent_items, inbox = False, stream.inbox
         return hub_calls.Work(
             runs=runs,
@@ -190,7 +198,7 @@ class PullStreams:
             network_records=self._find_newer_records(call),
             preferred_address=self._preferred_address,
             previous_sequence=previous_sequence,
-            closures=stream.closures.take_page(free_byte_count) if call.with_closures else None,
+            closures=closures,
         )
 
 
@@ -212,4 +220,4 @@ def _select_runs(stream: _Stream, call: hub_calls.PullWork, now: float) -> list[
 def _has_work(stream: _Stream, call: hub_calls.PullWork) -> bool:
     has_runs = stream.is_synced and next(reversed(stream.runs), 0) > stream.sent_sequence
     has_full_page = call.with_closures and stream.closures.byte_count >= _get_page_bytes(call)
-    return has_runs or stream.has_unsent_items or has_full_page
+    return has_runs or stream.has_unsent_items or has_full_page or stream.has_urgent_closure

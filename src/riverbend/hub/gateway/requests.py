@@ -49,16 +49,23 @@ class RequestCache:
 
     async def load_request(self, caller: Identity, request_id: str) -> CachedRequest:
         """Return a request that caller may see. The replica decides for all but its researchers."""
+        if caller.role != "researcher":
+            # A researcher's fetch can wait for the very sync in which a hospital needs the request.
+            return self._store_request(request_id, await self._start_fetch(caller, request_id))
         if fetch := self._fetches.get(request_id):
             await asyncio.wait([fetch])
         if request := self._find_request(caller, request_id):
             return request
-        fetch = self._link.send_call(hub_calls.GetRequestDocument(request_id), caller)
-        self._fetches[request_id] = fetch
+        fetch = self._fetches[request_id] = self._start_fetch(caller, request_id)
         try:
-            encoded = await fetch
+            return self._store_request(request_id, await fetch)
         finally:
             self._fetches.pop(request_id, None)
+
+    def _start_fetch(self, caller: Identity, request_id: str) -> "asyncio.Future[bytes]":
+        return self._link.send_call(hub_calls.GetRequestDocument(request_id), caller)
+
+    def _store_request(self, request_id: str, encoded: bytes) -> CachedRequest:
         if request := self._requests.find_value(request_id):
             return request
         document = decode(decode(encoded, Signed).payload, RequestDocument)

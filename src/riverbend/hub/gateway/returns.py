@@ -155,11 +155,11 @@ class ReturnApi:
         )
         for signed in records.memberships:
             with _skip_invalid_record(caller):
-                membership = decode(signed.payload, MembershipDocument)
+                decode(signed.payload, MembershipDocument)
                 admin = verifier.verify("membership", signed) if signed.certificate else None
                 if admin and not revocations.is_revoked(admin):
                     command.memberships.append(signed)
-                elif admin is None or membership.is_removed:
+                else:
                     command.unverified_memberships.append(signed)
         for signed in records.catalogs:
             with _skip_invalid_record(caller):

@@ -260,7 +260,7 @@ class MergeNetworkRecords(Command, frozen=True):
     revocations: RevocationList
     roster: dict[Name, list[bytes]]
     memberships: list[Signed]
-    # Those from before state format 4, which have no signature, and revoked admins' removals.
+    # Those from before state format 4, which have no signature, and those of revoked admins.
     unverified_memberships: list[Signed]
     assumes_no_loss: bool = False
     catalogs: list[StoreCatalog] = []

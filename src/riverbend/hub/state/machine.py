@@ -173,7 +173,7 @@ class HubState:
                 self.owners.merge_catalog(command.catalog, command.signer)
             case StoreRevocations():
                 self._store_revocations(command.revocations)
-                self.store.set_setting("is_list_republished", True)
+                self.generations.resolve_removals()
             case _:
                 return self._apply_recovery_command(command)
         return None
@@ -191,7 +191,10 @@ class HubState:
             case commands.ReopenRun():
                 if error := self.generations.find_access_error():
                     raise error
-                self.results.resume_run(command, self.generations.current)
+                generations = self.generations
+                self.results.resume_run(
+                    command, generations.current, generations.find_resumption_error
+                )
             case commands.DropBlob():
                 return self._drop_blob(command.blob_id, command.offset, command.end_offset)
         return None
@@ -231,9 +234,12 @@ class HubState:
             raise error
         if is_pending:
             self.attempts.refuse_attempts(admission.run_id, generations.current)
-        elif admission.attempt_id and quota.state == "integrated":
-            attempt = Attempt.from_id(admission.attempt_id)
-            self.attempts.check_attempt(admission.run_id, attempt, generations.current)
+        elif quota.state == "integrated":
+            if error := generations.find_quota_error(admission):
+                raise error
+            if admission.attempt_id:
+                attempt = Attempt.from_id(admission.attempt_id)
+                self.attempts.check_attempt(admission.run_id, attempt, generations.current)
         run = self.verdicts.open_run(admission, quota, generations.current, clock)
         return RunEntry(run.researcher, admission.fingerprint, [], run)
 
@@ -261,7 +267,7 @@ class HubState:
 
     def _withdraw_request(self, request_id: str) -> None:
         # A veto would outrank a rejection that the hub has shown and lost.
-        error = self.generations.find_absence_error(self.votes.get_votes(request_id))
+        error = self.generations.find_vote_error(request_id)
         if error and self.requests.find_state(request_id) == "pending":
             raise error
         self.votes.cancel_request(request_id, "withdrawn")

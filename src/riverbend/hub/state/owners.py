@@ -73,6 +73,11 @@ class OwnerTable:
         record = self.records.get(owner)
         return record is not None and record.copy_state == "confirmed"
 
+    def is_copy_lost(self, owner: str) -> bool:
+        """Return whether owner has not synced since a known loss."""
+        record = self.records.get(owner)
+        return record is not None and record.copy_state == "lost"
+
     def list_members(self) -> list[str]:
         """Return the hospitals that have joined the network and are not removed."""
         names = self.records.keys() - self.removed_names

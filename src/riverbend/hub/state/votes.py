@@ -216,21 +216,23 @@ class VoteTable:
 
     def may_hide_withdrawal(self, owner: str, cancellation: str | None) -> bool:
         """Return whether owner, whose vote is not known, may have vetoed for a withdrawal."""
-        owners = self._owners
-        if owner in owners.removed_names:
-            return False
-        if cancellation == "withdrawn" or owner not in owners.records:
-            return True
+        is_unknown = owner not in self._owners.records
         # Otherwise the hub would have to have lost the withdrawal.
+        return cancellation == "withdrawn" or is_unknown or self.may_have_lost_vote(owner)
+
+    def may_have_lost_vote(self, owner: str) -> bool:
+        """Return whether the hub knows, or may yet learn, of a loss since owner last synced."""
+        owners = self._owners
         is_early = owner in owners.unsynced_names and self._store.get_setting("is_sync_window_open")
-        return bool(is_early) or owners.records[owner].copy_state == "lost"
+        return bool(is_early) or owners.is_copy_lost(owner)
 
     def _count_votes(self, request_id: str) -> None:
         query = "SELECT state, cancellation FROM requests WHERE id = ?"
         state, cancellation = self._execute(query, (request_id,)).fetchone()
+        stored_votes = self.get_votes(request_id)
         votes = {
             owner: vote if self.is_vote_counted(owner) else None
-            for owner, vote in self.get_votes(request_id).items()
+            for owner, vote in stored_votes.items()
         }
         if cancellation:
             self._notify_owners(request_id)
@@ -238,10 +240,12 @@ class VoteTable:
                 self._execute("UPDATE requests SET cancellation = NULL WHERE id = ?", (request_id,))
         outcome = derive_outcome(votes.values()) if state == "pending" else None
         # A later hub that reads all the votes must find the same outcome.
-        if outcome == "rejected" and any(
-            self.may_hide_withdrawal(owner, cancellation) for owner in votes if not votes[owner]
-        ):
-            return
+        for owner in votes if outcome == "rejected" else ():
+            # A removed hospital may never sync, and records no veto after its vote.
+            is_removed = owner in self._owners.removed_names
+            vote = stored_votes[owner] if is_removed else votes[owner]
+            if vote in (None, "withdrawn") and self.may_hide_withdrawal(owner, cancellation):
+                return
         if outcome:
             self.tentative_outcomes.setdefault(request_id, outcome)
 

@@ -6,8 +6,9 @@ from riverbend.hub.state.commands import Admission, MergeNetworkRecords
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.recovery.memberships import MembershipRecovery
 from riverbend.hub.state.recovery.results import ResultRecovery
+from riverbend.hub.state.run import Run
 from riverbend.hub.state.verdicts import VerdictRule
-from riverbend.hub.state.votes import VoteTable
+from riverbend.hub.state.votes import VoteTable, derive_outcome
 from riverbend.node.store import Store
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.network_records import MembershipDocument
@@ -32,7 +33,7 @@ class Generations:
     ) -> None:
         self._store = store
         self._owners = owners
-        self._memberships = MembershipRecovery(owners)
+        self._memberships = MembershipRecovery(store, owners)
         self._votes = votes
         self._verdicts = verdicts
         self._results = results
@@ -65,7 +66,6 @@ class Generations:
         """Keep only what is signed or confirmed, and make every hospital sync again."""
         self._set_generation(0)
         self._set_sync_window(True)
-        self._store.set_setting("is_list_republished", False)
         self._votes.tentative_outcomes.clear()
         self._results.interrupt_runs()
         is_in_doubt = bool(self.find_absence_error(self._owners.records)) and not is_history_lost
@@ -122,6 +122,12 @@ class Generations:
         lost_names = {name for name in command.roster if name not in known_names}
         if command.is_history_lost and record.copy_state != "lost":
             lost_names.add(holder)
+        # A hospital gets its list only from the hub.
+        lacks_revocations = (
+            command.revocations.serial_numbers - self._store.revocations.serial_numbers
+        )
+        if lacks_revocations and record.copy_state == "rebooted":
+            lost_names.add(holder)
         # A synced hospital has told all that it knew. Its own restore can bring back other records.
         if lost_names and not owners.is_synced(holder):
             self._record_loss(holder)
@@ -142,6 +148,11 @@ class Generations:
         is_lost = record.copy_state == "lost"
         self._memberships.resolve_removals(command.revocations if is_lost else RevocationList())
         owners.unsaved_names.add(holder)
+
+    def resolve_removals(self) -> None:
+        """Decide the provisional removals if the stored revocation list is known to be current."""
+        if self._memberships.is_list_current():
+            self._memberships.resolve_removals(self._store.revocations)
 
     def merge_membership(self, signed: Signed, admin: Identity | None = None) -> None:
         """Apply a MembershipDocument, and stop waiting for its hospital if that is then removed."""
@@ -176,7 +187,7 @@ class Generations:
     def list_lost_members(self) -> list[str]:
         """Return the members that have not synced since a known loss."""
         names = self._owners.unsynced_names - self._owners.removed_names
-        return sorted(name for name in names if self._owners.records[name].copy_state == "lost")
+        return sorted(filter(self._owners.is_copy_lost, names))
 
     def find_window_error(self) -> UnavailableError | None:
         """Return an error while the hospitals have time to show that the hub was rolled back."""
@@ -192,21 +203,12 @@ class Generations:
         return self.find_window_error() or self.find_absence_error(names)
 
     def find_revocation_error(self) -> UnavailableError | None:
-        """Return an error if a known loss may have taken an acknowledged certificate revocation.
-
-        More than half of the members have stored each, so any half of them has them all.
-        """
-        if self._store.get_setting("is_list_republished") or not self.find_omission_error():
+        """Return an error if a known loss may have taken an acknowledged revocation or removal."""
+        if self._memberships.is_list_current():
             return None
-        records, members = self._owners.records, self._owners.list_members()
-        returned_count = sum(records[name].has_returned_records for name in members)
-        if returned_count and 2 * returned_count >= len(members):
-            return None
-        return UnavailableError(
-            f"only {returned_count} of {len(members)} known hospitals have connected since the hub "
-            "lost part of its history, so it may lack a certificate revocation; the admin can "
-            "publish the revocation list again, or remove hospitals that will not return"
-        )
+        if not self._owners.get_network_records().roster:
+            return self.find_omission_error()
+        return self._memberships.find_quorum_error()
 
     def find_access_error(self) -> UnavailableError | None:
         """Return the refusal of every user but the admin."""
@@ -218,17 +220,47 @@ class Generations:
         """Return an error if an absent hospital may hold a closure for an unknown run's key."""
         if admission.is_key_new:
             return None
+        advice = "for this idempotency_key; if the run is new, submit it without a key"
+        return self._find_result_error(admission.owners, advice)
+
+    def find_resumption_error(self, run: Run) -> UnavailableError | None:
+        """Return an error if an absent hospital may hold a closure of an interrupted run."""
+        if run.may_resume:
+            return None
+        names = filter(self._owners.is_copy_lost, run.owners)
+        return self._find_result_error(names, f"of run {run.id}; a new run is charged anew")
+
+    def _find_result_error(self, owners: Iterable[str], advice: str) -> UnavailableError | None:
         # A removal does not end this refusal, since the hospital may have charged that result.
-        for name in sorted(self._owners.unsynced_names.intersection(admission.owners)):
+        for name in sorted(self._owners.unsynced_names.intersection(owners)):
             if not self._owners.records[name].is_removed_since_sync:
-                return UnavailableError(
-                    f"{self._describe_absence(name)}, and may hold a result for this "
-                    "idempotency_key; if the run is new, submit it without a key"
-                )
+                absence = self._describe_absence(name)
+                return UnavailableError(f"{absence}, and may hold a result {advice}")
         return None
+
+    def find_quota_error(self, admission: Admission) -> UnavailableError | None:
+        """Return an error if an absent member may hold lost runs that count toward max_runs."""
+        if not (admission.is_counted and (names := self.list_lost_members())):
+            return None
+        return self.find_absence_error(self._votes.get_votes(admission.request_id).keys() & names)
 
     def find_outcome_error(self, request_id: str) -> UnavailableError | None:
         """Return the refusal to call a request pending that may have an outcome."""
         if request_id in self._votes.tentative_outcomes:
             return UnavailableError(f"the outcome of request {request_id[:12]} is being confirmed")
-        return self.find_absence_error(self._votes.get_votes(request_id))
+        return self.find_vote_error(request_id)
+
+    def find_vote_error(self, request_id: str) -> UnavailableError | None:
+        """Return an error if an unsynced hospital may hold a vote that has ended the request."""
+        votes = self._votes.get_votes(request_id)
+        if error := self.find_absence_error(votes):
+            return error
+        # A removed hospital still votes, so a removal changes nothing about what it may hold.
+        has_outcome = derive_outcome(votes.values())
+        for name in sorted(filter(self._votes.may_have_lost_vote, votes)):
+            if has_outcome or not votes[name]:
+                return UnavailableError(
+                    f"{self._describe_absence(name)}, and may hold the outcome of request "
+                    f"{request_id[:12]}; submit a request without its dataset"
+                )
+        return None

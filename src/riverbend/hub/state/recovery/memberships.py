@@ -5,6 +5,7 @@ it is provisional: it is undone if a hospital returns its admin's revocation.
 """
 
 from riverbend.hub.state.owners import OwnerTable, rank_membership
+from riverbend.node.store import Store
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.network_records import MembershipDocument
 from riverbend.system.errors import UnavailableError
@@ -14,13 +15,14 @@ from riverbend.transport.identity import Identity, RevocationList
 class MembershipRecovery:
     """Maintains each OwnerRecord's membership_candidates."""
 
-    def __init__(self, owners: OwnerTable) -> None:
+    def __init__(self, store: Store, owners: OwnerTable) -> None:
+        self._store = store
         self._owners = owners
 
     def merge_membership(self, signed: Signed, admin: Identity | None) -> MembershipDocument:
         """Merge a new change by admin, or else a returned one, and return the one in force."""
         owners, membership = self._owners, decode(signed.payload, MembershipDocument)
-        error = self._find_quorum_error() if admin else None
+        error = self.find_quorum_error() if admin else None
         if error and not membership.is_removed:
             raise error
         record, previous = (
@@ -57,7 +59,7 @@ class MembershipRecovery:
                 for signed, _ in valid_candidates:
                     owners.merge_membership(signed)
             owners.unsaved_names.add(name)
-        if records and not self._find_quorum_error():
+        if records and not self.find_quorum_error():
             for _, record in records:
                 record.membership_candidates = []
 
@@ -68,19 +70,27 @@ class MembershipRecovery:
         ]
         return bool(candidates) and not (final and max(final, key=rank_membership).is_removed)
 
-    def _find_quorum_error(self) -> UnavailableError | None:
-        """Return an error until half of the members have returned their lists after a loss.
+    def is_list_current(self) -> bool:
+        """Return whether the authority has signed the stored revocation list in this generation."""
+        return (
+            f"{self._store.get_setting('generation'):x}" in self._store.revocations.serial_numbers
+        )
 
-        Neither a publication nor a removal lowers that count, since a revoked admin can make both.
+    def find_quorum_error(self) -> UnavailableError | None:
+        """Return an error until half of the members have returned their records after a loss.
+
+        More than half have stored each acknowledged revocation and membership. A provisional
+        removal does not lower the count, since a revoked admin can make it.
         """
         records = self._owners.records
         names = {*self._owners.list_members(), *filter(self._is_removal_provisional, records)}
         returned_count = sum(records[name].has_returned_records for name in names)
-        is_lost = any(records[name].copy_state == "lost" for name in names)
-        if not is_lost or 2 * returned_count >= len(names):
+        is_lost = any(map(self._owners.is_copy_lost, names))
+        if not is_lost or 2 * returned_count >= len(names) or self.is_list_current():
             return None
         return UnavailableError(
             f"only {returned_count} of {len(names)} hospitals have connected since the hub lost "
-            "part of its history, so it may lack the revocation of an admin; an admission needs "
-            "half of them, including those removed since"
+            "part of its history, so it may lack a certificate revocation or a removal; if half "
+            "of them will not return, the admin can publish the list of `riverbend certificate "
+            f"revoke --generation {self._store.get_setting('generation')}`"
         )

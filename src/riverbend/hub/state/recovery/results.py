@@ -95,13 +95,20 @@ class ResultRecovery:
                 run.may_resume = False
                 self._runs.mark_changed(run)
 
-    def resume_run(self, command: ReopenRun, generation: int) -> None:
-        """Open an interrupted run in generation, with the partials that it has."""
+    def resume_run(
+        self,
+        command: ReopenRun,
+        generation: int,
+        find_error: Callable[[Run], UnavailableError | None],
+    ) -> None:
+        """Open an interrupted run in generation, with its partials, unless find_error has one."""
         entry = self._runs.find_entry(command.run_id)
         if not entry or entry.final or not (run := entry.unfinished):
             return
         if run.phase != Phase.INTERRUPTED or (command.is_automatic and not run.may_resume):
             return
+        if error := find_error(run):
+            raise error
         request_id = decode(decode(run.signed, Signed).payload, RunDocument).request_id
         quota = self._requests.load_quota(request_id)
         if quota.state != "integrated":
@@ -123,11 +130,11 @@ class ResultRecovery:
     def merge_records(self, logged: LoggedReturn, adopted_items: list[Item | None]) -> None:
         """Add what the hub lacks of verified records. Append its new partials to adopted_items."""
         for returned in logged.runs:
-            adopted_items += self._merge_run(returned)
+            adopted_items += self._merge_run(returned, logged.holder)
         for run_id in logged.lost_run_ids:
             self._stop_awaiting_partial(logged.holder, run_id)
 
-    def _merge_run(self, returned: ReturnedRun) -> list[Item]:
+    def _merge_run(self, returned: ReturnedRun, holder: str) -> list[Item]:
         run = returned.run
         if not self._requests.find_state(returned.request_id):
             raise UnavailableError(f"the hub has lost the request of run {run.id} again")
@@ -145,7 +152,7 @@ class ResultRecovery:
         elif run.closure:
             self._merge_closure(entry, attempt, returned)
         self._runs.save_changes()
-        adopted_items = self._merge_partials(run)
+        adopted_items = self._merge_partials(run, holder)
         self._runs.save_changes()
         return adopted_items
 
@@ -170,8 +177,12 @@ class ResultRecovery:
         self._runs.add_attempt(final)
         if not entry.final:
             self._runs.show_attempt(final, returned.fingerprint)
+        # A hospital that has stored a closure which excludes it asks for no other.
+        for known in entry.final:
+            for owner in sorted(set(known.contributors) ^ set(final.list_owners(DELIVERED))):
+                self._await_partial(owner, final.id)
 
-    def _merge_partials(self, source: Run) -> list[Item]:
+    def _merge_partials(self, source: Run, holder: str) -> list[Item]:
         entry = self._runs.find_entry(source.id)
         assert entry
         records = [item.record for item in entry.final if isinstance(item.record, bytes)]
@@ -181,7 +192,9 @@ class ResultRecovery:
         adopted_items, refused_owners = [], set()
         for owner, item in zip(source.owners, source.partials, strict=True):
             if item is not None:
-                self._stop_awaiting_partial(owner, source.id)
+                # Only the hospital's own return shows that it has the closure that lists it.
+                if owner == holder or len(entry.final) < 2:
+                    self._stop_awaiting_partial(owner, source.id)
                 if any(self._adopt_partial(attempt, source, owner) for attempt in attempts):
                     adopted_items.append(item)
                 else:

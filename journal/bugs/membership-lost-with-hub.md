@@ -1,0 +1,24 @@
+# After a loss at the hub, a removed hospital contributed again, and a revoked admin let a revoked researcher in
+
+Independent model testers of reboots and of recovery found five cases.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A removal lapsed while its one holder was absent. | One other hospital's copy sufficed for the acknowledgment, but a restored hub waits only for half of them. | More than half must store it, or all the others. |
+| An admission under a fast clock outranked a later removal. | Across a loss, only the wall clock ordered them. | The same: the hospitals that acknowledge the removal have first returned that admission, so its number is higher or its call fails. |
+| A rollback to images undid the removal of an admin who had replaced her key. | Only a missing receipt or hospital showed a rollback. | A returned revocation that the hub lacks shows one too. |
+| A restore undid such an admin's admission. | The hub dropped it, although it takes an unsigned one on another hospital's word. | It is taken on the same terms. |
+| A revoked admin published an old list, and a revoked researcher then read a result. | Any publication ended the wait for half of the hospitals, and so did removals. | Only a list that contains the generation's random id does, which only the authority can sign. |
+
+## Cost
+
+A removal or admission applies at once as before, but its call raises `UnavailableError` while most hospitals are absent. A hub that was restored without half of
+its hospitals needs `certificate revoke --generation` at the authority.
+
+## What remains
+
+With two members, the one that returns may be the removed one. Waiting for the other would let either stop the network after a restore.
+
+## Tests
+
+`tests/hub/test_changes_after_loss.py` and `tests/hub/test_network_records.py`. The remainder is an expected failure in `tests/hub/test_restore_limits.py`.
