@@ -16,9 +16,10 @@ The numbers are those of `docs/guarantees.md`.
    change which disks must be lost, and a hospital's copy of a submission would let absent hospitals stop submissions. When the loss
    is known and concerns a ledger, the hospital refuses.
 3. **Every holder is absent.** In one history the absent hospital holds a closure or a removal, and in the other it does not.
-   Refusing is safe in both, but then one absent hospital stops the others' work, as in 0.3. We refuse what concerns that
-   hospital, and let the researcher decide whether to resume. This is a choice between two promises, and only that choice is
-   unavoidable. Neither branch affects approval, budget or the single partial. A rollback to images is the same case without the
+   Refusing is safe in both, so after a known loss the hub refuses what that hospital could contradict. The first version let runs and resumptions go ahead,
+   and a reviewer showed that this was avoidable. What remains are the admin's and the authority's statements that hospitals will not return, without which a
+   restore could end their requests or the network for good; a network of two, in which either member would stop the other; and a closure that only an
+   offline client has. None affects a hospital's approval, budget or single partial. A rollback to images is the same case without the
    knowledge that anything was lost.
 4. **Both copies are rolled back.** Images of both groups from one moment equal their disks after a power loss at that moment.
    Refusing would ask every data owner to confirm every budget after each power loss of the network. A hardware counter would tell

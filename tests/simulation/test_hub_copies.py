@@ -125,7 +125,10 @@ def test_a_returned_closure_ends_the_resumed_run_and_charges_no_one(scenario):
     scenario.outlast_deadline()
     expected, researcher = scenario.get_status(run_id), scenario.workload.get_researcher(run_id)
     scenario.deployment.restore_backup("hub", backup)
+    is_lost = scenario.is_lost
+    scenario.stop_losing_calls()
     scenario.simulation.run_for(10)
+    scenario.is_lost = is_lost
     # She resumes the run on another machine, which lacks the closure.
     status = scenario.run_task(researcher.call_for_run(run_id, hub_calls.ResumeRun(run_id)))
     assert status.state == "running"
