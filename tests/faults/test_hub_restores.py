@@ -63,10 +63,10 @@ class Network:
                 os.killpg(pid, signal.SIGCONT)
 
     @contextlib.contextmanager
-    def expect_absence(self, hospital, user="rika"):
-        """Yield the client of user, whose timeout outlasts the hub's sync window."""
+    def expect_absence(self, hospital):
+        """Yield a researcher's client, whose timeout outlasts the hub's sync window."""
         with (
-            connect(self.cluster.get_profile_path(user), timeout_seconds=8) as client,
+            connect(self.cluster.get_profile_path("rika"), timeout_seconds=8) as client,
             pytest.raises(UnavailableError, match=f"{hospital} has not connected since"),
         ):
             yield client
@@ -314,7 +314,12 @@ def test_the_removal_of_the_only_hospital_that_knows_a_rejection_integrates_noth
         for _ in range(2):
             admin.set_hospital_removed(A)
         try:
-            with network.expect_absence(A, f"{B}-owner-1") as owner:
+            with (
+                connect(
+                    network.cluster.get_profile_path(f"{B}-owner-1"), timeout_seconds=8
+                ) as owner,
+                pytest.raises(UnavailableError, match="has recorded your approval"),
+            ):
                 owner.approve_request(request.id)
             with network.expect_absence(A) as rika:
                 rika.submit_run(request.id)

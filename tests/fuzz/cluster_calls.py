@@ -111,6 +111,7 @@ class CallGenerator:
             hub_calls.GetRequestState(request_id),
             hub_calls.ListRequests("pending", "rika", None, request_id, 10),
             hub_calls.WithdrawRequest(request_id),
+            hub_calls.RefuseAttempts(request_id, run.idempotency_key, 1),
             hub_calls.ResolveId(rng.choice(["request", "run"]), request_id[:4]),
             hub_calls.GetRunStatus(self._run_ids[-1], rng.random() < 0.5, 0.01),
             hub_calls.ListRuns(request_id, None, self._run_ids[-1], 10),

@@ -196,6 +196,7 @@ def generate_input(rng, state):
     weights_by_input = [
         (commands.AddRequest(Unsigned("request", rng.choice(REQUESTS)), 1), 3),
         (commands.StartWithdrawal(rng.choice(REQUEST_IDS)), 1),
+        (commands.RefuseRunAttempts(rng.choice(RUNS).compute_id()), 1),
         (Submission(Unsigned("run", rng.choice(RUNS)), rng.choice([b"", b"a"]), is_set), 6),
         (commands.StartSession(build_leader(owner), rng.randbytes(16)), 2),
         (OwnerReport(owner, replace(report, number=record.report_number + 1)), 12),

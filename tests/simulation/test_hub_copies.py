@@ -133,7 +133,7 @@ def test_a_returned_closure_ends_the_resumed_run_and_charges_no_one(scenario):
     status = scenario.run_task(researcher.call_for_run(run_id, hub_calls.ResumeRun(run_id)))
     assert status.state == "running"
     scenario.run_task(researcher.return_result(run_id))
-    assert scenario.finish() == ("deadline", False)
+    assert scenario.finish()[0] == "deadline" and scenario.get_debit_state(run_id) == "reserved"
     status = scenario.get_status(run_id)
     assert (status.closure, status.other_generations) == (expected.closure, [])
     assert scenario.simulation.path_counts["attempt ended by a returned closure"]
