@@ -12,6 +12,7 @@ from riverbend.hub.admission import (
     Overload,
     Undecided,
 )
+from riverbend.node.counts import decrement_count
 from riverbend.protocol.hub_calls import OwnerLoad
 
 
@@ -36,15 +37,19 @@ class Hub:
             config, self._state, lambda: self.now, lambda: 1, self.silent_owners.__contains__
         )
 
-    def add_runs(self, count):
+    def add_runs(self, count, researcher=None):
+        """By default, each run has a researcher of its own."""
         for sequence in itertools.islice(self._sequences, count):
-            self.inbox[sequence] = SimpleNamespace(sequence=sequence)
+            self.inbox[sequence] = SimpleNamespace(
+                sequence=sequence, researcher=researcher or sequence
+            )
+            self.running_counts[researcher or sequence] += 1
 
     def answer_runs(self, count, duration_seconds):
         self.now += duration_seconds
         self._state.answer_counts["a"] += count
         for key in list(self.inbox)[:count]:
-            del self.inbox[key]
+            decrement_count(self.running_counts, self.inbox.pop(key).researcher)
 
     def delay_runs(self):
         for _ in range(MAX_DELAYED_RUN_COUNT):
@@ -155,8 +160,8 @@ def test_refused_runs_that_return_at_their_retry_times_just_fit(hub):
 @pytest.mark.parametrize("commit_seconds", [0.01, 1.5])
 def test_a_flood_is_refused_at_once_by_the_queue_time_that_its_owner_reports(commit_seconds):
     hub = Hub()
-    hub.add_runs(400)
-    hub.running_counts["rika"], hub.loads["a"] = 400, OwnerLoad(400, 20_000)
+    hub.add_runs(400, "rika")
+    hub.loads["a"] = OwnerLoad(400, 20_000)
     hub.control.record_commit(commit_seconds)
     assert hub.assess_run(deadline_seconds=60) is None
     hub.delay_runs()
@@ -169,9 +174,24 @@ def test_a_flood_is_refused_at_once_by_the_queue_time_that_its_owner_reports(com
 
 def test_the_reported_queue_of_one_researcher_refuses_no_run_of_another():
     hub = Hub()
-    hub.add_runs(400)
-    hub.running_counts["other"], hub.loads["a"] = 400, OwnerLoad(400, 60_000)
+    hub.add_runs(400, "other")
+    hub.loads["a"] = OwnerLoad(400, 60_000)
     assert hub.assess_run() is None
+
+
+@pytest.mark.parametrize("backlog_count", [850, 1000])
+@pytest.mark.parametrize("researcher_count", [0, 150])
+def test_the_costly_backlog_of_one_researcher_refuses_no_run_of_another(
+    backlog_count, researcher_count
+):
+    hub = Hub()
+    hub.add_runs(backlog_count, "other")
+    hub.add_runs(20, "rika")
+    hub.add_runs(researcher_count)
+    hub.loads["a"] = OwnerLoad(len(hub.inbox), 3_000_000)
+    for _ in range(3):
+        assert hub.assess_run() is None
+        hub.answer_runs(1, 3)
 
 
 def test_an_owner_that_reports_without_answering_is_not_taken_for_a_silent_one(hub):

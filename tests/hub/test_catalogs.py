@@ -14,12 +14,13 @@ from riverbend import (
 )
 from riverbend.deploy.backup import create_backup, restore_backup
 from riverbend.protocol.catalogs import CatalogDocument, GetCatalogRun, ListCatalogs, PublishCatalog
-from riverbend.protocol.documents import PartialDocument
+from riverbend.protocol.documents import PartialDocument, get_owner
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.envelope import open_envelope
 from tests.console.studies import restore_hospital_afterward
 from tests.deploy.waiting import wait_until
 from tests.hub.test_erased_hub import erase_hub
+from tests.result_copies import connect_with_copies
 
 TOTAL = "SELECT sum(n) AS n FROM cells"
 _REVISIONS = itertools.count()
@@ -38,8 +39,8 @@ def integrate_request(cluster, **fields):
     }
     with cluster.connect("rika") as rika:
         request_id = rika.submit_request(source | fields).id
-    for hospital in cluster.hospitals:
-        with cluster.connect(f"{hospital}-owner-1") as owner:
+    for dataset in fields.get("datasets", cluster.datasets):
+        with cluster.connect(f"{get_owner(dataset)}-owner-1") as owner:
             owner.approve_request(request_id)
     return request_id
 
@@ -209,6 +210,90 @@ def restore_hub(cluster, backup_directory):
                 admin.vouch(address)
 
 
+def back_up_hub(cluster, backup_directory):
+    for name in cluster.get_node_names("hub"):
+        create_backup(cluster.load_node_config(name), backup_directory / name)
+
+
+def test_a_resumed_run_replaces_no_later_refresh(create_cluster, tmp_path):
+    cluster = create_cluster(hospital_count=2)
+    request_id, absent_names = (
+        integrate_request(cluster, catalog=True),
+        cluster.get_node_names("hospital-02"),
+    )
+    back_up_hub(cluster, tmp_path)
+    cluster.stop(*absent_names)
+    with connect_with_copies(cluster) as rika:
+        old_id = rika.submit_run(request_id, deadline_seconds=600).id
+        wait_until(lambda: rika.get_run(old_id).owners["hospital-01"] == "delivered")
+        refresh = rika.execute_run(request_id, datasets=cluster.datasets, deadline_seconds=5)
+        assert refresh.is_published
+        restore_hub(cluster, tmp_path)
+        for name in absent_names:
+            cluster.start(name)
+        # The hub has given the old run the time of its return.
+        assert rika.wait_for_result(rika.resume_run(old_id).id).state == "complete"
+        rika.resume_run(refresh.run.id)
+        assert rika.get_catalog(request_id).run_id == refresh.run.id
+        latest = rika.execute_run(request_id)
+        assert rika.get_catalog(request_id).run_id == latest.run.id
+
+
+def test_no_clock_ranks_the_publications_of_numbered_runs():
+    def get_rank(admitted_at, **fields):
+        fields |= {"request_id": "a", "run_id": "b", "generation": 1, "private_key": bytes(32)}
+        return CatalogDocument(admitted_at=admitted_at, **fields).get_rank()
+
+    assert get_rank(8) < get_rank(9) < get_rank(7, number=1) < get_rank(6, number=2)
+    assert get_rank(1, number=1) == get_rank(2, number=1)
+
+
+def test_lists_survive_an_absent_hospital_and_its_lost_run(create_cluster, tmp_path):
+    cluster = create_cluster(hospital_count=2)
+    intact_id = integrate_request(cluster, catalog=True)
+    library_id = integrate_request(cluster, collaborators="all")
+    lost_id = integrate_request(cluster, catalog=True, datasets=cluster.datasets[:1])
+    execute_run(cluster, intact_id)
+    back_up_hub(cluster, tmp_path)
+    with cluster.connect("rika") as rika, cluster.connect("admin") as admin:
+        assert execute_run(cluster, lost_id).is_published
+        # This returns once hospital-02 has stored the key too.
+        admin.set_hospital_removed("hospital-01", is_removed=False)
+        cluster.stop(*cluster.get_node_names("hospital-01"))
+        restore_hub(cluster, tmp_path)
+        assert [item.id for item in rika.list_library(allow_omissions=True)] == [library_id]
+        assert [item.id for item in rika.list_catalogs(allow_omissions=True)] == [intact_id]
+        admin.set_hospital_removed("hospital-01")
+        assert [item.id for item in rika.list_catalogs()] == [intact_id]
+
+
+def test_a_partial_that_both_copies_have_lost_excludes_only_its_hospital(create_cluster, tmp_path):
+    cluster = create_cluster(hospital_count=2)
+    request_id = integrate_request(cluster, catalog=True)
+    back_up_hub(cluster, tmp_path)
+    with cluster.connect("rika") as rika, cluster.connect("hospital-01-owner-1") as owner:
+        with restore_hospital_afterward(cluster, tmp_path):
+            result = execute_run(cluster, request_id)
+            wait_for_closures(cluster, "hospital-02")
+            cluster.stop(*cluster.get_node_names("hospital-01"))
+            restore_hub(cluster, tmp_path)
+        with cluster.connect("hospital-01-operator") as operator:
+            operator.add_data_owner(cluster.directory / "keys" / f"{owner.name}.pem")
+        owner.confirm_budget(cluster.datasets[0], 1)
+        owner.approve_request(request_id)
+        answer = rika.query_catalog(request_id, TOTAL)
+    assert answer.excluded == {"hospital-01": "restored"}
+    assert answer.rows == [{"n": sum_counts(result, "hospital-02")}]
+
+
+def wait_for_closures(cluster, hospital):
+    """A new leader is healthy only once it has fetched them, and has the network's records."""
+    cluster.stop(*(names := cluster.get_node_names(hospital)))
+    for name in names:
+        cluster.start(name)
+    cluster.wait_until_ready(names)
+
+
 def test_a_double_loss_withholds_cells_until_a_new_approval(create_cluster, tmp_path):
     cluster = create_cluster(hospital_count=2)
     revoked_id, renewed_id = (integrate_request(cluster, catalog=True) for _ in range(2))
@@ -228,8 +313,7 @@ def test_a_double_loss_withholds_cells_until_a_new_approval(create_cluster, tmp_
     ):
         for request_id in results:
             assert reader.query_catalog(request_id, TOTAL).state == "complete"
-        for name in cluster.get_node_names("hub"):
-            create_backup(cluster.load_node_config(name), tmp_path / name)
+        back_up_hub(cluster, tmp_path)
         with restore_hospital_afterward(cluster, tmp_path):
             owner.revoke_request(revoked_id)
             cluster.stop(*cluster.get_node_names("hospital-01"))

@@ -41,6 +41,8 @@ def test_the_hospitals_return_every_result_and_an_absent_one_blocks_only_its_own
         rika.withdraw_request(withdrawn_id)
         own_request = rika.submit_request(source | {"datasets": DATASETS[:1]})
         first_owner.approve_request(own_request.id)
+        with connect_with_copies(cluster) as author:
+            undecided_id = author.submit_request(source | {"title": "Undecided"}).id
         runs = [rika.submit_run(request_id) for _ in range(100)]
         results = [rika.wait_for_result(run.id) for run in runs]
         cluster.stop(*ABSENT_NODES)
@@ -59,6 +61,8 @@ def test_the_hospitals_return_every_result_and_an_absent_one_blocks_only_its_own
             cluster.start(name)
         assert_results_are_served(cluster, "hub-2", results)
         assert rika.get_request(withdrawn_id).state == "withdrawn"
+        assert rika.get_request(undecided_id[:12]).state == "pending"
+        assert undecided_id in [item.id for item in first_owner.list_requests()]
         with pytest.raises(ConflictError, match="interrupted"):
             rika.wait_for_result(open_id)
         assert rika.wait_for_result(rika.resume_run(open_id).id).state == "complete"

@@ -10,6 +10,7 @@ from riverbend import connect
 from riverbend.cli.command_group import CommandGroup
 from riverbend.cli.options import (
     format_option,
+    note_omissions,
     parameters_option,
     profile_option,
     request_id_argument,
@@ -31,7 +32,8 @@ command = CommandGroup()
 def list_catalogs(profile: Path, output_format: OutputFormat) -> None:
     """List the published catalogs, with the columns of their cells."""
     with connect(profile) as client, show_progress("Calling the hub"):
-        rows = list(map(msgspec.structs.asdict, client.list_catalogs()))
+        summaries = client.list_catalogs(allow_omissions=note_omissions(client))
+    rows = list(map(msgspec.structs.asdict, summaries))
     columns = CatalogSummary.__struct_fields__
     if output_format == "table":
         rows = [row | {"datasets": len(row["datasets"])} for row in rows]

@@ -8,7 +8,7 @@ import msgspec
 
 from riverbend import connect
 from riverbend.cli.command_group import CommandGroup
-from riverbend.cli.options import format_option, profile_option
+from riverbend.cli.options import format_option, note_omissions, profile_option
 from riverbend.cli.output import OutputFormat, print_note, print_rows, show_progress
 from riverbend.client.library import LIBRARY_SCHEMAS
 from riverbend.views.formatting import SHORT_ID_LENGTH
@@ -22,7 +22,8 @@ command = CommandGroup()
 def list_library(profile: Path, output_format: OutputFormat) -> None:
     """List the approved requests that every researcher may run."""
     with connect(profile) as client, show_progress("Calling the hub"):
-        rows = list(map(msgspec.structs.asdict, client.list_library()))
+        summaries = client.list_library(allow_omissions=note_omissions(client))
+    rows = list(map(msgspec.structs.asdict, summaries))
     columns = ["id", "dataset_count", "epsilon", "run_count", "max_runs", "title"]
     print_rows(rows, columns, output_format)
 

@@ -100,6 +100,7 @@ class CatalogClient(ResearcherClient):
             generation=closure.generation,
             admitted_at=closure.admitted_at,
             private_key=self._get_run_key(run).private_bytes_raw(),
+            number=run.catalog_number,
         )
         call = catalogs.PublishCatalog(self.credentials.sign("catalog", encode(catalog)))
         try:
@@ -109,9 +110,12 @@ class CatalogClient(ResearcherClient):
             _logger.warning("the publication of run %s is not confirmed: %s", run_id, error)
         return result
 
-    async def list_catalogs(self) -> list[CatalogSummary]:
-        """Return the published catalogs that the profile may query, newest first."""
-        rows = await self.call_hub(catalogs.ListCatalogs())
+    async def list_catalogs(self, *, allow_omissions: bool = False) -> list[CatalogSummary]:
+        """Return the published catalogs that the profile may query, newest first.
+
+        allow_omissions is as in list_requests.
+        """
+        rows = await self.call_hub(catalogs.ListCatalogs(None, allow_omissions))
         return models.ModelList(await asyncio.gather(*map(self._summarize_catalog, rows)))
 
     async def get_catalog(self, request_id: str) -> CatalogSummary:

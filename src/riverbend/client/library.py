@@ -63,12 +63,15 @@ class LibraryClient(ResearcherClient):
         sources = build_library(schema, found)
         return models.ModelList([await self.submit_request(source) for source in sources])
 
-    async def list_library(self) -> list[models.RequestSummary]:
-        """Return the integrated requests with collaborators = "all", newest first."""
+    async def list_library(self, *, allow_omissions: bool = False) -> list[models.RequestSummary]:
+        """Return the integrated requests with collaborators = "all", newest first.
+
+        allow_omissions is as in list_requests.
+        """
         library: list[models.RequestSummary] = models.ModelList()
         before = None
         while page := await self.list_requests(
-            state="integrated", before=before, limit=MAX_PAGE_SIZE
+            state="integrated", before=before, limit=MAX_PAGE_SIZE, allow_omissions=allow_omissions
         ):
             library += (item for item in page if item.is_library)
             before = page[-1].id

@@ -42,6 +42,7 @@ from riverbend.model.statistic import (
 )
 from riverbend.protocol import documents, hub_calls
 from riverbend.protocol.budgets import BudgetStatus
+from riverbend.protocol.catalogs import CatalogDocument, ListCatalogs
 from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument, RunDocument
 from riverbend.protocol.encoding import decode, encode
@@ -224,10 +225,13 @@ class ResearcherClient(RunReader):
         await self.call_hub(hub_calls.SubmitRequest(signed))
         request_id = documents.compute_request_id(signed.payload)
         self._cache_request(request_id, signed)
+        self._store.save_request(request_id, signed)
         return await self.get_request(request_id)
 
     async def _get_request(self, request_id: str, *, wait: bool) -> models.Request:
         """An undecided request has no other copy than its author's, so that is sent again."""
+        if self.role == "researcher" and (stored := self._store.load_request(request_id)):
+            self._cache_request(request_id, stored)
         signed, limits = await self._load_request(request_id)
         try:
             return await super()._get_request(request_id, wait=wait)
@@ -374,10 +378,22 @@ class ResearcherClient(RunReader):
             # A used idempotency key still returns its run.
             if is_key_new or not await self._is_run_admitted(run):
                 raise
+        if request.draft.catalog:
+            run = replace(
+                run, catalog_number=await self._find_last_catalog_number(run.request_id) + 1
+            )
         # The check of a fit has covered all of its rounds.
         if not (is_checked or request.draft.paced) or request.draft.statistic.model:
             return await self._send_run(run, started_at, is_key_new)
         return await self._send_checked_run(run, started_at, is_key_new, quote)
+
+    async def _find_last_catalog_number(self, request_id: str) -> int:
+        """The hub can have lost a run and kept its publication, or the reverse."""
+        rows = await self.call_hub(ListCatalogs(request_id, allows_omissions=True))
+        numbers = [decode(row.catalog.payload, CatalogDocument).number for row in rows]
+        async for run in self._iterate_runs(request_id, None, sys.maxsize):
+            numbers.append(decode(run.run, RunDocument).catalog_number)
+        return max((number or 0 for number in numbers), default=0)
 
     async def _is_run_admitted(self, run: RunDocument) -> bool:
         """After False, the hub admits no earlier submission of run, so a refusal is final."""

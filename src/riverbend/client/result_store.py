@@ -6,7 +6,7 @@ import logging
 import os
 import tempfile
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Literal, TypeVar
 
 from riverbend.protocol.closures import RunRecord, decode_closure, derive_final_state
 from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
@@ -70,10 +70,10 @@ class ResultStore:
         """Store a record with a verified closure. One without partials replaces none."""
         self._save_file(f"{run_id}.run", record, may_replace=bool(record.partials))
 
-    def list_run_ids(self, prefix: str) -> list[str]:
-        """Return the ids of the stored runs that start with a hexadecimal prefix."""
+    def list_ids(self, kind: Literal["request", "run"], prefix: str) -> list[str]:
+        """Return the ids of the stored requests or runs that start with a hexadecimal prefix."""
         with contextlib.suppress(OSError):
-            return [path.stem for path in self._directory.glob(f"{prefix}*.run")]
+            return [path.stem for path in self._directory.glob(f"{prefix}*.{kind}")]
         return []
 
     def load_accuracy(self, run_id: str) -> "AccuracyReport | None":

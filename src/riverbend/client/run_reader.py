@@ -130,13 +130,20 @@ class RunReader(BaseClient):
         """As in BaseClient. A prefix of one stored run needs no hub, but may be ambiguous there."""
         prefix = normalize_id(kind, prefix)
         if kind == "run" and self.role == "researcher" and len(prefix) < ID_LENGTHS[kind]:
-            run_ids = self._store.list_run_ids(prefix)
+            run_ids = self._store.list_ids(kind, prefix)
             if len(run_ids) == 1:
                 with contextlib.suppress(UnavailableError, NotFoundError):
                     call = hub_calls.ResolveId(kind, prefix)
                     return await self._hub.call(call, _RETURN_TIMEOUT_SECONDS)
                 return run_ids[0]
-        return await super().resolve_id(kind, prefix)
+        try:
+            return await super().resolve_id(kind, prefix)
+        except NotFoundError:
+            # Its author's read returns a request that the hub has lost.
+            stored_ids = self._store.list_ids(kind, prefix) if self.role == "researcher" else []
+            if len(stored_ids) != 1:
+                raise
+            return stored_ids[0]
 
     async def get_run(self, run_id: str) -> models.Run:
         """Return a run's state, with each owner's progress."""
@@ -223,7 +230,7 @@ class RunReader(BaseClient):
 
     def _find_stored_result(self, prefix: str, generation: int | None) -> RunStatus | None:
         """Return the status of a stored result without any call, and cache its request."""
-        run_ids = self._store.list_run_ids(normalize_id("run", prefix))
+        run_ids = self._store.list_ids("run", normalize_id("run", prefix))
         if len(run_ids) != 1 or not (record := self._store.load_record(run_ids[0])):
             return None
         status, request_id = (

@@ -17,11 +17,13 @@ routes = web.RouteTableDef()
 async def show_library(request: web.Request) -> web.Response:
     """List what a researcher can use without an approval."""
     page = Page(request)
+    notice = await page.find_omission_notice()
     catalogs, summaries = await asyncio.gather(
-        page.client.list_catalogs(), page.client.list_library()
+        page.client.list_catalogs(allow_omissions=bool(notice)),
+        page.client.list_library(allow_omissions=bool(notice)),
     )
     return page.render_template(
-        "library", catalogs=catalogs, summaries=summaries, schemas=LIBRARY_SCHEMAS
+        "library", notice=notice, catalogs=catalogs, summaries=summaries, schemas=LIBRARY_SCHEMAS
     )
 
 

@@ -58,6 +58,8 @@ class _Measurement:
     retry_time: float = 0.0
     delayed_run_ids: set[str] = field(default_factory=set)
     first_delay_time: float = math.inf
+    # The researcher with the most runs in the queue at the start of the period, and their count.
+    largest_backlog: tuple[str, int] = ("", 0)
 
 
 class Undecided:
@@ -164,7 +166,7 @@ class AdmissionControl:
         # Owners share their workers equally among researchers, so this many runs can precede run.
         fair_count = (own_count + 1) * (len(runs.running_counts) + 1)
         obstacles = [
-            self._assess_owner(owner, open_count, min(open_count + 1, fair_count), run)
+            self._assess_owner(owner, open_count, own_count, fair_count, run)
             for owner in run.owners
             if (open_count := len(runs.inboxes[owner]) + self._owner_counts[owner]) >= free_count
         ]
@@ -172,22 +174,30 @@ class AdmissionControl:
         return overload or next(filter(None, obstacles), None)
 
     def _assess_owner(
-        self, owner: str, open_count: int, rank: int, run: Admission
+        self, owner: str, open_count: int, own_count: int, fair_count: int, run: Admission
     ) -> Overload | Undecided | None:
         measurement, limit = self._measurements.get(owner), self._config.max_open_runs_per_owner
         if open_count >= limit:
             cause = f"{owner} has {limit} open runs, the limit"
             rate = measurement.answers_per_second if measurement else 0.0
             return Overload(cause, measurement, open_count + 1 - limit, rate)
+        rank = min(open_count + 1, fair_count)
         if measurement is None:
-            return Undecided() if open_count >= UNTIMED_RUN_COUNT else None
+            return Undecided() if rank > UNTIMED_RUN_COUNT else None
+        researcher, backlog_count = measurement.largest_backlog
+        backlog_count = min(backlog_count, self._state.runs.running_counts[researcher])
+        if researcher != run.researcher:
+            rank = min(rank, open_count + 1 - backlog_count + own_count + 1)
+        # Both checks price a run at the queue's mean, which says nothing of a few cheap runs.
+        if rank <= _TIMED_RUN_COUNT:
+            return None
         if self._get_time() - measurement.last_answer[0] >= _SILENCE_SECONDS and self._is_silent(
             owner
         ):
             return None
         obstacle = self._assess_load(owner, rank, run, measurement)
-        if obstacle is None and open_count >= UNTIMED_RUN_COUNT:
-            obstacle = self._assess_speed(owner, open_count, run, measurement)
+        if obstacle is None and rank > UNTIMED_RUN_COUNT:
+            obstacle = self._assess_speed(owner, rank - 1, run, measurement)
         if not isinstance(obstacle, Overload):
             return obstacle
         now, delayed_ids = self._get_time(), measurement.delayed_run_ids
@@ -221,7 +231,7 @@ class AdmissionControl:
     def _assess_speed(
         self, owner: str, open_count: int, run: Admission, measurement: _Measurement
     ) -> Overload | Undecided | None:
-        """Judge a run by the rate of owner's answers."""
+        """Judge a run that open_count runs precede by the rate of owner's answers."""
         rate = measurement.answers_per_second
         if rate == 0:
             return Undecided()
@@ -260,6 +270,9 @@ class AdmissionControl:
             is_silent = sample[1] == measurement.start[1]
             measurement.start = measurement.start if is_silent else measurement.period_start
             measurement.period_start = sample
+        if measurement.period_start is sample:
+            counts = collections.Counter(run.researcher for run in inbox.values())
+            (measurement.largest_backlog,) = counts.most_common(1)
         measurement.last_sequence = next(reversed(inbox.values())).sequence
         measurement.duration_seconds = now - measurement.start[0]
         # Answers come in batches, so the rate of a shorter measurement could be far too high.

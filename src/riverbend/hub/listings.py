@@ -10,9 +10,10 @@ import msgspec
 from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.messages import RUN_PAGE_BYTES, count_row_bytes
 from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.run import Run
 from riverbend.protocol import hub_calls
 from riverbend.protocol.budgets import UNLISTED_KEY, BudgetStatus
-from riverbend.protocol.catalogs import CatalogRow
+from riverbend.protocol.catalogs import CatalogDocument, CatalogRow, ListCatalogs
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.errors import (
@@ -193,28 +194,50 @@ class Listings:
             for request_id, dataset, epsilon, run_count, is_library in rows
         ]
 
-    def list_catalogs(self, caller: Identity, request_id: str | None) -> list[CatalogRow]:
+    def list_catalogs(self, caller: Identity, call: ListCatalogs) -> list[CatalogRow]:
         """Answer ListCatalogs."""
-        if request_id is None:
-            self._check_list(None)
+        if call.request_id is None:
+            self._check_list([] if call.allows_omissions else None)
         rows = self._state.store.execute(
             "SELECT sequence, title, author, document FROM catalogs"
             " CROSS JOIN requests ON id = request_id AND author = signer"
             " WHERE is_catalog AND state = 'integrated' AND coalesce(id = :id, 1)"
             f" AND {_build_visibility_filter(caller)} ORDER BY sequence DESC",
-            {"id": request_id, "name": caller.name, "group": caller.group},
+            {"id": call.request_id, "name": caller.name, "group": caller.group},
         ).fetchall()
-        return [
-            CatalogRow(title, author, decode(document, Signed), self._get_consents(sequence))
-            for sequence, title, author, document in rows
-        ]
+        catalogs = []
+        for sequence, title, author, document in rows:
+            signed = decode(document, Signed)
+            lost_owners = self._list_lost_partials(decode(signed.payload, CatalogDocument))
+            if lost_owners is not None or call.request_id:
+                consents = self._get_consents(sequence, lost_owners or set())
+                catalogs.append(CatalogRow(title, author, signed, consents))
+        return catalogs
 
-    def _get_consents(self, sequence: int) -> dict[str, str]:
-        removed_names = self._state.owners.removed_names
-        return {
-            dataset: "removed" if get_owner(dataset) in removed_names else decision.state
-            for dataset, decision in self.get_request_status(sequence).decisions.items()
-        }
+    def _list_lost_partials(self, catalog: CatalogDocument) -> set[str] | None:
+        """Return the contributors that cannot return their partial, or None if the run is lost."""
+        entry = self._state.runs.find_entry(catalog.run_id)
+        for attempt in entry.final if entry else ():
+            if attempt.generation == catalog.generation and attempt.record is not None:
+                # Only a run with all of its partials is archived.
+                if isinstance(attempt.record, Extent):
+                    return set()
+                names = decode(attempt.record, Run).list_missing_owners()
+                return set(names).difference(
+                    self._state.results.list_awaited_owners(catalog.run_id)
+                )
+        return None
+
+    def _get_consents(self, sequence: int, lost_owners: set[str]) -> dict[str, str]:
+        consents: dict[str, str] = {}
+        for dataset, decision in self.get_request_status(sequence).decisions.items():
+            if get_owner(dataset) in self._state.owners.removed_names:
+                consents[dataset] = "removed"
+            elif decision.state == "approved" and get_owner(dataset) in lost_owners:
+                consents[dataset] = hub_calls.RESTORED_REASON
+            else:
+                consents[dataset] = decision.state
+        return consents
 
     def list_runs(self, researcher: str, call: hub_calls.ListRuns) -> list[tuple[str, Item]]:
         """Answer FindOwnRuns."""

@@ -4,6 +4,8 @@ import logging
 from collections.abc import Awaitable, Callable
 from typing import Any
 
+from msgspec.structs import replace
+
 from riverbend.consensus.replica import Replica
 from riverbend.hub import messages
 from riverbend.hub.blobs.format import get_item_length
@@ -15,7 +17,7 @@ from riverbend.node.store import Command
 from riverbend.transport.identity import Identity
 
 _logger = logging.getLogger(__name__)
-# An archive takes no further run, and no further receipt, once it has this many bytes of them.
+# An archive has about this many bytes of runs and as many of receipts, or else one larger run.
 _ARCHIVE_PART_BYTES = 8 * 2**20
 _RECEIPTS_PER_RUN = 4
 # An archive copies every partial again and stalls the replicas. So while this many runs are open,
@@ -100,10 +102,13 @@ class MaintenanceApi:
         plan = messages.ArchivePlan(self._proposer.session, self._state.blobs.generation, [], [])
         byte_count = 0
         for run in self._state.runs.iterate_archivable_runs(2 * self._run_count):
-            plan.runs.append(run)
             byte_count += len(run.signed) + sum(map(get_item_length, run.partials))
-            if byte_count >= _ARCHIVE_PART_BYTES:
+            if byte_count > _ARCHIVE_PART_BYTES:
+                # An archive is one message, which a single result can nearly fill.
+                if not plan.runs:
+                    return replace(plan, runs=[run])
                 break
+            plan.runs.append(run)
         byte_count = 0
         for receipt in self._state.receipts.list_oldest(2 * self._run_count * _RECEIPTS_PER_RUN):
             plan.receipts.append(receipt)

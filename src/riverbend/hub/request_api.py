@@ -205,10 +205,10 @@ class RequestApi:
     async def _list_catalogs(self, caller: Identity, call: ListCatalogs) -> list[CatalogRow]:
         await self._prepare_read(caller)
         if call.request_id is None:
-            return self._listings.list_catalogs(caller, None)
+            return self._listings.list_catalogs(caller, call)
         self._listings.find_request(caller, call.request_id)
         await self._wait_until_certain(call.request_id)
-        if rows := self._listings.list_catalogs(caller, call.request_id):
+        if (rows := self._listings.list_catalogs(caller, call)) or call.allows_omissions:
             return rows
         raise self._state.generations.find_omission_error() or NotFoundError(
             f"request {call.request_id[:12]} has no published cells; it needs catalog = true, "

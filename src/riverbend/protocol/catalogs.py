@@ -14,7 +14,7 @@ STALE_CATALOG_MESSAGE = "the catalog has changed since it was listed"
 
 
 class CatalogDocument(Document, frozen=True, kw_only=True):
-    """An author's publication of one closure of her run. The latest admission replaces others."""
+    """An author's publication of one closure of her run. The highest number replaces others."""
 
     request_id: Name
     run_id: Name
@@ -22,10 +22,18 @@ class CatalogDocument(Document, frozen=True, kw_only=True):
     admitted_at: Count
     # The private key of the run's partial_key, which no other run has.
     private_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+    # The run's catalog_number.
+    number: Count | msgspec.UnsetType = msgspec.UNSET
 
-    def get_rank(self) -> tuple[int, str, int]:
+    def get_rank(self) -> tuple[int, int, str, int]:
         """Return the key by which the same publication wins in any order of arrival."""
-        return self.admitted_at, self.run_id, self.generation
+        # The runs of release 0.4 have only the hub's wall clock.
+        return (
+            self.number or 0,
+            0 if self.number else self.admitted_at,
+            self.run_id,
+            self.generation,
+        )
 
     def load_key(self) -> X25519PrivateKey:
         """Return the key that opens the run's partials."""
@@ -38,7 +46,8 @@ class CatalogRow(msgspec.Struct, frozen=True, array_like=True):
     title: str
     author: str
     catalog: Signed
-    # By dataset: its DecisionState, or "removed". The hub serves only those that are "approved".
+    # By dataset: its DecisionState, "removed", or RESTORED_REASON if its partial is lost.
+    # The hub serves only those that are "approved".
     consents: dict[str, str]
 
 
@@ -51,10 +60,13 @@ class PublishCatalog(Call[None], frozen=True):
 class ListCatalogs(Call[list[CatalogRow]], frozen=True):
     """List the published catalogs that the caller may see, newest request first.
 
-    With request_id, the reply has exactly that one, or is an error.
+    A list omits a catalog whose run the hub has lost. With request_id, the reply has exactly that
+    catalog, or is an error. With allows_omissions too, it is empty if the hub has no publication.
     """
 
     request_id: Name | None = None
+    # As in ListRuns.
+    allows_omissions: bool = False
 
 
 class GetCatalogRun(Call[RunStatus], frozen=True):

@@ -131,6 +131,8 @@ class RunDocument(Document, frozen=True, kw_only=True):
     has_own_key: bool | msgspec.UnsetType = msgspec.UNSET
     # Set if each hospital is to decline the run: as AFFORDABLE, or for its usual reason.
     is_check: bool | msgspec.UnsetType = msgspec.UNSET
+    # Of a catalog's run: above that of every earlier run. Release 0.4 signed none.
+    catalog_number: Count | msgspec.UnsetType = msgspec.UNSET
 
     def encode_for_signature(self) -> bytes:
         """Return the bytes that the researcher signs."""

@@ -59,8 +59,11 @@ class CatalogApi:
         run = decode((await self._store.read_contents([attempt.record]))[0], Run)
         document = decode(decode(run.signed, Signed).payload, RunDocument)
         public_key = catalog.load_key().public_key().public_bytes_raw()
-        if (document.request_id, document.partial_key) != (catalog.request_id, public_key):
-            raise InvalidRequestError(f"the catalog has another request or key than run {run_id}")
+        expected = (catalog.request_id, public_key, catalog.number)
+        if (document.request_id, document.partial_key, document.catalog_number) != expected:
+            raise InvalidRequestError(
+                f"the catalog has another request, key or number than run {run_id}"
+            )
         if missing_owners := sorted(owners.intersection(run.list_missing_owners())):
             raise build_loss_error(run_id, missing_owners, found.awaited_owners)
         pairs = zip(run.owners, run.partials, strict=True)
