@@ -22,6 +22,8 @@ async def test_the_hospitals_rebuild_an_erased_hub_and_an_absent_one_blocks_only
         hub_names, present_datasets = faults.list_nodes(HUB_GROUP), scenario.datasets[:2]
         async with workload.generate_load(RUNS_PER_SECOND, has_races=True) as request_id:
             for _ in range(2):
+                # ABSENT could hold runs of request_id that have used its max_runs.
+                present_request_id = await workload.integrate_request(present_datasets)
                 present_runs = await scenario.complete_runs(request_id, 20, present_datasets)
                 other_runs = await scenario.complete_runs(request_id, 20)
                 await asyncio.sleep(CLOSURE_FETCH_SECONDS)
@@ -30,7 +32,7 @@ async def test_the_hospitals_rebuild_an_erased_hub_and_an_absent_one_blocks_only
                 await restore_group(faults, Backup(HUB_GROUP))
                 # No researcher has returned these.
                 await workload.read_hub_results(present_runs)
-                await scenario.complete_runs(request_id, datasets=present_datasets)
+                await scenario.complete_runs(present_request_id, datasets=present_datasets)
                 new_request_id = await workload.integrate_request(present_datasets)
                 await scenario.complete_runs(new_request_id, datasets=present_datasets)
                 await faults.repair_all()

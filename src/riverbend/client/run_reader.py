@@ -89,7 +89,7 @@ class RunReader(BaseClient):
 
     @functools.cached_property
     def _submitter(self) -> RunSubmitter:
-        return RunSubmitter(self.call_hub)
+        return RunSubmitter(lambda call: self.call_hub(call))
 
     @functools.cached_property
     def _partial_key(self) -> X25519PrivateKey:
