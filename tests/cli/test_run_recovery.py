@@ -190,13 +190,18 @@ def test_commands_start_runs_at_an_erased_hub_while_a_hospital_is_absent(cli, cl
         reboot_hub(cluster, is_erased=True)
         admin.publish_revocation_list(cluster.directory / "authority" / "revocations.crl")
         wait_until(lambda: len(admin.list_datasets(cluster.datasets[:2])) == 2)
-        cli.run(*submission, "--idempotency-key", "second")
         assert len(admin.list_datasets()) == 2
-        outcome = cli.run("run", "submit", unused_study.id, "--deadline", 5, *submission[3:5])
-        assert "hospital-03 (deadline)" in outcome.stdout + outcome.stderr
         request = submit_study(cluster, datasets=cluster.datasets[:2])
         with cluster.connect("hospital-01-owner-1") as data_owner:
             assert request.id in [item.id for item in data_owner.list_inbox()]
         approve_study(cluster, request, cluster.hospitals[:2])
         assert run_study(cluster, request).state == "complete"
+        # Until then, it could hold runs of the requests that name it.
+        admin.set_hospital_removed("hospital-03")
+        try:
+            cli.run(*submission, "--idempotency-key", "second")
+            outcome = cli.run("run", "submit", unused_study.id, *submission[3:5])
+            assert "hospital-03 (removed)" in outcome.stdout + outcome.stderr
+        finally:
+            admin.set_hospital_removed("hospital-03", is_removed=False)
     assert list_charges(cluster, study) == [2 * ONE_CHARGE, [], []]
