@@ -6,6 +6,7 @@ import functools
 import numpy as np
 
 from riverbend.aggregator.combine import combine_partials
+from riverbend.aggregator.totals import add_partials
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.privacy.noise import add_noise
 from riverbend.views.results import Caveats
@@ -30,6 +31,10 @@ class SimulatedResult:
     rows: list
     noise_intervals: list
     caveats: Caveats
+    totals: object
+
+    def list_plan_inputs(self, owner=None):
+        return [(self.totals, {})]
 
 
 @functools.cache
@@ -66,8 +71,8 @@ def release_values(release, values, epsilon=10**6, hospital_count=1, random=None
         for index in range(hospital_count)
     ]
     table = combine_partials(release, partials, units, {})
-    caveats = Caveats(hospital_count, {})
-    return SimulatedResult(release, table.columns, table.rows, table.intervals, caveats)
+    caveats, totals = Caveats(hospital_count, {}), add_partials(release, partials, units)
+    return SimulatedResult(release, table.columns, table.rows, table.intervals, caveats, totals)
 
 
 def run_statistic(name, patients, *arguments):

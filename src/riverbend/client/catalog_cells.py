@@ -1,7 +1,7 @@
 """The verified cells of one published run, and the results of queries of them."""
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from decimal import Decimal
 from typing import Any, NamedTuple
 
@@ -22,6 +22,7 @@ from riverbend.aggregator.margins import compute_total_noises
 from riverbend.aggregator.totals import Totals
 from riverbend.client.models import Run
 from riverbend.client.result_table import ResultTable
+from riverbend.model.statistic import ParameterValue
 from riverbend.protocol.closures import DELIVERED, derive_final_state
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import Signed
@@ -81,6 +82,7 @@ class CatalogResult(ResultTable):
         self.columns = [column.name for column in self._release.columns]
         self.cutoff_counts = self._combine_cutoff_counts(self.contributors)
         self.rows, self.intervals = [], []
+        self._is_by_hospital = by_hospital
         self.noise_intervals: list[dict[str, Any]] = []
         if by_hospital:
             self.columns.insert(0, make_unique_header("hospital", self.columns))
@@ -104,15 +106,25 @@ class CatalogResult(ResultTable):
             replace(count, columns=_list_affected_columns(self._query, count)) for count in counts
         ]
 
-    def _compute_table(self, owners: Sequence[str]) -> CombinedTable:
+    def _compute_totals(self, owners: Sequence[str]) -> Totals:
         partials, reduction = [self._partials[owner] for owner in owners], self._reduction
         noises = compute_total_noises(self.request.release, [item.epsilon for item in partials])[0]
-        totals = Totals(
+        return Totals(
             reduction.release,
             reduction.reduce_values([item.values for item in partials]),
             [[noise.sum_copies(reduction.term_count) for noise in noises]],
         )
-        return build_table(reduction.release, read_columns(totals, {}))
+
+    def _compute_table(self, owners: Sequence[str]) -> CombinedTable:
+        return build_table(self._release, read_columns(self._compute_totals(owners), {}))
+
+    def list_plan_inputs(
+        self, owner: str | None = None
+    ) -> list[tuple[Totals, Mapping[str, ParameterValue]]]:
+        """Return the totals and parameters that gave each part of rows, or rows_by_owner[owner]."""
+        owners = [owner] if owner else self.contributors
+        parts = [[name] for name in owners] if self._is_by_hospital else [owners]
+        return [(self._compute_totals(part), {}) for part in parts]
 
     def _add_rows(self, owners: Sequence[str], labels: dict[str, str]) -> None:
         table = self._compute_table(owners)

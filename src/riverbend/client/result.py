@@ -2,7 +2,7 @@
 
 import datetime
 import functools
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from decimal import Decimal
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -18,10 +18,12 @@ from riverbend.aggregator.cutoffs import (
     list_omission_notices,
     list_text_notices,
 )
+from riverbend.aggregator.totals import Totals, add_partials
 from riverbend.aggregator.verification import verify_draws, verify_partial
 from riverbend.client.models import Run
 from riverbend.client.result_table import ResultTable
 from riverbend.model.epsilon import to_decimal
+from riverbend.model.statistic import ParameterValue, decode_parameters
 from riverbend.privacy.accountant import sum_squared_shares
 from riverbend.protocol.closures import decode_closure
 from riverbend.protocol.documents import RequestDocument, RunDocument
@@ -240,6 +242,14 @@ class Result(ResultTable):
     def intervals_by_owner(self) -> dict[str, list[dict[str, Any]]]:
         """The 95% noise intervals of rows_by_owner."""
         return {name: table.intervals for name, table in self._tables_by_owner.items()}
+
+    def list_plan_inputs(
+        self, owner: str | None = None
+    ) -> list[tuple[Totals, Mapping[str, ParameterValue]]]:
+        """Return the totals and parameters that gave rows, or rows_by_owner[owner]."""
+        item = self._build_combination(*([self._merged[owner]] if owner else self._merged.values()))
+        totals = add_partials(item.release, item.partials, item.epsilons)
+        return [(totals, decode_parameters(item.domains, item.parameters))]
 
     def list_remarks(self) -> list[Block]:
         """Return what was cut off, who contributed and who did not."""

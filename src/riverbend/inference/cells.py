@@ -1,13 +1,20 @@
 """Reads an estimator's inputs from a result: noised values, each with the variance of its noise."""
 
 import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, NamedTuple, Protocol
 
+from riverbend.aggregator.totals import Totals
 from riverbend.inference.estimates import Z_95
-from riverbend.model.expressions import Column, Expression, list_distinct_nodes
-from riverbend.model.relations import Project, Scan, UnionAll, list_column_sources, walk_relation
-from riverbend.model.release import Component, Measure, ReleaseSpec
+from riverbend.inference.lineage import (
+    Origin,
+    OriginPlan,
+    ScannedMeasure,
+    has_noised_condition,
+    trace_measures,
+)
+from riverbend.model.release import ReleaseSpec
+from riverbend.model.statistic import ParameterValue
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 from riverbend.views.results import Caveats
@@ -15,6 +22,8 @@ from riverbend.views.results import Caveats
 Columns = str | Sequence[str] | None
 ColumnKind = Literal["patients", "total", "mean", "key", "any"]
 HOSPITAL, ALL_HOSPITALS = "hospital", "all"
+# Noise alone does not raise a count by this many of its deviations.
+MIN_DETECTION_DEVIATIONS = 6
 _REQUIREMENTS = {
     "patients": "count each patient at most once in a row, as COUNT(DISTINCT patient_id) does, or "
     "COUNT(*) and COUNT_IF over one row per patient",
@@ -35,6 +44,9 @@ class NoisedTable(Protocol):
     def release(self) -> ReleaseSpec: ...
     @property
     def caveats(self) -> Caveats: ...
+    def list_plan_inputs(
+        self, owner: str | None = None
+    ) -> list[tuple[Totals, Mapping[str, ParameterValue]]]: ...
 
 
 class Noised(NamedTuple):
@@ -45,10 +57,11 @@ class Noised(NamedTuple):
 
 
 class Cell(NamedTuple):
-    """A row of a result, and its noise intervals."""
+    """A row of a result, its noise intervals, and the released cell behind each column."""
 
     row: Mapping[str, Any]
     intervals: Mapping[str, Any]
+    origins: Mapping[str, Origin]
 
     def read_value(self, column: str) -> Noised:
         """Return a noised column. NULL is NaN."""
@@ -63,8 +76,20 @@ def add_values(values: Iterable[Noised]) -> Noised:
 
 
 def sum_column(cells: Iterable[Cell], column: str) -> Noised:
-    """Return the total of a count or a sum."""
-    return add_values(cell.read_value(column) for cell in cells)
+    """Return the total of a count or a sum. A row that an outer join added has none."""
+    return add_values(cell.read_value(column) for cell in cells if column in cell.origins)
+
+
+def check_subset(cells: Sequence[Cell], events: str, total: str) -> None:
+    """Refuse a count of `events` that exceeds `total` by more than noise can explain."""
+    part, whole = sum_column(cells, events), sum_column(cells, total)
+    margin = MIN_DETECTION_DEVIATIONS * math.sqrt(part.variance + whole.variance)
+    # The margin of very small noise is 0, although the noise need not be.
+    if part.value - whole.value > margin + 2:
+        raise InvalidRequestError(
+            f"events ({quote_value(events)}) must count a subset of total ({quote_value(total)}), "
+            f"but has {part.value:,.0f} patients of {whole.value:,.0f}; check their order"
+        )
 
 
 def list_names(columns: Columns) -> list[str]:
@@ -89,51 +114,20 @@ def check_columns(result: NoisedTable, kind: ColumnKind, *names: str) -> None:
         if not (column and column.is_noised):
             is_valid = kind in ("key", "any")
         else:
-            measures = _trace_measures(result.release, column.source)
-            is_valid = kind == "any" or all(item and _has_kind(kind, *item) for item in measures)
+            measures = trace_measures(result.release, column.source)
+            is_valid = kind == "any" or all(item and _has_kind(kind, item) for item in measures)
         if not is_valid:
             raise InvalidRequestError(f"the column {quote_value(name)} must {_REQUIREMENTS[kind]}")
 
 
-def _has_kind(kind: ColumnKind, measure: Measure, component: Component) -> bool:
+def _has_kind(kind: ColumnKind, item: ScannedMeasure) -> bool:
+    measure, component = item.measure, item.component
     is_single = component.kind == "patient_count" or component.max_contributions == 1
     if measure.function == "mean":
         return kind == "mean" and is_single
     is_count = (component.lower, component.upper, component.scale) == (0, 1, 0)
     is_valid = kind == "total" or (kind == "patients" and is_count and is_single)
     return is_valid and measure.function in ("count", "sum")
-
-
-def _trace_measures(
-    release: ReleaseSpec, source: Expression | None
-) -> Iterator[tuple[Measure, Component] | None]:
-    """Yield the measures whose values a column has, and None for each value that is computed."""
-    nodes = walk_relation(release.output) if isinstance(source, Column) else ()
-    for node in nodes:
-        if isinstance(node, Scan) and source in node.columns:
-            table, name = release.tables[node.table_index], node.sources[node.columns.index(source)]
-            measure = next((item for item in table.measures if item.name == name), None)
-            yield (measure, table.components[measure.component_indexes[0]]) if measure else None
-            return
-        if isinstance(node, Project | UnionAll):
-            for column, expressions in list_column_sources(node):
-                if column == source:
-                    for expression in expressions:
-                        yield from _trace_measures(release, expression)
-                    return
-    yield None
-
-
-def trace_keys(release: ReleaseSpec, source: Column) -> set[str]:
-    """Return the names of the keys and measures from which a column is computed."""
-    names = set()
-    for node in walk_relation(release.output):
-        if isinstance(node, Scan) and source in node.columns:
-            names.add(node.sources[node.columns.index(source)])
-        for item in list_distinct_nodes(*dict(list_column_sources(node)).get(source, ())):
-            if isinstance(item, Column) and item != source:
-                names |= trace_keys(release, item)
-    return names
 
 
 def split_cells(cells: Iterable[Cell], keys: Sequence[str]) -> dict[tuple[Any, ...], list[Cell]]:
@@ -150,11 +144,15 @@ def read_groups(
     by_hospital: bool,
     counts: Sequence[str],
     inner_keys: Sequence[str] = (),
+    other_columns: Sequence[str] = (),
+    shares_patients: bool = False,
 ) -> tuple[list[str], list[tuple[dict[str, Any], list[Cell]]]]:
     """Return the keys of an estimator's rows, and their values with the cells of each group.
 
     An estimator separates a group's cells by inner_keys, and adds up its `counts` of patients over
-    any other key. That is refused if one patient could be in several of those cells.
+    any other key. other_columns are the sums and means that it also reads. In a group, the values
+    of each of those columns must be distinct cells of one aggregation, which no noised value has
+    selected. A patient must be in one cell or, with shares_patients, in one for each of inner_keys.
     """
     keys = list_names(by)
     check_columns(result, "key", *keys, *inner_keys)
@@ -163,32 +161,81 @@ def read_groups(
         raise InvalidRequestError("the result has no rows")
     if reserved := {"estimate", "low", "high", "p_value"}.intersection([*keys, *inner_keys]):
         raise InvalidRequestError(f"a key cannot have the name {min(reserved)}; rename it in sql")
-    cells = list(map(Cell, result.rows, result.noise_intervals))
-    if len(split_cells(cells, [*keys, *inner_keys])) < len(cells):
-        sources = [column.source for column in result.release.columns if column.name in counts]
-        for measures in (list(_trace_measures(result.release, source)) for source in sources):
-            if len(measures) > 1 or any(
-                item and item[1].max_contributions > 1 for item in measures
-            ):
-                raise InvalidRequestError(
-                    "a patient can be in several rows of the result, so they cannot be added up; "
-                    "name all of its other keys in `by`"
-                )
+    if has_noised_condition(result.release):
+        raise InvalidRequestError(
+            "sql selects rows by their noised values, which biases every estimate; remove that "
+            "HAVING, QUALIFY, WHERE or LIMIT, and select from the estimates instead"
+        )
+    plan = OriginPlan(result.release, [*counts, *other_columns])
+    cells = _read_cells(result, plan, result.rows, result.noise_intervals)
+    for group in split_cells(cells, keys).values():
+        for name in (*counts, *other_columns):
+            _check_origins(group, name)
+        for part in split_cells(group, inner_keys if shares_patients else ()).values():
+            _check_disjoint_patients(part, counts, inner_keys)
     if by_hospital:
-        cells, keys = _add_hospital_cells(result, cells), [HOSPITAL, *keys]
+        cells, keys = _add_hospital_cells(result, plan, cells), [HOSPITAL, *keys]
     groups = split_cells(cells, keys).items()
     return keys, [(dict(zip(keys, values, strict=True)), group) for values, group in groups]
 
 
-def _add_hospital_cells(result: Any, cells: list[Cell]) -> list[Cell]:
+def _read_cells(
+    result: NoisedTable,
+    plan: OriginPlan,
+    rows: Sequence[Mapping[str, Any]],
+    intervals: Sequence[Mapping[str, Any]],
+    owner: str | None = None,
+) -> list[Cell]:
+    origins = (row for item in result.list_plan_inputs(owner) for row in plan.read_origins(*item))
+    return [Cell(*items) for items in zip(rows, intervals, origins, strict=True)]
+
+
+def _check_origins(cells: Sequence[Cell], name: str) -> None:
+    origins = [cell.origins[name] for cell in cells if name in cell.origins]
+    if len({(item.table_index, item.measure) for item in origins}) > 1:
+        raise InvalidRequestError(
+            f"the values of {quote_value(name)} come from several aggregations, as with ROLLUP or "
+            "UNION ALL, so they can count the same patients, and cannot be added up or compared; "
+            "compute them with one plain GROUP BY, or name the key that separates them in `by`"
+        )
+    if len({item.cell_id for item in origins}) < len(origins):
+        raise InvalidRequestError(
+            f"sql repeats a value of {quote_value(name)} in several rows, so they cannot be added "
+            "up or compared; name the key that separates them in `by`, or join before GROUP BY"
+        )
+
+
+def _check_disjoint_patients(
+    cells: Sequence[Cell], counts: Sequence[str], inner_keys: Sequence[str]
+) -> None:
+    for name in counts:
+        origins = [cell.origins[name] for cell in cells if name in cell.origins]
+        # A catalog's query by hospital has the totals of each.
+        if len(origins) == len({item.totals for item in origins}):
+            continue
+        table, measure = origins[0].table, origins[0].measure
+        if table.components[measure.component_indexes[0]].max_contributions == 1:
+            continue
+        if len(split_cells(cells, inner_keys)) < len(cells):
+            raise InvalidRequestError(
+                "a patient can be in several rows of the result, so they cannot be added up; "
+                "name all of its other keys in `by`"
+            )
+        raise InvalidRequestError(
+            f"a patient can be in several rows that differ in {' or '.join(inner_keys)}, so they "
+            "are not independent; aggregate over one row per patient in sql"
+        )
+
+
+def _add_hospital_cells(result: Any, plan: OriginPlan, cells: list[Cell]) -> list[Cell]:
     if HOSPITAL in result.columns or not hasattr(result, "intervals_by_owner"):
         raise InvalidRequestError(f"by_hospital needs a run's result without a column {HOSPITAL}")
     tables = {
-        name: list(map(Cell, rows, result.intervals_by_owner[name]))
+        name: _read_cells(result, plan, rows, result.intervals_by_owner[name], name)
         for name, rows in result.rows_by_owner.items()
     }
     return [
-        Cell({HOSPITAL: name, **cell.row}, cell.intervals)
+        cell._replace(row={HOSPITAL: name, **cell.row})
         for name, table in (*tables.items(), (ALL_HOSPITALS, cells))
         for cell in table
     ]

@@ -15,6 +15,7 @@ from riverbend.inference.cells import (
     Columns,
     NoisedTable,
     check_columns,
+    check_subset,
     list_notices,
     read_groups,
     split_cells,
@@ -22,6 +23,7 @@ from riverbend.inference.cells import (
 )
 from riverbend.inference.estimates import INTERVAL_NOTE, Z_95, Estimates
 from riverbend.inference.intervals import Interval
+from riverbend.inference.means import check_deviation, read_mean
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 from riverbend.views.formatting import format_value
@@ -34,7 +36,17 @@ class Quantity(NamedTuple):
     method: str
     counts: Sequence[str]
     bind: Callable[[list[Cell]], Callable[[float], Interval]]
+    # As in read_groups.
     inner_keys: Sequence[str] = ()
+    other_columns: Sequence[str] = ()
+    shares_patients: bool = False
+
+    def read_groups(
+        self, result: NoisedTable, by: Columns, by_hospital: bool
+    ) -> tuple[list[str], list[tuple[dict[str, Any], list[Cell]]]]:
+        """Return the keys and the groups for which it is estimated."""
+        columns = self.counts, self.inner_keys, self.other_columns
+        return read_groups(result, by, by_hospital, *columns, self.shares_patients)
 
 
 def _bind_totals(
@@ -44,26 +56,31 @@ def _bind_totals(
 
 
 def _define_proportion(events: str, total: str, is_odds: bool = False) -> Quantity:
-    function = intervals.bound_odds if is_odds else intervals.bound_proportion
+    def bind(cells: list[Cell]) -> Callable[[float], Interval]:
+        check_subset(cells, events, total)
+        function = intervals.bound_odds if is_odds else intervals.bound_proportion
+        return _bind_totals(function, events, total)(cells)
+
     name = f"{'odds' if is_odds else 'proportion'} of {events}"
-    return Quantity(name, "Wilson score", (events, total), _bind_totals(function, events, total))
+    return Quantity(name, "Wilson score", (events, total), bind)
 
 
 def _define_rate(result: NoisedTable, events: str, person_time: str) -> Quantity:
     check_columns(result, "total", person_time)
     bind = _bind_totals(intervals.bound_rate, events, person_time)
-    return Quantity(f"rate of {events}", "Poisson score", [events], bind)
+    # A patient's person-time may be split among strata or exposures.
+    return Quantity(f"rate of {events}", "Poisson score", [events], bind, (), [person_time], True)
 
 
 def _define_mean(result: NoisedTable, mean: str, deviation: str, total: str) -> Quantity:
     def bind(cells: list[Cell]) -> Callable[[float], Interval]:
         if len(cells) > 1:
             raise InvalidRequestError("means cannot be added up; name all other keys in `by`")
-        return _bind_totals(intervals.bound_mean, mean, deviation, total)(cells)
+        return functools.partial(intervals.bound_mean, *read_mean(cells[0], mean, deviation))
 
     check_columns(result, "mean", mean)
-    check_columns(result, "any", deviation)
-    return Quantity(f"mean {mean}", "normal", [total], bind)
+    check_deviation(result, mean, deviation)
+    return Quantity(f"mean {mean}", "normal", [total], bind, other_columns=[mean])
 
 
 def _estimate_quantity(
@@ -71,7 +88,7 @@ def _estimate_quantity(
 ) -> Estimates:
     if not 0 < per < math.inf:
         raise InvalidRequestError(f"per must be greater than 0, got {per}")
-    keys, groups = read_groups(result, by, by_hospital, quantity.counts, quantity.inner_keys)
+    keys, groups = quantity.read_groups(result, by, by_hospital)
     rows = [values | quantity.bind(cells)(Z_95).to_row(per) for values, cells in groups]
     name = quantity.name + f" per {per:,g}" * (per != 1)
     method = f"The {name} has a {quantity.method} interval. {INTERVAL_NOTE}"
@@ -88,7 +105,7 @@ def _compare_groups(
     *,
     is_ratio: bool,
 ) -> Estimates:
-    keys, groups = read_groups(result, by, by_hospital, quantity.counts, [group])
+    keys, groups = quantity._replace(inner_keys=[group]).read_groups(result, by, by_hospital)
     combine = intervals.divide_intervals if is_ratio else intervals.subtract_intervals
     reference, rows = result.rows[0][group] if reference is None else reference, []
 
@@ -192,7 +209,10 @@ def estimate_mean(
     by: Columns = None,
     by_hospital: bool = False,
 ) -> Estimates:
-    """Return a mean of `total` patients. `deviation` is the STDDEV of the same values."""
+    """Return a mean over those of `total` patients who have a value, as AVG counts them.
+
+    `deviation` is the STDDEV of the same values.
+    """
     return _estimate_quantity(result, _define_mean(result, mean, deviation, total), by, by_hospital)
 
 

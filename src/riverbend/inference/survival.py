@@ -9,7 +9,6 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
-from msgspec import UNSET
 
 from riverbend.aggregator.implied_ranges import fit_monotonic
 from riverbend.inference.cells import (
@@ -21,13 +20,11 @@ from riverbend.inference.cells import (
     read_groups,
     split_cells,
     sum_column,
-    trace_keys,
 )
 from riverbend.inference.estimates import INTERVAL_NOTE, Z_95, Estimates
+from riverbend.inference.follow_up import check_follow_up
 from riverbend.inference.intervals import MIN_DIVISOR_DEVIATIONS, Interval, bound_proportion
 from riverbend.inference.periods import Array
-from riverbend.model.expressions import Column, list_distinct_nodes
-from riverbend.model.relations import Filter, walk_relation
 from riverbend.system.errors import InvalidRequestError
 
 
@@ -53,37 +50,6 @@ def _list_times(cells: Sequence[Cell], time: str) -> list[Any]:
     return sorted(times)
 
 
-def _check_follow_up(result: NoisedTable, time: str) -> None:
-    """Refuse a life table that can lack some times. Their patients were at risk before them."""
-    release, request = result.release, getattr(result, "request", None)
-    names = trace_keys(release, next(item.source for item in release.columns if item.name == time))
-    # A catalog's query has its own release, whose keys have only the values that it selects.
-    approved = request.release if request else release
-    truncated_keys = approved.truncated_keys
-    if truncated_keys is UNSET:
-        truncated_keys = tuple(request.draft.statistic.keys) if request else ()
-    if declared := [name for name in truncated_keys if name.lower() in map(str.lower, names)]:
-        raise InvalidRequestError(
-            f"keys.{declared[0]} can drop patients who were at risk, and bias survival. Declare "
-            "every time from 0 on, put longer follow-up into the last one with least() in sql, and "
-            "count no event after it"
-        )
-    counts = [
-        {key.name: len(set(key.values) - {None}) for table in item.tables for key in table.keys}
-        for item in (release, approved)
-    ]
-    conditions = (
-        node.condition for node in walk_relation(release.output) if isinstance(node, Filter)
-    )
-    columns = (item for item in list_distinct_nodes(*conditions) if isinstance(item, Column))
-    if any(counts[0].get(name) != counts[1].get(name) for name in names) or any(
-        names & trace_keys(release, column) for column in columns
-    ):
-        raise InvalidRequestError(
-            f"sql selects cells by {time}, which drops patients who were at risk; keep all times"
-        )
-
-
 def _read_counts(cells: Sequence[Cell], time: str, times: list[Any], *columns: str) -> Array:
     parts = split_cells(cells, [time])
     totals = [[sum_column(parts.get((value,), ()), name) for name in columns] for value in times]
@@ -107,7 +73,7 @@ def estimate_survival(
 ) -> Estimates:
     """Return the share without an event at the end of each time, and the number at_risk in it."""
     keys, groups = read_groups(result, by, by_hospital, (events, total), [time])
-    _check_follow_up(result, time)
+    check_follow_up(result, [cells for _, cells in groups], (time, events, total))
     rows = []
     for values, cells in groups:
         times = _list_times(cells, time)
@@ -169,7 +135,7 @@ def compute_log_rank(
     from scipy.special import chdtrc
 
     keys, groups = read_groups(result, by, by_hospital, (events, total), [time, group])
-    _check_follow_up(result, time)
+    check_follow_up(result, [cells for _, cells in groups], (time, events, total), [group])
     rows = []
     for values, cells in groups:
         times, parts = _list_times(cells, time), split_cells(cells, [group]).values()

@@ -8,6 +8,7 @@ import numpy as np
 
 from riverbend.aggregator.implied_ranges import fit_monotonic
 from riverbend.inference.cells import (
+    MIN_DETECTION_DEVIATIONS,
     Columns,
     Noised,
     NoisedTable,
@@ -95,7 +96,8 @@ def build_attrition(result: NoisedTable, counts: Columns, *, step: str | None = 
     labels = [values[step] for values, _ in groups] if step else names
     totals = [sum_column(cells, name) for _, cells in groups for name in names]
     values, variances = np.transpose(totals)
-    if (rises := np.diff(values) > 6 * np.sqrt(variances[1:] + variances[:-1])).any():
+    margins = MIN_DETECTION_DEVIATIONS * np.sqrt(variances[1:] + variances[:-1])
+    if (rises := np.diff(values) > margins).any():
         raise InvalidRequestError(
             f"the step {labels[rises.argmax() + 1]} has more patients than noise can explain; "
             "each step must count a subset of the one before it"

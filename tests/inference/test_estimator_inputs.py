@@ -1,0 +1,263 @@
+"""An estimator equals plain DuckDB, or refuses, whatever the SQL does with the released cells."""
+
+import math
+import types
+
+import numpy as np
+import pytest
+
+from riverbend import InvalidRequestError, inference
+from riverbend.engine.reference.executor import prepare_statistic
+from tests.inference.results import release_values
+from tests.query.harness import compile_sql, make_statistic
+
+PATIENTS = """WITH patients AS (
+    SELECT bool_or(sex = 'F') AS treated, bool_or(discharge_status = 'died') AS died,
+        least(max(length_of_stay), 5) AS month, max(age) > 60 AS is_old, max(age) AS age,
+        max(systolic_bp) FILTER (visit_type = 'inpatient') AS pressure
+    FROM visits GROUP BY patient_id)"""
+MEANS = """SELECT treated, count(*) AS n, avg({0}) {1} AS m, stddev({0}) {1} AS s
+    FROM patients GROUP BY 1"""
+LIFE_TABLE = (
+    "SELECT treated, {} AS t, count(*) AS n, count_if(died) AS d FROM patients GROUP BY ALL"
+)
+CELLS = LIFE_TABLE.format("month")
+TIMES = "(VALUES (0), (1), (2)) AS times(t)"
+DEATHS = "(SELECT treated, is_old, count_if(died) AS d FROM patients GROUP BY ALL)"
+DATES = """(SELECT bool_or(sex = 'F') AS treated, bool_or(discharge_status = 'died') AS died,
+    min(admit_date) AS first, max(admit_date) AS last FROM visits GROUP BY patient_id)"""
+YEARS = "least((last - first) // 365, 5)"
+STAYS = """(SELECT patient_id AS id, bool_or(sex = 'F') AS treated, bool_or(age > 90) AS died,
+    least(max(length_of_stay), 5) AS month FROM visits GROUP BY patient_id)"""
+DECLARED_TIMES = {"t": {"min": 0, "max": 5}}
+
+
+def select_rows(source, time="month"):
+    return LIFE_TABLE.format(time).replace("FROM patients", f"FROM {source}")
+
+
+@pytest.fixture(scope="module")
+def run_sql(snapshot):
+    def run_exactly(sql, **sections):
+        sql = f"{PATIENTS} {sql}"
+        plan, statistic = compile_sql(sql, 1, **sections), make_statistic(sql, 1, **sections)
+        result = release_values(plan.release, prepare_statistic(plan, snapshot).execute({}))
+        draft = types.SimpleNamespace(statistic=statistic)
+        result.request = types.SimpleNamespace(release=plan.release, draft=draft)
+        return result
+
+    return run_exactly
+
+
+@pytest.mark.parametrize(
+    "outer",
+    [
+        "{}",
+        "{} ORDER BY m DESC",
+        "SELECT * FROM ({}) JOIN (VALUES (true), (false)) AS arms(treated) USING (treated)",
+    ],
+)
+@pytest.mark.parametrize("arguments", [("pressure", ""), ("age", "FILTER (died)")])
+def test_mean_has_the_size_of_its_values(run_sql, read_frame, outer, arguments):
+    result = run_sql(outer.format(MEANS.format(*arguments)))
+    error = "stddev({0}) {1} / sqrt(count({0}) {1})".format(*arguments)
+    errors = dict(read_frame(f"{PATIENTS} SELECT treated, {error} FROM patients GROUP BY 1").values)
+    rows = inference.estimate_mean(result, "m", "s", "n", by="treated").rows
+    rows += inference.build_table_one(result, "n", group="treated", means={"m": "s"}).rows[2:]
+    assert len(rows) == 4
+    for row in rows:
+        assert row["high"] - row["estimate"] == pytest.approx(1.96 * errors[row["treated"]], 0.01)
+    row = inference.estimate_mean_difference(result, "m", "s", "n", "treated")
+    assert row["high"] - row["estimate"] == pytest.approx(1.96 * math.hypot(*errors.values()), 0.01)
+
+
+@pytest.mark.parametrize(
+    "deviation",
+    ["variance(age)", "stddev(pressure)", "stddev(age) FILTER (died)", "2 * stddev(age)"],
+)
+def test_deviation_must_belong_to_the_mean(run_sql, deviation):
+    result = run_sql(f"SELECT count(*) AS n, avg(age) AS m, {deviation} AS s FROM patients")
+    with pytest.raises(InvalidRequestError, match="must be the STDDEV"):
+        inference.estimate_mean(result, "m", "s", "n")
+
+
+@pytest.mark.parametrize(
+    "join",
+    [
+        "JOIN (SELECT treated, {} FROM patients GROUP BY 1) USING (treated)",
+        "CROSS JOIN (SELECT {} FROM patients)",
+        "CROSS JOIN (SELECT {} FROM patients) CROSS JOIN (VALUES (1), (2)) AS copies(copy)",
+    ],
+)
+def test_repeated_cell_is_refused(run_sql, join):
+    totals = "count(*) AS n, sum(month) AS months"
+    result = run_sql(f"SELECT is_old, d, n, months FROM {DEATHS} {join.format(totals)}")
+    for function, arguments in (
+        (inference.estimate_proportion, ("d", "n")),
+        (inference.estimate_rate, ("d", "months")),
+        (inference.build_table_one, ("n",)),
+        (inference.build_attrition, (["n", "d"],)),
+        (inference.estimate_risk_difference, ("d", "n", "is_old")),
+    ):
+        with pytest.raises(InvalidRequestError, match="repeats a value"):
+            function(result, *arguments)
+
+
+def test_overlapping_cohorts_are_estimated_only_apart(run_sql, read_frame):
+    cohorts = "(VALUES ('all', 0), ('long', 3)) AS cohorts(cohort, low)"
+    result = run_sql(f"SELECT cohort, t, n, d FROM ({CELLS}) JOIN {cohorts} ON t >= low")
+    [expected] = read_frame(
+        f"{PATIENTS} SELECT count(*), count_if(month >= 3) FROM patients"
+    ).values
+    rows = inference.build_table_one(result, "n", group="cohort").rows
+    assert [row["estimate"] for row in rows] == list(expected)
+    with pytest.raises(InvalidRequestError, match="repeats a value"):
+        inference.build_table_one(result, "n")
+
+
+def test_total_of_a_rollup_is_no_group_to_compare(run_sql):
+    result = run_sql(CELLS.replace("GROUP BY ALL", "GROUP BY t, ROLLUP (treated)"))
+    with pytest.raises(InvalidRequestError, match="several aggregations"):
+        inference.compute_log_rank(result, "t", "d", "n", "treated")
+    with pytest.raises(InvalidRequestError, match="several aggregations"):
+        inference.estimate_risk_ratio(result, "d", "n", "treated")
+    rows = inference.estimate_survival(result, "t", "d", "n", by="treated").rows
+    expected = inference.estimate_survival(run_sql(CELLS), "t", "d", "n").rows
+    assert [row["estimate"] for row in rows if row["treated"] is None] == [
+        row["estimate"] for row in expected
+    ]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"{CELLS} HAVING count(*) > 500",
+        f"{CELLS} ORDER BY d DESC LIMIT 3",
+        f"SELECT * FROM ({CELLS}) QUALIFY rank() OVER (PARTITION BY treated ORDER BY d) = 1",
+        f"SELECT * FROM ({CELLS}) JOIN (VALUES (5)) AS limits(low) ON d >= low",
+    ],
+)
+def test_rows_that_noise_selected_are_refused(run_sql, sql):
+    with pytest.raises(InvalidRequestError, match="by their noised values"):
+        inference.estimate_proportion(run_sql(sql), "d", "n", by=["treated", "t"])
+
+
+def test_noise_of_a_mean_near_its_bound_is_covered():
+    sql = """SELECT clinic, count(*) AS n, avg(stay) AS m, stddev(stay) AS s FROM (SELECT
+        max(age) AS clinic, max(length_of_stay) AS stay FROM visits GROUP BY patient_id)
+        GROUP BY 1"""
+    release, random = compile_sql(sql, 1).release, np.random.default_rng(0)
+    [table], rows = release.tables, []
+    for _ in range(10):
+        stays, values = random.geometric(1 / 3, (table.cell_count, 600)), []
+        for item in table.components:
+            terms = 2 * stays - item.lower - item.upper if "centered" in item.kind else stays > 0
+            if item.kind == "centered_square":
+                terms = terms**2 - (item.upper - item.lower) ** 2 // 2
+            values += terms.sum(1).tolist()
+        result = release_values(release, values, 1, 3, random)
+        rows += inference.estimate_mean(result, "m", "s", "n", by="clinic").rows
+    assert np.mean([row["low"] <= 3 <= row["high"] for row in rows]) >= 0.94
+
+
+@pytest.mark.parametrize(
+    ("sql", "keys", "message"),
+    [
+        (f"{CELLS} ORDER BY t LIMIT 6", {}, "selects cells"),
+        (f"SELECT * FROM ({CELLS}) QUALIFY rank() OVER (ORDER BY t) < 6", {}, "selects cells"),
+        (f"SELECT * FROM ({CELLS}) JOIN {TIMES} USING (t)", {}, "selects cells"),
+        (f"SELECT * FROM {TIMES} LEFT JOIN ({CELLS}) USING (t)", {}, "must be a group key"),
+        (
+            f"SELECT * REPLACE (nullif(t, 5) AS t) FROM ({CELLS})",
+            {},
+            "replaces values of t by NULL",
+        ),
+        (LIFE_TABLE.format("CASE WHEN month < 3 THEN month END"), {}, "t is NULL for"),
+        (LIFE_TABLE.format("CASE WHEN died THEN month END"), {}, "t is NULL for"),
+        (LIFE_TABLE.format("CASE WHEN died THEN month END"), DECLARED_TIMES, "a NULL time"),
+        (LIFE_TABLE.format("if(month < 3, month, NULL) + 1"), DECLARED_TIMES, "a NULL time"),
+        (select_rows("patients WHERE month < 3"), {}, "`month < 3` in sql"),
+        (select_rows("patients p WHERE died AND 3 > p.month", "month // 2"), {}, "in sql drops"),
+        (
+            select_rows("patients WHERE month BETWEEN 0 AND 2", "least(month, 4)"),
+            {},
+            "in sql drops",
+        ),
+        (select_rows("(SELECT * FROM patients WHERE month <= 2)"), {}, "in sql drops"),
+        (select_rows(f"patients JOIN {TIMES} ON t = month", "t"), {}, "in sql drops"),
+        (select_rows("patients JOIN (VALUES (0), (1)) v(month) USING (month)"), {}, "in sql drops"),
+        *(
+            (select_rows(f"patients WHERE {test}"), {}, "in sql drops")
+            for test in ("month < 3 OR died", "NOT month > 2", "month <> 5", "month IN (0, 1)")
+        ),
+        (select_rows("(SELECT *, month < 3 AS early FROM patients) WHERE early"), {}, "sql drops"),
+        (select_rows("patients WHERE t >= 0", "nullif(month, 5)"), {}, "in sql drops"),
+        (CELLS.replace("count(*)", "count_if(month < 3)"), {}, "in sql drops"),
+        (select_rows(f"{DATES} WHERE last < first + 900", YEARS), DECLARED_TIMES, "in sql drops"),
+        (
+            select_rows(f"{DATES} WHERE last < first + 900", "date_diff('year', first, last)"),
+            {},
+            "in sql drops",
+        ),
+        pytest.param(
+            select_rows(f"{STAYS} WHERE id IN (SELECT id FROM {STAYS} WHERE month < 3)"),
+            {},
+            "in sql drops",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="a filter on a second copy of the time is not traced",
+            ),
+        ),
+    ],
+)
+def test_life_table_with_lost_times_is_refused(run_sql, sql, keys, message):
+    result = run_sql(sql, keys=keys)
+    with pytest.raises(InvalidRequestError, match=message):
+        inference.estimate_survival(result, "t", "d", "n")
+    with pytest.raises(InvalidRequestError, match=message):
+        inference.compute_log_rank(result, "t", "d", "n", "treated")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"{CELLS} ORDER BY t DESC LIMIT 100",
+        select_rows("patients WHERE month IS NOT NULL AND NOT month < 0"),
+        f"SELECT * FROM ({CELLS}) LEFT JOIN {TIMES} USING (t)",
+        f"SELECT * FROM ({CELLS}) JOIN (VALUES (true)) AS arms(treated) USING (treated)",
+        f"SELECT *, sum(n) OVER (ORDER BY t) FROM ({CELLS}) WHERE treated",
+        select_rows("patients WHERE month <= coalesce(age, 0) + 5"),
+        select_rows("patients WHERE month >= 0 AND age < 200"),
+        select_rows("patients WHERE NOT EXISTS (FROM (VALUES (9)) v(month) WHERE v.month < 3)"),
+        LIFE_TABLE.format("CASE WHEN age < 100 OR age >= 100 THEN month END"),
+    ],
+)
+def test_complete_life_table_is_accepted(run_sql, sql):
+    actual, expected = (
+        inference.estimate_survival(run_sql(item), "t", "d", "n", by="treated").rows
+        for item in (sql, CELLS)
+    )
+    assert [row for row in actual if row["treated"]] == [row for row in expected if row["treated"]]
+
+
+def test_numbers_at_risk_are_no_life_table():
+    sql = """SELECT t, count(DISTINCT patient_id) AS n,
+        count(DISTINCT patient_id) FILTER (discharge_status = 'died') AS d
+        FROM visits JOIN (VALUES (0), (1), (2)) AS times(t) ON t <= length_of_stay GROUP BY t"""
+    release = compile_sql(sql, 3).release
+    with pytest.raises(InvalidRequestError, match="several rows that differ in t"):
+        inference.estimate_survival(
+            release_values(release, [0] * release.value_count), "t", "d", "n"
+        )
+
+
+def test_events_must_be_a_subset_of_the_total(run_sql):
+    result = run_sql(CELLS)
+    for function, arguments in (
+        (inference.estimate_proportion, ("n", "d")),
+        (inference.estimate_odds_ratio, ("n", "d", "treated")),
+        (inference.estimate_survival, ("t", "n", "d")),
+    ):
+        with pytest.raises(InvalidRequestError, match="must count a subset"):
+            function(result, *arguments)
