@@ -12,6 +12,9 @@ everything under a library cap of 0. An expired request cost its full epsilon.
 rounds that started fits lack, by the hospital's own debits. An expired request, or an open one under a library cap of
 0, costs nothing. An open request says that it can take later budgets.
 
+The hub lists an approval whose runs are used up while a run is open or a fit lacks a round. For that it stores each
+model's number of rounds, in a table that the conversion to format 5 fills.
+
 **Cost.** A preview reads the debits of each approved model among the newest 100 approvals.
 
 **Test.** `tests/owner/test_affordability.py` and `tests/console/test_stated_costs.py`.

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from riverbend import ConflictError
-from riverbend.client import researcher, run_reader
+from riverbend.client import run_reader, run_sender
 from riverbend.client.result_store import ResultStore
 from riverbend.query.analysis.unmatched_texts import TextChecker
 from tests.console.studies import approve_study, interrupt_run, run_study, stop_groups, submit_study
@@ -44,7 +44,7 @@ def test_stored_result_is_read_by_prefix_and_within_a_short_timeout(cli, cluster
 
 def test_client_resumes_a_run_after_many_later_ones(cli, create_cluster, monkeypatch):
     cluster = create_cluster(hospital_count=2)
-    monkeypatch.setattr(researcher, "_MAX_OWN_RUN_COUNT", 1)
+    monkeypatch.setattr(run_sender, "_MAX_OWN_RUN_COUNT", 1)
     request = approve_study(cluster, submit_study(cluster))
     with cluster.connect("rika") as rika:
         run = interrupt_run(cluster, rika, request)

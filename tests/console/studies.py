@@ -7,6 +7,7 @@ import shutil
 from pathlib import Path
 
 import aiohttp
+import pytest
 
 from riverbend import ConflictError
 from riverbend.consensus.witness import Witness
@@ -116,6 +117,19 @@ def interrupt_run(cluster, client, request):
         wait_until(lambda: client.get_run(run.id).list_awaited_owners() == cluster.hospitals[-1:])
         reboot_hub(cluster)
     return run
+
+
+def interrupt_fit(client, request, round_count, **options):
+    """Start or continue a fit, and stop once it has round_count finished rounds."""
+
+    def stop_fit(finished_count, _):
+        if finished_count == round_count:
+            raise InterruptedError
+
+    with pytest.raises(InterruptedError):
+        client.run_coroutine(
+            client.asynchronous.fit_model(request.id, on_progress=stop_fit, **options)
+        )
 
 
 def erase_hub(cluster):

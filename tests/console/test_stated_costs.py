@@ -12,7 +12,7 @@ from riverbend.views.formatting import format_amount
 from tests.cli.conftest import cli  # noqa: F401
 from tests.cli.test_interrupted_spending import LOGISTIC
 from tests.console.actions import click_button
-from tests.console.studies import approve_study, run_study, submit_study
+from tests.console.studies import approve_study, interrupt_fit, run_study, submit_study
 from tests.deploy.waiting import wait_until
 
 DATASET = "hospital-01/visits"
@@ -112,15 +112,8 @@ def test_expired_request_costs_nothing(cluster, owner_page, rika_page, check_pag
 def test_started_fit_is_previewed_and_continued(cluster, owner, owner_page, rika_page, check_page):
     request = submit_study(cluster, max_runs=1, max_rows_per_patient=1, **LOGISTIC)
     approve_study(cluster, request)
-
-    def stop_after_first_round(finished_count, _):
-        if finished_count:
-            raise InterruptedError
-
-    with cluster.connect("rika") as rika, pytest.raises(InterruptedError):
-        rika.run_coroutine(
-            rika.asynchronous.fit_model(request.id, on_progress=stop_after_first_round)
-        )
+    with cluster.connect("rika") as rika:
+        interrupt_fit(rika, request, 1)
     owner_page.goto(f"requests/{request.id}")
     check_page(owner_page, "preview-open-fit", "The most it can still cost")
     stated, spent = owner_page.locator(".figure b").inner_text(), get_charge(owner, request)

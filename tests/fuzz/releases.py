@@ -6,12 +6,13 @@ import io
 from msgspec.structs import replace
 
 from riverbend.cli.request_views import print_request
+from riverbend.client.affordability import RunPricing
 from riverbend.client.models import build_dataset, build_request
 from riverbend.client.request_text import diff_requests
 from riverbend.model.release import validate_release
 from riverbend.model.request_file import validate_draft
 from riverbend.protocol import hub_calls
-from riverbend.protocol.budgets import Policy
+from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.documents import RequestDocument
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.schema import load_default_schema
@@ -36,9 +37,11 @@ def generate_request(rng, datasets):
 
 def show_request(request):
     """Render request for a terminal, a notebook and a comparison."""
+    budget = BudgetStatus("a/visits", 2027, Policy(accountant="zcdp"))
+    costs = [RunPricing(request.id, request.document, request.author).describe_cost(budget)]
     with contextlib.redirect_stdout(io.StringIO()) as output:
         for output_format in ("table", "json", "csv"):
-            print_request(request, [DATASET], "a", output_format)
+            print_request(request, [DATASET], costs, "a", output_format)
     assert not set(output.getvalue()) & set("\x1b\0\u202e"), "a control character was printed"
     assert "<script>" not in request._repr_html_()
     assert not diff_requests(request, request)

@@ -25,7 +25,8 @@ def test_each_decision_selects_only_the_own_hospitals_requests(network, monkeypa
         assert [row.id for row in page.rows] == expected[::-1]
     monkeypatch.setattr(hub_calls, "MAX_PAGE_SIZE", 1)
     before = None
-    for name, unused_run_count in (("used once", 3), ("unused", 2)):
+    # No run has been answered, so each can still be charged.
+    for name, unused_run_count in (("exhausted", 2), ("used once", 4), ("unused", 2)):
         (row,) = network.call(hub_calls.ListApprovals(before), data_owner)
         before = request_ids[name]
         assert (row.id, row.dataset, row.unused_run_count) == (before, "a/visits", unused_run_count)

@@ -9,7 +9,7 @@ import pytest
 from riverbend import ConflictError, InvalidRequestError
 from riverbend.owner.state.cap_usage import MAX_LISTED_KEY_COUNT
 from tests.cli.test_interrupted_spending import LOGISTIC
-from tests.console.studies import approve_study, stop_groups, submit_study
+from tests.console.studies import approve_study, interrupt_fit, stop_groups, submit_study
 from tests.deploy.waiting import wait_until
 
 DATASETS = ["hospital-01/visits", "hospital-02/visits"]
@@ -147,22 +147,39 @@ def test_concurrent_margins_of_two_clients_stay_within_a_cap(cluster, rika, owne
     assert "incomplete" not in [rika.wait_for_result(run_id).state for run_id in run_ids]
 
 
+def test_preview_counts_the_last_run_while_it_is_open(cluster, rika, owner):
+    request = approve_request(cluster, rika, max_runs=1)
+    with stop_groups(cluster, "hospital-02"):
+        run = rika.submit_run(request.id, deadline_seconds=300)
+        with cluster.connect("hospital-02-owner-1") as absent_owner:
+            rows = absent_owner.run_coroutine(absent_owner.asynchronous._list_approvals())
+    assert [row.unused_run_count for row in rows if row.id == request.id] == [1]
+    rika.wait_for_result(run.id)
+    rows = owner.run_coroutine(owner.asynchronous._list_approvals())
+    assert request.id not in [row.id for row in rows]
+
+
 def test_unfinished_fit_is_previewed_and_reported(cluster, rika, owner):
     request = approve_request(cluster, rika, max_runs=1, **LOGISTIC)
-
-    def stop_after_two_rounds(finished_count, _):
-        if finished_count == 2:
-            raise InterruptedError
-
-    with pytest.raises(InterruptedError):
-        rika.run_coroutine(
-            rika.asynchronous.fit_model(request.id, on_progress=stop_after_two_rounds)
-        )
+    interrupt_fit(rika, request, 2)
     spent = get_charge(owner, request)
     report = rika.build_report(rika.list_runs(request_id=request.id)[0].id)
     assert f"epsilon {spent:f} per patient, in total over 2 rounds" in report.methods
     [preview] = owner.preview_approval([owner.get_request(request.id)])
     assert preview.has_runs and preview.charge == 1 - spent
+    other = submit_study(cluster)
+    other_charge = owner.preview_approval([other])[0].other_charge
     rika.fit_model(request.id)
+    assert other_charge - owner.preview_approval([other])[0].other_charge == 1 - spent
     [preview] = owner.preview_approval([owner.get_request(request.id)])
     assert not preview.has_runs and preview.charge == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a missed round is never repeated")
+def test_hospital_that_misses_one_round_has_not_paid_in_vain(cluster, rika):
+    request = approve_request(cluster, rika, **LOGISTIC)
+    interrupt_fit(rika, request, 1)
+    with stop_groups(cluster, "hospital-01"):
+        interrupt_fit(rika, request, 2, deadline_seconds=5)
+    fit = rika.fit_model(request.id)
+    assert "hospital-01" in fit.contributors or not fit.charges["hospital-01"]

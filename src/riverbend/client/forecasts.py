@@ -132,9 +132,14 @@ def list_approved_runs(
 ) -> list[UnusedRuns]:
     """Return the runs that each of approvals has left. documents has those of the first ones."""
     convert_epsilon = functools.cache(to_decimal)
+    # With its document, a request's debits tell what its open fits lack.
     return [
         UnusedRuns(
-            row.id, convert_epsilon(row.epsilon), row.unused_run_count, document, row.is_library
+            row.id,
+            convert_epsilon(row.epsilon),
+            row.unused_run_count + (0 if document else row.open_fit_count),
+            document,
+            row.is_library,
         )
         for row, document in itertools.zip_longest(approvals, documents)
     ]

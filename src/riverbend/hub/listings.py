@@ -1,5 +1,6 @@
 """Reads of the hub's requests, runs, catalogs and datasets, as far as the caller may see them."""
 
+import collections
 import contextlib
 import functools
 from collections.abc import Iterable
@@ -14,8 +15,10 @@ from riverbend.hub.state.run import Run
 from riverbend.protocol import hub_calls
 from riverbend.protocol.budgets import UNLISTED_KEY, BudgetStatus
 from riverbend.protocol.catalogs import CatalogDocument, CatalogRow, ListCatalogs
-from riverbend.protocol.documents import get_owner
+from riverbend.protocol.closures import PENDING
+from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.fits import is_counted_run
 from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
@@ -47,6 +50,21 @@ _UNAPPROVED = """sequence IN (
     SELECT request FROM main.decisions INDEXED BY unapproved_decisions
     WHERE owner = :group AND state = :decision AND state != 'approved'
 )"""
+
+# A run with a contributor is a distinct round of a counted fit.
+_APPROVALS_QUERY = """
+SELECT id, dataset, epsilon, max(max_runs - run_count, 0), is_library, ifnull((
+    SELECT min(run_count, run_count * round_count - (
+        SELECT count(DISTINCT run) FROM runs CROSS JOIN closures ON run = runs.sequence
+        WHERE runs.request = requests.sequence AND contributors != :no_contributors
+    )) FROM model_requests WHERE model_requests.request = requests.sequence AND round_count > 1
+), 0) AS open_fit_count FROM decisions CROSS JOIN requests ON request = sequence
+WHERE owner = :group AND request < :last AND decisions.state = 'approved'
+AND requests.state IN ('pending', 'integrated') AND (
+    is_library OR run_count < max_runs OR open_fit_count > 0
+    OR id IN (SELECT value FROM json_each(:open_ids))
+) ORDER BY request DESC LIMIT :limit
+"""
 
 
 def _build_visibility_filter(caller: Identity, is_list: bool = False) -> str:
@@ -182,17 +200,32 @@ class Listings:
         """Answer ListApprovals."""
         self._check_list([caller.group])
         last = self.find_request(caller, before) if before else 2**62
-        rows = self._query_known_decisions(
-            "SELECT id, dataset, epsilon, max_runs - run_count, is_library FROM decisions"
-            " CROSS JOIN requests ON request = sequence WHERE owner = :group AND request < :last"
-            " AND decisions.state = 'approved' AND requests.state IN ('pending', 'integrated')"
-            " AND (is_library OR run_count < max_runs) ORDER BY request DESC LIMIT :limit",
-            {"group": caller.group, "last": last, "limit": hub_calls.MAX_PAGE_SIZE},
-        )
+        open_counts = self._count_open_runs(caller.group)
+        parameters = {
+            "group": caller.group,
+            "last": last,
+            "limit": hub_calls.MAX_PAGE_SIZE,
+            "open_ids": msgspec.json.encode(list(open_counts)).decode(),
+            "no_contributors": encode([]),
+        }
+        rows = self._query_known_decisions(_APPROVALS_QUERY, parameters)
         return [
-            hub_calls.ApprovalRow(request_id, dataset, epsilon, run_count, bool(is_library))
-            for request_id, dataset, epsilon, run_count, is_library in rows
+            hub_calls.ApprovalRow(
+                key, dataset, epsilon, run_count + open_counts[key], bool(is_library), fit_count
+            )
+            for key, dataset, epsilon, run_count, is_library, fit_count in rows
         ]
+
+    def _count_open_runs(self, owner: str) -> collections.Counter[str]:
+        """Return, by request id, the runs within max_runs that owner may still be charged for."""
+        runs = (
+            decode(decode(run.signed, Signed).payload, RunDocument)
+            for run in self._state.runs.unfinished.values()
+            if owner in run.list_owners(PENDING)
+        )
+        return collections.Counter(
+            run.request_id for run in runs if is_counted_run(run.parameters) and not run.is_check
+        )
 
     def list_catalogs(self, caller: Identity, call: ListCatalogs) -> list[CatalogRow]:
         """Answer ListCatalogs."""

@@ -41,6 +41,8 @@ CREATE TABLE catalogs (
 CREATE INDEX pending_requests ON requests (sequence) WHERE state = 'pending';
 CREATE INDEX cancelled_requests ON requests (sequence) WHERE cancellation NOT NULL;
 CREATE TABLE request_documents (sequence INTEGER PRIMARY KEY, document BLOB);
+-- The requests that have a model.
+CREATE TABLE model_requests (request INTEGER PRIMARY KEY, round_count INTEGER);
 CREATE TABLE runners (request INTEGER, name TEXT, PRIMARY KEY (request, name)) WITHOUT ROWID;
 -- An owner and a DecisionRecord, in ledger order by rowid. No sync deletes one at position 0.
 CREATE TABLE decision_records (

@@ -197,8 +197,11 @@ class ApprovalRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
     id: str
     dataset: str
     epsilon: int
+    # With the open runs that the hospital has not answered.
     unused_run_count: int
     is_library: bool
+    # An upper bound on the number of started fits that lack a round.
+    open_fit_count: int = 0
 
 
 class ListApprovals(Call[list[ApprovalRow]], frozen=True):

@@ -77,6 +77,8 @@ class RequestTable:
             (*row, len(draft.datasets), submitted_at, *flags, *labels),
         ).fetchall()
         self._execute("INSERT INTO request_documents VALUES (?, ?)", (sequence, encode(signed)))
+        if model := draft.statistic.model:
+            self._execute("INSERT INTO model_requests VALUES (?, ?)", (sequence, model.round_count))
         self._store.execute_many(
             "INSERT OR IGNORE INTO runners VALUES (?, ?)",
             [(sequence, name) for name in sorted((request.author, *draft.collaborators))],
