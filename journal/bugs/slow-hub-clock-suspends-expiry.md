@@ -7,7 +7,8 @@ Found by an independent model tester of the budget.
 **Cause.** The committed day follows the slower of the hub and the hospital. That is safe for pacing, and the expiry read the same day.
 
 **Fix.** Each hold and resumption carries the latest day that the leader cannot rule out: that of the hub's clock or of most of the
-hospital's, whichever is later. So slow clocks at the hospital do not suspend an expiry either.
+hospital's, whichever is later. So slow clocks at the hospital do not suspend an expiry either. Nor does a leader that cannot read
+its peers' clocks, which a model tester of the core showed with every clock right.
 
 **Rejected.** A second committed day. Runs wait at most 5 s for such a commit, so a long sync after a restore would have passed it by.
 

@@ -5,6 +5,8 @@ import datetime
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from riverbend.owner import peers as peers_module
 from riverbend.owner.compute.tasks import PeerStatus
 from riverbend.owner.leader.years import choose_next_year
@@ -29,3 +31,12 @@ def test_year_opens_at_midnight_with_statuses_from_before_it(monkeypatch):
     assert choose_year(-4) is None
     asyncio.run(peers.refresh_statuses())
     assert [choose_year(-0.1), choose_year(0.1)] == [None, 2031]
+
+
+@pytest.mark.parametrize(("age_seconds", "expected"), [(0.9, False), (1.1, True)])
+def test_a_peer_is_asked_again_once_its_clock_should_have_passed_midnight(
+    monkeypatch, age_seconds, expected
+):
+    monkeypatch.setattr(peers_module, "time", Mock(monotonic=lambda: age_seconds))
+    status = PeerStatus(1, frozenset(), NEW_YEAR_TIME + 86_400 - 1)
+    assert Peer(Mock(), status).is_past_midnight() == expected

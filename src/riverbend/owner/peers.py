@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from riverbend.consensus.replica import Replica
 from riverbend.owner.compute import tasks
-from riverbend.owner.leader.years import get_utc_year
+from riverbend.owner.leader.years import get_utc_day
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.endpoint import Endpoint
@@ -34,10 +34,10 @@ class Peer:
         """Return the seconds since status arrived."""
         return time.monotonic() - self.status_time
 
-    def is_past_new_year(self) -> bool:
-        """Tell whether a year should have begun on the peer's clock since its status."""
+    def is_past_midnight(self) -> bool:
+        """Tell whether a UTC day should have begun on the peer's clock since its status."""
         clock = self.status.clock if self.status else 0
-        return get_utc_year(clock + self.get_status_age()) > get_utc_year(clock)
+        return get_utc_day(clock + self.get_status_age()) > get_utc_day(clock)
 
     def is_ready(self, snapshot_ids: set[str]) -> bool:
         """Tell whether the peer has reported that it can compute on snapshot_ids."""
@@ -112,7 +112,7 @@ class Peers:
                     peer
                     for peer in self.list_peers()
                     if is_expired
-                    or peer.is_past_new_year()
+                    or peer.is_past_midnight()
                     or not peer.is_ready(list_snapshot_ids())
                     or peer.endpoint.get_silence_seconds() > _MAX_SILENCE_SECONDS
                 ]

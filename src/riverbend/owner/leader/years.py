@@ -63,8 +63,8 @@ def choose_latest_time(hub_clock: float, replica_clocks: list[float], replica_co
 
 
 def get_utc_day(unix_time: float) -> int:
-    """Return the day of a Unix time, counted from 1 January 1970."""
-    return max(math.floor(unix_time / _SECONDS_PER_DAY), 0)
+    """Return the day of a Unix time, counted from 1 January 1970, or 0 outside the calendar."""
+    return max(math.floor(unix_time / _SECONDS_PER_DAY), 0) if get_utc_year(unix_time) else 0
 
 
 def get_utc_year(unix_time: float) -> int:
