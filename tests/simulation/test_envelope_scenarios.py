@@ -239,3 +239,15 @@ def test_scenario_catches_deliberate_bug(bug):
     name, violation, *injections = BUGS[bug]
     with inject_bug(*injections), pytest.raises(AssertionError, match=violation):
         run_seeds(name)
+
+
+def test_a_repeated_report_omits_its_envelope_after_a_revocation():
+    with open_scenario(0) as scenario:
+        workload, scenario.is_lost = scenario.workload, has_envelope
+        scenario.start_run()
+        assert scenario.has_lost_envelope()
+        workload.start_operation(
+            workload.decide_request(workload.request_ids[0], DATASET, "revoke")
+        )
+        scenario.simulation.run_for(5)
+        assert scenario.finish() == ("revoked", True)

@@ -327,12 +327,12 @@ class ReportStream:
             retry_event.set()
 
     async def _send_report(self, report: Report, claims: dict[int, Answer]) -> list[Outcome]:
-        """Make one attempt, in which a query replaces each envelope that has expired."""
+        """Make one attempt, in which a query replaces each envelope that may no longer leave."""
         sender, sent_positions = self._queue.sender, []
         for position, claim in claims.items():
             if claim.partial:
                 debit = self._state.debits.outbox.get(position)
-                if debit and self._may_send(debit):
+                if debit and self._build_claim(debit).partial:
                     sent_positions.append(position)
                 else:
                     claims[position] = Answer(claim.run_id)
