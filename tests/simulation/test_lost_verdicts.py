@@ -40,3 +40,21 @@ def test_a_refusal_of_the_lost_history_voids_no_released_partial(seed):
         simulation.run_for(10)
         assert scenario.get_debit_state(scenario.run_id) == "settled"
         assert scenario.finish() == ("delivered", False)
+
+
+def test_a_restored_hospital_returns_an_interrupted_run_to_a_restored_hub():
+    with open_scenario(0) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        backups = {group: deployment.create_backup(group) for group in (OWNER, "hub")}
+        scenario.is_lost = has_envelope
+        scenario.start_run()
+        scenario.workload.get_researcher(scenario.run_id).keeps_closures = False
+        deployment.restore_backup("hub", deployment.create_backup("hub"))
+        scenario.stop_losing_calls()
+        simulation.run_for(20)
+        assert scenario.get_debit_state(scenario.run_id) == "reserved"
+        for group, backup in backups.items():
+            deployment.restore_backup(group, backup)
+            simulation.run_for(20)
+        scenario.resume_run(scenario.run_id)
+        assert scenario.finish() == ("delivered", False)

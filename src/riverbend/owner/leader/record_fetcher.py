@@ -182,7 +182,7 @@ class RecordFetcher:
             records = {
                 run_id: self._drop_false_partials(run_id, record) if record.partials else record
                 for run_id, record in zip(page_ids, reply, strict=False)
-                if record and (record.closure or record.partials)
+                if record and (record.closure or record.partials or self._lacks_signed_run(run_id))
             }
             if records and (is_awaited or with_partials or not self.has_caught_up):
                 fields = (get_unix_milliseconds(), self._state.session_id)
@@ -192,6 +192,11 @@ class RecordFetcher:
             closed_ids.update(run_id for run_id, record in records.items() if record.closure)
             run_ids = run_ids[max(len(reply), 1) :]
         return closed_ids
+
+    def _lacks_signed_run(self, run_id: str) -> bool:
+        """An interrupted run has no closure, and a hub that loses it needs the signed run back."""
+        debit = self._state.debits.find_debit(run_id)
+        return bool(debit and not self._state.debits.run_records.has_signed_run(debit.entry))
 
     async def _download_records(
         self, run_ids: list[str], with_partials: bool

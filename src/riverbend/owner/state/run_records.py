@@ -114,6 +114,10 @@ class RunRecords:
         """Tell whether the partial of debit is stored, without reading it."""
         return bool(self._find_column(debit, "length(partial)"))
 
+    def has_signed_run(self, debit: DebitEntry) -> bool:
+        """Tell whether the signed run of debit is stored, without reading it."""
+        return bool(self._find_column(debit, "length(run)"))
+
     def lacks_any_partial(self, run_ids: list[str]) -> bool:
         """Tell whether one of the runs has an unrefunded debit whose partial is not stored."""
         query = (
