@@ -45,7 +45,7 @@ def start_group(cluster, group):
         cluster.start(name)
 
 
-def test_a_restored_hospital_repeats_its_partial_or_declines(create_cluster, tmp_path):
+def test_a_hospital_declines_a_run_that_both_copies_may_have_answered(create_cluster, tmp_path):
     cluster = create_cluster(hospital_count=1)
     with cluster.connect("rika") as rika, cluster.connect(DATA_OWNER) as data_owner:
         request_id = data_owner.approve_request(rika.submit_request(REQUEST).id).id
@@ -70,11 +70,9 @@ def test_a_restored_hospital_repeats_its_partial_or_declines(create_cluster, tmp
             result = rika.wait_for_result(rika.resume_run(run_id).id, timeout_seconds=120)
             return result.partials, result.excluded, data_owner.get_budget(DATASET).spent
 
-    outcomes = []
     for _ in range(3):
         restore_network()
-        outcomes.append(read_outcome(is_confirmed=True))
-    assert outcomes == 3 * [(outcomes[0][0], {}, Decimal("0.01"))]
+        assert read_outcome(is_confirmed=True) == ({}, {HOSPITAL: "restored"}, 0)
 
     restore_network()
     snapshot_id = create_synthetic_snapshot(load_default_schema(), 100, 99, tmp_path)

@@ -37,7 +37,7 @@ class RestoreHarness:
         self.owner = OwnerHarness()
         self.owner.integrate(max_runs=10_000)
         self.receipts, self.copy_state, self.origins = [], "new", []
-        self.returned_records = []
+        self.returned_records, self.open_run_ids = [], []
         # The one serial number that the hub's list revokes.
         self.revocation_list = b""
         # The hospital's wall clock.
@@ -60,7 +60,8 @@ class RestoreHarness:
         """Sync as a new leader does."""
         state, session_id = self.owner.state, os.urandom(16)
         head = self.receipts[-1] if self.receipts else None
-        session = hub_calls.Session(1, 1, self.copy_state, head, len(self.receipts))
+        fields = (self.copy_state, head, len(self.receipts), self.open_run_ids)
+        session = hub_calls.Session(1, 1, *fields)
         sync = LedgerSync(state, self, self, _CREDENTIALS)
         with mock.patch("riverbend.owner.leader.recovery.get_utc_year", lambda _: self.year):
             position = asyncio.run(sync.start_session(session, session_id))

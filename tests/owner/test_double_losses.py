@@ -68,6 +68,31 @@ def test_restores_of_both_groups_at_once_free_no_budget(harness, is_history_lost
     check_audit(owner)
 
 
+@pytest.mark.parametrize(
+    "is_known_to_hub",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="no disk has a trace of the run"
+            ),
+        ),
+    ],
+)
+def test_a_run_whose_debit_both_copies_lost_gets_no_second_partial(harness, is_known_to_hub):
+    backup = harness.owner.copy()
+    harness.open_run_ids = [*map(str, range(2000)), "released"] * is_known_to_hub
+    lose_both_copies(harness)
+    harness.owner.confirm_budget(9 * UNIT)
+    harness.owner.decide(harness.owner.request_id, "approve")
+    harness.open_run_ids = ["new"]
+    check_restore(harness, backup)
+    harness.owner.publish_dataset("b")
+    assert harness.owner.hold("new") == "held"
+    assert harness.owner.hold("released", partial=b"other") == "restored"
+
+
 def test_a_data_owner_whose_removal_both_copies_lost_grants_nothing(harness):
     deputy = ("deputy", b"deputy-key")
     harness.owner.set_data_owner(*deputy)

@@ -300,3 +300,12 @@ def test_random_restores_of_either_group_lose_no_fact(harness, seed, monkeypatch
             case 5:
                 harness.owner.open_next_year()
     check_restore(harness, backups[0])
+
+
+@pytest.mark.parametrize("partial", [b"released", b"other"], ids=["equal rows", "other rows"])
+def test_the_outcome_of_a_recovered_debit_shows_nothing_of_a_later_import(harness, partial):
+    backup = harness.owner.copy()
+    harness.owner.hold("run", partial=b"released")
+    check_restore(harness, backup)
+    harness.owner.publish_dataset("a")
+    assert harness.owner.resume("run", partial=partial) == "restored"

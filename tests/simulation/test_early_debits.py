@@ -119,7 +119,9 @@ def check_revocation_during_the_scan(scenario, gate):
     assert scenario.finish() == ("revoked", False)
 
 
-def check_restore(scenario, gate, is_backup_older, has_import=False, expected="delivered"):
+def check_restore(
+    scenario, gate, is_backup_older, has_import=False, stored_ids=SNAPSHOT_IDS, expected="delivered"
+):
     """The value of the debit has left in a history whose CommitmentEntry is lost."""
     backup = scenario.deployment.create_backup(OWNER)
     start_early_debit(scenario, gate)
@@ -129,8 +131,6 @@ def check_restore(scenario, gate, is_backup_older, has_import=False, expected="d
     scenario.is_lost, gate.is_closed = has_envelope, False
     wait_until(scenario.simulation, scenario.has_lost_envelope, "the envelope")
     gate.is_closed = expected == "deadline"
-    # The run fails only if the pinned snapshot has been deleted.
-    stored_ids = SNAPSHOT_IDS[1:] if expected == "failed" else SNAPSHOT_IDS
 
     def has_snapshot(_store, snapshot_id):
         return snapshot_id in stored_ids
@@ -159,9 +159,18 @@ SCENARIOS = {
     "import and power loss": functools.partial(check_import_and_fault, loses_power=True),
     "revocation during the scan": check_revocation_during_the_scan,
     "restore": functools.partial(check_restore, is_backup_older=True),
-    "restore and import": functools.partial(check_restore, is_backup_older=True, has_import=True),
+    "restore and import": functools.partial(
+        check_restore, is_backup_older=True, has_import=True, expected="restored"
+    ),
+    "restore without rows": functools.partial(
+        check_restore, is_backup_older=True, stored_ids=(), expected="restored"
+    ),
     "restore and deleted rows": functools.partial(
-        check_restore, is_backup_older=True, has_import=True, expected="failed"
+        check_restore,
+        is_backup_older=True,
+        has_import=True,
+        stored_ids=SNAPSHOT_IDS[1:],
+        expected="restored",
     ),
     "adoption and deadline": functools.partial(
         check_restore, is_backup_older=True, expected="deadline"
@@ -188,13 +197,28 @@ def _require_a_sender(is_only_sender, rule, position, sender):
     return sender != NO_SENDER and is_only_sender(rule, position, sender)
 
 
+def _choose_current_publication(_, server, debit):
+    return server._state.governance.datasets[debit.entry.dataset]
+
+
+# The pinned inputs must stop a second value even if a leader scans other rows.
+SCAN_CURRENT_ROWS = (
+    replace_result(ReleaseRule, "has_lost_rows", False),
+    Injection(runs.RunServer, "_choose_publication", _choose_current_publication),
+)
 # For each bug: its scenario, a pattern of the violation that it must cause, and its injections.
 BUGS = {
-    "ignoring the pinned inputs": ("restore and deleted rows", "second value", ACCEPT_ANY_VALUE),
+    "ignoring the pinned inputs": (
+        "restore and deleted rows",
+        "second value",
+        ACCEPT_ANY_VALUE,
+        *SCAN_CURRENT_ROWS,
+    ),
     "pinning no publication": (
         "restore and deleted rows",
         "second value",
         Injection(ReleaseRule, "compute_inputs_id", _omit_publication),
+        *SCAN_CURRENT_ROWS,
     ),
     "refunding a recovered early debit": (
         "restore and deadline",
@@ -232,7 +256,8 @@ def test_scenario_has_the_expected_outcome(name):
     run_seeds(name)
 
 
-@pytest.mark.parametrize(("name", "violation", "injection"), BUGS.values(), ids=BUGS)
-def test_scenario_catches_deliberate_bug(name, violation, injection):
-    with inject_bug(injection), pytest.raises(AssertionError, match=violation):
+@pytest.mark.parametrize("bug", BUGS.values(), ids=BUGS)
+def test_scenario_catches_deliberate_bug(bug):
+    name, violation, *injections = bug
+    with inject_bug(*injections), pytest.raises(AssertionError, match=violation):
         run_seeds(name)

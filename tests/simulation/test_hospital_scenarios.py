@@ -338,11 +338,9 @@ def test_a_debit_shows_its_value_only_once_its_partial_is_accepted(scenario):
     assert read_debit() == ("settled", True)
 
 
-@pytest.mark.parametrize(
-    ("has_same_rows", "expected"), [(True, ("delivered", False)), (False, ("restored", True))]
-)
-def test_a_recovered_debit_waits_for_its_rows_until_the_deadline(
-    scenario, monkeypatch, has_same_rows, expected
+@pytest.mark.parametrize("has_same_rows", [True, False])
+def test_a_recovered_debit_waits_for_its_rows_until_any_import(
+    scenario, monkeypatch, has_same_rows
 ):
     scenario.set_policy(escrow_allowance=0)
     backup = scenario.deployment.create_backup(OWNER)
@@ -366,7 +364,7 @@ def test_a_recovered_debit_waits_for_its_rows_until_the_deadline(
         [budget] = scenario.call_group(DATA_OWNER, owner_calls.ListBudgets())
         assert budget.spent == budget.held == scenario.workload.epsilon
         assert scenario.import_rows(SNAPSHOT_IDS[0 if has_same_rows else 1])
-    assert scenario.finish() == expected
+    assert scenario.finish() == ("restored", True)
 
 
 @pytest.mark.parametrize("allowance", [0, None])

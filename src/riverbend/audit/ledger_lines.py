@@ -26,6 +26,7 @@ _CURRENT_ENTRY_NAMES: dict[type, str] = {
     ledger.CommitmentEntry: "commitment",
     ledger.VerdictEntry: "verdict",
     ledger.LossEntry: "loss",
+    ledger.LostRunsEntry: "lost_runs",
     ledger.BudgetConfirmationEntry: "budget_confirmation",
     ledger.CheckpointEntry: "checkpoint",
     ledger.TotalsEntry: "totals",

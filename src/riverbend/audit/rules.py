@@ -166,6 +166,7 @@ class LedgerRules:
             _RequestState
         )
         self._debits: dict[str, AuditedDebit] = {}
+        self._lost_run_ids: set[str] = set()
         # By run id: the hash of an early debit's values, until its CommitmentEntry.
         self._expected_commitments: dict[str, bytes] = {}
         # What is spent or reserved of each cap.
@@ -223,6 +224,8 @@ class LedgerRules:
                     f"Before position {record.position}, both the hospital and the hub may have "
                     "lost records, and releases with them."
                 )
+            case ledger.LostRunsEntry():
+                self._lost_run_ids.update(entry.run_ids)
             case ledger.BudgetConfirmationEntry():
                 self._check_confirmation(entry)
             case ledger.TotalsEntry(totals=totals):
@@ -476,6 +479,10 @@ class LedgerRules:
 
     def _check_permission(self, entry: ledger.DebitEntry, state: _RequestState) -> None:
         self._check_approval(entry, state)
+        require_condition(
+            entry.run_id not in self._lost_run_ids,
+            f"run {entry.run_id} may have been answered before a loss",
+        )
         require_condition(entry.year == self._year, f"{entry.year} was not the open year")
         require_condition(
             (entry.dataset, entry.publication_id) in self._publications,

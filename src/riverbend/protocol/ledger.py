@@ -177,6 +177,12 @@ class LossEntry(_Entry, frozen=True):
     origins: list[bytes] = []
 
 
+class LostRunsEntry(_Entry, frozen=True):
+    """The hub awaited an answer to these runs at a LossEntry. A lost record may have given one."""
+
+    run_ids: list[Name]
+
+
 class BudgetConfirmationEntry(_Entry, frozen=True):
     """A data owner stated what remains of the open year's budget. The rest is reserved."""
 
@@ -229,6 +235,7 @@ LedgerEntry = (
     | CommitmentEntry
     | VerdictEntry
     | LossEntry
+    | LostRunsEntry
     | CheckpointEntry
     | TotalsEntry
 )

@@ -61,7 +61,8 @@ class LedgerSync:
         if origins or recovery.is_double_loss(copies):
             _logger.error("both copies of the ledger may have lost records", extra=copies._asdict())
             loss = LossEntry(max(self._state.budgets.year, get_utc_year(time.time()), 1), origins)
-        await record_command(self._replica, commands.StartSession, session_id, os.urandom(32), loss)
+        fields = (session_id, os.urandom(32), loss, session.open_run_ids if loss else [])
+        await record_command(self._replica, commands.StartSession, *fields)
         while self._state.recovery.has_discarded_records():
             await commit_command(self._replica, commands.RepeatRecords(session_id))
         if not recovery.is_hub_current(copies):

@@ -51,6 +51,8 @@ _ENVELOPE_MARGIN_SECONDS = 0.05
 # An early debit costs a second record, so it is made only where the hub is at least this far, and
 # the run is expected to take at most this long. See journal/early-debits.md.
 _MIN_EARLY_ROUND_TRIP_SECONDS, _MAX_EARLY_RUN_SECONDS = 0.008, 0.25
+# An early debit reads replaced rows only for this long. Replicas keep them for twice as long.
+_MAX_PINNED_MILLISECONDS = 300_000
 NEEDS_IMPORT = "needs_import"
 # Metrics list each from the start, since a rate over a series misses its first sample.
 RUN_RESULTS = (
@@ -277,19 +279,26 @@ class RunServer:
                     debit.entry.epsilon, options.reused_run_ids, options.reserved_run_id
                 )
                 offer = offer._replace(terms=replace(terms, plan=plan))
-            publication = self._choose_publication(debit)
+            if not (publication := self._choose_publication(debit)):
+                return (
+                    RESTORED_REASON if state.ledger.precedes_restore(debit.position) else "failed"
+                )
             offer = offer._replace(snapshot_id=publication.snapshot_id)
             publication_id = publication.publication_id
             candidate = await self._build_candidate(offer)
         return Resume(terms, offer.signed, signer, self._queue.sender.id, candidate, publication_id)
 
-    def _choose_publication(self, debit: Debit) -> Publication:
-        """Return the import that an early debit pins while it is retained, or the current one."""
-        governance, entry = self._state.governance, debit.entry
-        pinned = None if entry.commitment else governance.find_debited_publication(entry)
-        if pinned and self._compute.is_snapshot_retained(pinned.snapshot_id):
-            return pinned
-        return governance.datasets[entry.dataset]
+    def _choose_publication(self, debit: Debit) -> Publication | None:
+        """Return the import of debit, unless only a later one with equal rows could supply them."""
+        state, entry = self._state, debit.entry
+        publication = state.governance.datasets[entry.dataset]
+        if publication.publication_id != entry.publication_id:
+            is_recent = get_unix_milliseconds() < debit.held_at + _MAX_PINNED_MILLISECONDS
+            return state.governance.find_debited_publication(entry) if is_recent else None
+        # The run must not wait for rows that a restore has lost, since an upload could bring them.
+        is_restored = state.ledger.precedes_restore(debit.position)
+        is_lost = is_restored and not self._compute.is_snapshot_retained(publication.snapshot_id)
+        return None if is_lost else publication
 
     async def _build_candidate(self, offer: _Offer) -> Candidate | None:
         """Return None if a draw of the run's plan is lost, or stems from other software."""

@@ -34,6 +34,8 @@ class StartSession(RecordedCommand, frozen=True):
     session_id: Annotated[bytes, msgspec.Meta(min_length=1)]
     noise_secret: NoiseSecret
     loss: ledger.LossEntry | None = None
+    # With loss, the runs of a LostRunsEntry.
+    open_run_ids: list[Name] = []
 
 
 class StoreNetworkRecords(Command, frozen=True):

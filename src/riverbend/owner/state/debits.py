@@ -17,7 +17,13 @@ from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
 from riverbend.owner.state.run_records import RunRecords
 from riverbend.protocol.encoding import decode
-from riverbend.protocol.ledger import CommitmentEntry, DebitEntry, LedgerRecord, VerdictEntry
+from riverbend.protocol.ledger import (
+    CommitmentEntry,
+    DebitEntry,
+    LedgerRecord,
+    LostRunsEntry,
+    VerdictEntry,
+)
 
 State = Literal["held", "settled", "reserved", "refunded"]
 Event = Literal["accepted", "not_accepted", "excluded", "never_sent"]
@@ -51,6 +57,8 @@ _MULTIPLES: dict[State, _Multiples] = {
     "refunded": _Multiples(),
 }
 ANY_SENDER, NO_SENDER = b"", b"none"
+# Keeps an entry that lists runs far below the size of a receipt.
+_MAX_LISTED_RUN_COUNT = 1000
 
 
 @dataclass(slots=True)
@@ -127,6 +135,17 @@ class Debits:
                 self._set_states(entry.refunded, "refunded", record.position)
                 for run_id in entry.refunded:
                     self.run_records.erase_values(run_id)
+            case LostRunsEntry():
+                self._ledger.values.update({f"lost_run/{key}": 1 for key in entry.run_ids})
+
+    def append_run_ids(self, entry_type: type[LostRunsEntry], run_ids: list[str]) -> None:
+        """Append as many entries of entry_type as run_ids need."""
+        for index in range(0, len(run_ids), _MAX_LISTED_RUN_COUNT):
+            self._ledger.append_entry(entry_type(run_ids[index : index + _MAX_LISTED_RUN_COUNT]))
+
+    def may_have_lost_debit(self, run_id: str) -> bool:
+        """Tell whether a LostRunsEntry lists a run."""
+        return f"lost_run/{run_id}" in self._ledger.values
 
     def _set_commitment(self, entry: CommitmentEntry, position: int) -> None:
         debit = self.find_debit(entry.run_id)

@@ -42,8 +42,14 @@ class Ledger:
 
     def set_copy_state(self, copy_state: OwnCopyState) -> None:
         """Store copy_state."""
+        if self.copy_state == "lost":
+            self._store.set_setting("restored_position", self.position)
         self.copy_state = copy_state
         self._store.execute("REPLACE INTO settings VALUES ('copy_state', ?)", (copy_state,))
+
+    def precedes_restore(self, position: int) -> bool:
+        """Tell whether most replicas have lost their disks since the record at position."""
+        return position <= self._store.get_setting("restored_position")
 
     def advance_receipted_position(self, position: int) -> None:
         """Note that the hub has committed every record up to position."""

@@ -23,6 +23,7 @@ from riverbend.protocol.ledger import (
     DebitEntry,
     LeaderEntry,
     LedgerRecord,
+    LostRunsEntry,
     VerdictEntry,
     YearEntry,
 )
@@ -96,7 +97,7 @@ class OwnerState:
 
     def apply_record(self, record: LedgerRecord) -> None:
         """Update the tables for the next record, whether it is new or the hub's."""
-        if isinstance(record.entry, (DebitEntry, CommitmentEntry, VerdictEntry)):
+        if isinstance(record.entry, (DebitEntry, CommitmentEntry, VerdictEntry, LostRunsEntry)):
             self.debits.apply_record(record)
             return
         entry = record.get_content()
@@ -183,6 +184,7 @@ class OwnerState:
         self.ledger.append_entry(LeaderEntry(command.session_id, not self.ledger.is_confirmed))
         if command.loss:
             self.ledger.append_entry(command.loss)
+            self.debits.append_run_ids(LostRunsEntry, command.open_run_ids)
 
     def _decide_request(self, command: commands.Decide) -> int:
         """Return the position of the entry that expresses the decision, or 0 if it must wait."""

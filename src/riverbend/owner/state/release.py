@@ -142,7 +142,10 @@ class ReleaseRule:
         if prohibition := self.find_prohibition(run, run.day):
             return prohibition
         request = self._governance.requests[run.request_id, run.dataset]
-        if self._governance.needs_import(run.dataset):
+        # A lost debit may have had other rows or noise, so a new one could be a second partial.
+        if self._governance.needs_import(run.dataset) or self._debits.may_have_lost_debit(
+            run.run_id
+        ):
             return RESTORED_REASON
         if not request.integration_position:
             return NOT_INTEGRATED
@@ -305,7 +308,21 @@ class ReleaseRule:
             return prohibition
         # The budget of a refunded debit is free again, so its value must never leave.
         is_other_run = debit.entry.run_digest and not is_debited_run(debit.entry, run)
-        return ANSWERED if debit.state == "refunded" or is_other_run else None
+        if debit.state == "refunded" or is_other_run:
+            return ANSWERED
+        lacks_rows = self.needs_recomputation(debit) and self.has_lost_rows(debit)
+        return RESTORED_REASON if lacks_rows else None
+
+    def has_lost_rows(self, debit: Debit) -> bool:
+        """Tell whether an import has replaced the rows of debit, even with equal ones.
+
+        Whether a later import gives the debited value would show whether it has changed a patient.
+        An early debit may still read the rows that it pins, unless a restore may have lost them.
+        """
+        publication = self._governance.publications.get(debit.entry.dataset)
+        if publication and publication.publication_id == debit.entry.publication_id:
+            return False
+        return bool(debit.entry.commitment) or self._ledger.precedes_restore(debit.position)
 
     def needs_recomputation(self, debit: Debit) -> bool:
         """Without a run_digest, only the commitment shows that the run is the debited one."""

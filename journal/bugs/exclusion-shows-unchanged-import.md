@@ -1,0 +1,18 @@
+# After a restore, a run's exclusion showed whether an import had changed a row
+
+Found by an independent model tester of privacy.
+
+**Symptom.** A restored hospital had a debit without its value. After an import of the same rows it answered the run, and after one with a
+further patient it declined, at an epsilon of 1e-9.
+
+**Cause.** It computed the value again from the current import, and compared commitments. An early debit asked whether its pinned
+snapshot was still stored, which is always so if the rows are equal.
+
+**Fix.** A value is computed again only under its debit's own `publication_id`. A debit from before a restore is declined at once if the leader
+lacks those rows, since the upload of equal rows precedes their publication. An early debit reads replaced rows only for five minutes, and never
+after a restore.
+
+**Cost.** Importing the same file again no longer rescues a run that was open at a restore. Its debit stays reserved.
+
+**Test.** `test_the_outcome_of_a_recovered_debit_shows_nothing_of_a_later_import`, `test_a_recovered_debit_waits_for_its_rows_until_any_import`,
+and the restores of `tests/simulation/test_early_debits.py`.
