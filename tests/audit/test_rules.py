@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from riverbend.audit.lines import VerificationError
 from riverbend.protocol import ledger
-from riverbend.protocol.budgets import BudgetStatus, Policy
+from riverbend.protocol.budgets import BudgetTotals, Policy
 from riverbend.protocol.owner_calls import ChainSummary
 from tests.audit.forgery import Forgery
 
@@ -85,7 +85,7 @@ def list_violations(f):
             ledger.VetoEntry(debit.request_id, debit.dataset, "withdrawn"),
         ],
         "further dataset": [*start, replace(f.build_policy("operator"), dataset="hospital-01/b")],
-        "only an upgrade": [*start, ledger.TotalsEntry(BudgetStatus(debit.dataset, 1, Policy()))],
+        "only an upgrade": [*start, ledger.TotalsEntry(BudgetTotals(debit.dataset, 1, Policy()))],
         "early debit has a commitment": [
             *start,
             f.change_debit(options=ledger.DebitOptions(inputs_id="unknown")),

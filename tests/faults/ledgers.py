@@ -119,7 +119,11 @@ async def _read_ledger(client, dataset):
     if any(hold.run_epsilon or hold.is_paced for hold in holds):
         _replay_model(records, result)
     result.debits = [
-        history.DebitView(debit.run_id, debit.state, history.summarize_partial(debit.partial))
+        history.DebitView(
+            debit.run_id,
+            debit.state.replace("unresolved", "voided"),
+            history.summarize_partial(debit.partial),
+        )
         for debit in await client.list_debits(dataset)
     ]
     spending = await client.get_spending(dataset)

@@ -132,7 +132,8 @@ class OldNetwork:
         """Whatever an earlier release had spent is spent or reserved, and each ledger verifies."""
         for hospital, expected in self.expected["hospitals"].items():
             budget, added = self.get_budget(hospital), (added_amounts or {}).get(hospital, 0)
-            assert budget.spent + budget.reserved == Decimal(expected["spent"]) + added, hospital
+            total = budget.spent + budget.reserved + budget.unresolved
+            assert total == Decimal(expected["spent"]) + added, hospital
             with self.cluster.connect(f"{hospital}-owner-1") as client:
                 run_ids = {debit.run_id for debit in client.list_debits(f"{hospital}/visits")}
                 assert run_ids >= expected["debits"].keys()

@@ -112,6 +112,7 @@ def generate_command(rng, state):
         (build_approval(request, rng.choice(["approve"] * 6 + ["reject", "revoke"])), 2),
         (commands.Veto(NOW, [ledger.VetoEntry(request_id, DATASET, "withdrawn")]), 1),
         (build_integration(request), 2),
+        (commands.RecordLostVerdicts(NOW, session_id), 1),
         (hold, 8),
         (resume, 4),
         (settle, 6),

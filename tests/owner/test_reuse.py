@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from riverbend.owner.state import commands
 from riverbend.privacy import pacing
 from riverbend.protocol.closures import ClosureDocument, RunRecord
+from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import Outcome
 from tests.faults.recorder import build_run_document
 from tests.owner.state_harness import DATASET, UNIT, OwnerHarness, wrap_document
@@ -46,6 +48,14 @@ def reserve_run(owner, key, has_closure=True):
     run, run_id = wrap_document(document), document.compute_id()
     assert owner.apply_command(plan_hold(owner, run_id, run=run)) == "held"
     owner.answer_claims(Outcome.REFUSED)
+    if has_closure:
+        exclude_run(owner, run)
+    return run_id
+
+
+def exclude_run(owner, run):
+    """Store a closure of the signed run that omits the hospital's partial."""
+    run_id = decode(run.payload, RunDocument).compute_id()
     closure = ClosureDocument(
         run_id=run_id,
         generation=1,
@@ -56,9 +66,7 @@ def reserve_run(owner, key, has_closure=True):
         commitments=[b""],
         publication_ids=[""],
     )
-    if has_closure:
-        owner.settle(run_records={run_id: RunRecord(run, wrap_document(closure))})
-    return run_id
+    owner.settle(run_records={run_id: RunRecord(run, wrap_document(closure))})
 
 
 def get_totals(owner):

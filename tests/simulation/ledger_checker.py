@@ -33,6 +33,8 @@ class LedgerChecker:
         self.receipted_session_ids = set()
         # Whether any history of any ledger has had a LossEntry.
         self.has_loss_entry = False
+        # The (owner, run id) pairs that a LostRunsEntry of any history has listed.
+        self.lost_runs = set()
         self._deployment, self._checker, self._losses = deployment, checker, checker.losses
         self._simulation = deployment.simulation
         self._path_counts = deployment.simulation.path_counts
@@ -205,6 +207,9 @@ class LedgerChecker:
                     # The first epoch founds the group.
                     has_fault = self._epoch_counts[group] > 1 or self._losses.counts[group]
                     assert has_fault, "the loss of one copy has stopped a hospital"
+            case ledger.LostRunsEntry():
+                assert self.models[owner].loss_hash, "runs are given up without a double loss"
+                self.lost_runs.update((owner, run_id) for run_id in entry.run_ids)
             case ledger.VetoEntry() | ledger.BudgetConfirmationEntry() | ledger.ManualYearEntry():
                 self._path_counts[type(entry).__name__] += 1
             case ledger.YearEntry():

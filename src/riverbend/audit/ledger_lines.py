@@ -27,6 +27,7 @@ _CURRENT_ENTRY_NAMES: dict[type, str] = {
     ledger.VerdictEntry: "verdict",
     ledger.LossEntry: "loss",
     ledger.LostRunsEntry: "lost_runs",
+    ledger.LostVerdictsEntry: "lost_verdicts",
     ledger.BudgetConfirmationEntry: "budget_confirmation",
     ledger.CheckpointEntry: "checkpoint",
     ledger.TotalsEntry: "totals",

@@ -25,6 +25,8 @@ class AuditedDebit:
     draw_digest: bytes
     state: str = "held"
     is_transferred: bool = False
+    # Whether a lost history of the hub may have accepted its partial.
+    is_verdict_lost: bool = False
 
 
 def compute_question(entry: DebitEntry, shared_code_digest: bytes) -> bytes:

@@ -226,11 +226,17 @@ class LedgerRules:
                 )
             case ledger.LostRunsEntry():
                 self._lost_run_ids.update(entry.run_ids)
+            case ledger.LostVerdictsEntry():
+                for run_id in entry.run_ids:
+                    require_condition(run_id in self._debits, f"run {run_id} has no debit")
+                    self._add_to_totals(self._debits[run_id], -1)
+                    self._debits[run_id].is_verdict_lost = True
+                    self._add_to_totals(self._debits[run_id], 1)
             case ledger.BudgetConfirmationEntry():
                 self._check_confirmation(entry)
             case ledger.TotalsEntry(totals=totals):
                 require_condition(self._is_restating, "only an upgrade may state a budget's totals")
-                self._budgets[totals.dataset, totals.year] = totals
+                self._budgets[totals.dataset, totals.year] = BudgetStatus.convert_totals(totals)
 
     def _is_repeatable(self, entry: ledger.LedgerEntry) -> bool:
         if isinstance(entry, ledger.DecisionEntry):
@@ -425,6 +431,8 @@ class LedgerRules:
         debit = AuditedDebit(
             record.position, replace(entry, parameters={}), *flags, question, draw_digest
         )
+        source = None if record.is_recovered else self._debits.get(entry.options.reserved_run_id)
+        debit.is_verdict_lost = bool(source and source.is_verdict_lost)
         self._debits[entry.run_id] = debit
         self._budgets[entry.dataset, entry.year] = replace(
             budget, debit_count=budget.debit_count + 1
@@ -593,6 +601,8 @@ class LedgerRules:
             held=sign * (debit.state == "held"),
             reserved=sign * (debit.state == "reserved"),
         )
+        if debit.state == "reserved" and debit.is_verdict_lost:
+            self._budgets[key] = charges.add_unresolved(self._budgets[key], sign * entry.charge)
         amount = sign * entry.charge * (debit.state != "refunded")
         self._spending[*key, "request", entry.request_id] += amount
         self._spending[*key, "researcher", entry.researcher] += amount
@@ -617,5 +627,6 @@ class LedgerRules:
             is_refundable or state != "refunded", f"run {run_id} is refunded after a takeover"
         )
         self._add_to_totals(debit, -1)
+        debit.is_verdict_lost |= debit.state == "settled"
         debit.state = state
         self._add_to_totals(debit, 1)

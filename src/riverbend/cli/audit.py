@@ -134,9 +134,8 @@ def _print_fields(report: msgspec.Struct, *omitted_names: str) -> None:
 def _print_ledger_report(report: LedgerReport) -> None:
     _print_fields(report, "budgets", "notes")
     rows = [msgspec.structs.asdict(budget) for budget in report.budgets]
-    print_table(
-        rows, ["dataset", "year", "accountant", "limit", "spent", "held", "reserved", "remaining"]
-    )
+    amounts = ["limit", "spent", "held", "reserved", "unresolved", "remaining"]
+    print_table(rows, ["dataset", "year", "accountant", *amounts])
     exception = " The notes list the exceptions." if report.notes else ""
     print_text(
         "\nVerified: the chain is whole, each released partial has one debit and an earlier "

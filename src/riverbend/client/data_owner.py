@@ -316,7 +316,7 @@ class DataOwnerClient(BaseClient):
         return models.build_budget(status)
 
     async def confirm_budget(self, dataset: str, remaining: Epsilon) -> models.Budget:
-        """State what remains of a budget that needs_confirmation. The rest counts as reserved."""
+        """State what remains of a budget that needs_confirmation. The rest is unresolved."""
         units = parse_epsilon(remaining, "remaining", allow_zero=True)
         status = await make_change(
             self.call_hospital, lambda nonce: owner_calls.ConfirmBudget(nonce, dataset, units)

@@ -217,14 +217,16 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     held: Decimal
     # Voided, but not available again, because the refused envelopes may have left.
     reserved: Decimal = Decimal(0)
+    # Neither spent nor available: researchers may have read these partials before a restore.
+    unresolved: Decimal = Decimal(0)
     remaining: Decimal
     # The escrow window: the most epsilon in envelopes that are on their way.
     escrow_allowance: Decimal
     # Whether escrow_allowance follows limit, because the policy sets none.
     has_default_allowance: bool = False
-    # held plus reserved.
+    # held plus reserved plus unresolved.
     escrow_used: Decimal
-    # reserved is at least a twentieth of limit.
+    # reserved plus unresolved is at least a twentieth of limit.
     is_escrow_low: bool
     request_cap: Decimal | None
     researcher_cap: Decimal | None
@@ -343,7 +345,8 @@ def build_budget(status: BudgetStatus) -> Budget:
         limit=limit,
         spent=spent,
         held=to_decimal(status.held),
-        reserved=reserved,
+        reserved=to_decimal(total.spent - status.spent - status.unresolved),
+        unresolved=to_decimal(status.unresolved),
         remaining=max(limit - spent - reserved, Decimal(0)),
         escrow_allowance=to_decimal(policy.get_escrow_window()),
         has_default_allowance=policy.escrow_allowance is None,

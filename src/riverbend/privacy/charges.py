@@ -97,13 +97,19 @@ def add_charge(
     )
 
 
+def add_unresolved(budget: BudgetStatus, epsilon: int) -> BudgetStatus:
+    """Return budget with epsilon more of its reserve unresolved."""
+    return replace(budget, unresolved=budget.unresolved + epsilon)
+
+
 def add_reserve(budget: BudgetStatus) -> BudgetStatus:
     """Return budget as if each envelope that may have left had been released."""
     loss = budget.privacy_loss
     if not (budget.reserved or loss.voided_epsilon or loss.voided_rho):
         return budget
     loss = PrivacyLoss(loss.epsilon + loss.voided_epsilon, loss.rho + loss.voided_rho)
-    return replace(budget, spent=budget.spent + budget.reserved, reserved=0, privacy_loss=loss)
+    spent = budget.spent + budget.reserved
+    return replace(budget, spent=spent, reserved=0, unresolved=0, privacy_loss=loss)
 
 
 def compute_remaining(budget: BudgetStatus) -> int:
@@ -119,4 +125,5 @@ def reduce_remaining(budget: BudgetStatus, remaining: int) -> BudgetStatus:
     if budget.policy.accountant == "zcdp":
         available_rho = max(compute_remaining_rho(add_reserve(budget)), 0)
         rho = available_rho - available_rho * remaining // available
-    return add_charge(budget, Charge(available - remaining, rho), reserved=1)
+    budget = add_charge(budget, Charge(available - remaining, rho), reserved=1)
+    return add_unresolved(budget, available - remaining)

@@ -138,8 +138,8 @@ class Pace(msgspec.Struct, frozen=True, array_like=True):
     day: Count = 0
 
 
-class BudgetStatus(msgspec.Struct, frozen=True, array_like=True):
-    """A dataset's budget in one year. The amounts are charges; see privacy/charges.py."""
+class BudgetTotals(msgspec.Struct, frozen=True, array_like=True):
+    """The fields of BudgetStatus that a TotalsEntry has. A further one would change its hash."""
 
     dataset: Name
     year: Count
@@ -162,3 +162,19 @@ class BudgetStatus(msgspec.Struct, frozen=True, array_like=True):
     # Only in reports to the hub: the largest amounts that count toward a cap, by scope and then by
     # request or researcher. The hub shows each user only her own.
     cap_usage: dict[str, dict[str, Total]] | None = None
+
+
+class BudgetStatus(BudgetTotals, frozen=True):
+    """A dataset's budget in one year. The amounts are charges; see privacy/charges.py."""
+
+    # The part of reserved that an honest hub may have delivered, before it lost that record.
+    unresolved: Total = 0
+
+    @classmethod
+    def convert_totals(cls, totals: BudgetTotals) -> "BudgetStatus":
+        """Return the budget that a TotalsEntry states."""
+        return cls(*msgspec.structs.astuple(totals))
+
+    def extract_totals(self) -> BudgetTotals:
+        """Invert convert_totals."""
+        return BudgetTotals(*(getattr(self, name) for name in BudgetTotals.__struct_fields__))

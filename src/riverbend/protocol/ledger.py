@@ -10,7 +10,7 @@ import msgspec
 
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import EncodedParameters
-from riverbend.protocol.budgets import BudgetStatus, Policy
+from riverbend.protocol.budgets import BudgetTotals, Policy
 from riverbend.protocol.documents import Document
 from riverbend.protocol.encoding import Count, Name, Signed
 
@@ -183,8 +183,14 @@ class LostRunsEntry(_Entry, frozen=True):
     run_ids: list[Name]
 
 
+class LostVerdictsEntry(_Entry, frozen=True):
+    """The debits of these runs awaited a verdict when the hub was known to have lost records."""
+
+    run_ids: list[Name]
+
+
 class BudgetConfirmationEntry(_Entry, frozen=True):
-    """A data owner stated what remains of the open year's budget. The rest is reserved."""
+    """A data owner stated what remains of the open year's budget. The rest is unresolved."""
 
     author: Name
     dataset: Name
@@ -219,7 +225,7 @@ class CheckpointEntry(_Entry, frozen=True):
 class TotalsEntry(_Entry, frozen=True):
     """The amounts of a budget as an earlier release counted them. It follows the stated debits."""
 
-    totals: BudgetStatus
+    totals: BudgetTotals
 
 
 LedgerEntry = (
@@ -236,6 +242,7 @@ LedgerEntry = (
     | VerdictEntry
     | LossEntry
     | LostRunsEntry
+    | LostVerdictsEntry
     | CheckpointEntry
     | TotalsEntry
 )

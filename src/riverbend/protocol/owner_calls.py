@@ -24,7 +24,7 @@ SNAPSHOT_CHUNK_BYTES = 2 * 2**20
 Nonce = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 SnapshotId = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
 FileName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_][A-Za-z0-9_.-]{0,200}\Z")]
-DebitState = Literal["held", "settled", "voided"]
+DebitState = Literal["held", "settled", "voided", "unresolved"]
 PolicyChanges = dict[str, str | Count | None]
 
 

@@ -112,6 +112,7 @@ class ReceiptBuilder:
                 budget.policy,
                 budget.spent,
                 budget.reserved,
+                budget.unresolved,
                 budget.pace,
                 is_due,
             )

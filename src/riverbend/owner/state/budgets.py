@@ -93,7 +93,7 @@ class Budgets:
                 self._change_budget(budget, replace(budget, policy=entry.policy))
                 self.mark_changed(entry.dataset, record.position)
             case entries.TotalsEntry():
-                self.store_budget(entry.totals)
+                self.store_budget(BudgetStatus.convert_totals(entry.totals))
                 values["restated_position"] = record.position
             case entries.LossEntry():
                 loss_year = max(entry.year, values.get("loss_year", 0))
@@ -316,6 +316,11 @@ class Budgets:
             if multiple:
                 self.spending[debit.dataset, debit.year, scope, key] += multiple * debit.charge
         self._update_cap_usage(debit, is_library=False)
+
+    def add_unresolved_charge(self, debit: entries.DebitEntry, multiple: int) -> None:
+        """Add a multiple of a reserved debit's charge to the unresolved part of the reserve."""
+        budget = self.get_budget(debit.dataset, debit.year)
+        self.store_budget(charges.add_unresolved(budget, multiple * debit.charge))
 
     def add_library_charge(self, debit: entries.DebitEntry, spent: int, reserved: int) -> None:
         """Add multiples of a debit's charge to what its researcher has used of the library cap."""

@@ -263,6 +263,12 @@ class RepeatRecords(Command, frozen=True):
     session_id: bytes
 
 
+class RecordLostVerdicts(RecordedCommand, frozen=True):
+    """List the debits that await a verdict in a LostVerdictsEntry, unless session_id has ended."""
+
+    session_id: bytes
+
+
 class ConfirmLedger(Command, frozen=True):
     """Note that the hub has a complete report of session_id, with receipts up to position."""
 
@@ -281,6 +287,6 @@ Change = SetDataOwner | PublishDataset | SetPolicy | ConfirmBudget | OpenYearMan
 RecoveryCommand = AdoptRecords | DiscardRecords | RepeatRecords | ConfirmLedger | FinishFetch
 _TimeCommand = OpenYear | AdvanceClock | RewindClock | SetDay
 _GovernanceCommand = Change | Decide | Veto | Integrate | _TimeCommand
-_RunCommand = Hold | Resume | Settle | DebitBatch | RaiseSlot
+_RunCommand = Hold | Resume | Settle | RecordLostVerdicts | DebitBatch | RaiseSlot
 _SessionCommand = StartSession | StoreRevocations | StoreNetworkRecords | KeepRequest
 OwnerCommand = _GovernanceCommand | _RunCommand | _SessionCommand | RecoveryCommand

@@ -22,6 +22,7 @@ from riverbend.protocol.ledger import (
     DebitEntry,
     LedgerRecord,
     LostRunsEntry,
+    LostVerdictsEntry,
     VerdictEntry,
 )
 
@@ -79,6 +80,11 @@ class Debit:
     commitment_position: int = 0
 
 
+def get_lost_verdict_key(run_id: str) -> str:
+    """Return the key in Ledger.values that marks a debit whose acceptance the hub may have lost."""
+    return f"lost_verdict/{run_id}"
+
+
 def _decode_debit(
     encoded: bytes, state: State, is_transferred: int, commitment: bytes, commitment_position: int
 ) -> Debit:
@@ -126,7 +132,7 @@ class Debits:
                     self.run_records.erase_question(source_id)
                     # In a history that repeats the debit, that run id may have another value.
                     if not record.is_recovered:
-                        self._transfer_charge(source_id)
+                        self._transfer_charge(source_id, debit)
             case CommitmentEntry():
                 self._set_commitment(entry, record.position)
             case VerdictEntry():
@@ -137,8 +143,28 @@ class Debits:
                     self.run_records.erase_values(run_id)
             case LostRunsEntry():
                 self._ledger.values.update({f"lost_run/{key}": 1 for key in entry.run_ids})
+            case LostVerdictsEntry():
+                for debit in self.find_debits(entry.run_ids):
+                    self._mark_verdict_lost(debit)
+                    self._budgets.mark_changed(debit.entry.dataset, record.position)
 
-    def append_run_ids(self, entry_type: type[LostRunsEntry], run_ids: list[str]) -> None:
+    def is_unresolved(self, debit: Debit) -> bool:
+        """Tell whether debit is reserved although a researcher may have read its partial."""
+        return debit.state == "reserved" and self._is_verdict_lost(debit)
+
+    def _is_verdict_lost(self, debit: Debit) -> bool:
+        return get_lost_verdict_key(debit.entry.run_id) in self._ledger.values
+
+    def _mark_verdict_lost(self, debit: Debit) -> None:
+        """Note that a lost history of the hub may have accepted the partial of debit."""
+        if not self._is_verdict_lost(debit):
+            self._ledger.values[get_lost_verdict_key(debit.entry.run_id)] = 1
+            if debit.state == "reserved" and not debit.is_transferred:
+                self._budgets.add_unresolved_charge(debit.entry, 1)
+
+    def append_run_ids(
+        self, entry_type: type[LostRunsEntry | LostVerdictsEntry], run_ids: list[str]
+    ) -> None:
         """Append as many entries of entry_type as run_ids need."""
         for index in range(0, len(run_ids), _MAX_LISTED_RUN_COUNT):
             self._ledger.append_entry(entry_type(run_ids[index : index + _MAX_LISTED_RUN_COUNT]))
@@ -155,10 +181,12 @@ class Debits:
         query = "UPDATE debits SET commitment = ?, commitment_position = ? WHERE position = ?"
         self._store.execute(query, (entry.commitment, position, debit.position))
 
-    def _transfer_charge(self, run_id: str) -> None:
+    def _transfer_charge(self, run_id: str, takeover: Debit) -> None:
         """Take a reserved debit out of the totals. The new one has no sender, and so no refund."""
         debit = self.find_debit(run_id)
         assert debit and debit.state == "reserved", f"run {run_id} has no reserved debit"
+        if self._is_verdict_lost(debit):
+            self._mark_verdict_lost(takeover)
         self._add_charge(debit, 0, 0, -1)
         self._store.execute("UPDATE debits SET is_transferred = 1 WHERE run_id = ?", (run_id,))
         self.refused_senders.pop(debit.position, None)
@@ -168,6 +196,8 @@ class Debits:
             return
         entry = debit.entry
         self._budgets.add_charge(entry, debit.held_at, spent, held, reserved)
+        if reserved and self._is_verdict_lost(debit):
+            self._budgets.add_unresolved_charge(entry, reserved)
         if self._governance.requests[entry.request_id, entry.dataset].is_library:
             self._budgets.add_library_charge(entry, spent, reserved)
 
@@ -179,7 +209,11 @@ class Debits:
             assert debit and debit.state != "refunded", f"run {run_id} has no debit to make {state}"
             old, new = _MULTIPLES[debit.state], _MULTIPLES[state]
             changes = (new.spent - old.spent, new.held - old.held, new.reserved - old.reserved)
+            if (debit.state, state) == ("settled", "reserved"):
+                self._mark_verdict_lost(debit)
             self._add_charge(debit, *changes)
+            if state != "reserved":
+                self._ledger.values.pop(get_lost_verdict_key(run_id), None)
             if (new.spent, new.reserved) != (old.spent, old.reserved):
                 self._budgets.mark_changed(debit.entry.dataset, verdict_position)
             self.remove_from_outbox(debit)

@@ -28,6 +28,7 @@ def iterate_debits(state: OwnerState, call: ListDebits) -> Iterator[tuple[DebitR
     for position, plaintext, confirming_position in rows:
         debit = state.debits.read_debit(position)
         name: DebitState = debit.state if debit.state in ("held", "settled") else "voided"
+        name = "unresolved" if state.debits.is_unresolved(debit) else name
         row = DebitRow(position, debit.held_at, name, debit.entry, plaintext)
         yield row, confirming_position
         if (byte_count := byte_count + len(encode(row))) > _PAGE_BYTES:

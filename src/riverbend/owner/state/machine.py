@@ -24,6 +24,7 @@ from riverbend.protocol.ledger import (
     LeaderEntry,
     LedgerRecord,
     LostRunsEntry,
+    LostVerdictsEntry,
     VerdictEntry,
     YearEntry,
 )
@@ -35,6 +36,8 @@ from riverbend.system.errors import (
     UnavailableError,
 )
 from riverbend.transport.identity import Identity
+
+_DEBIT_ENTRY_TYPES = (DebitEntry, CommitmentEntry, VerdictEntry, LostRunsEntry, LostVerdictsEntry)
 
 
 class OwnerState:
@@ -97,7 +100,7 @@ class OwnerState:
 
     def apply_record(self, record: LedgerRecord) -> None:
         """Update the tables for the next record, whether it is new or the hub's."""
-        if isinstance(record.entry, (DebitEntry, CommitmentEntry, VerdictEntry, LostRunsEntry)):
+        if isinstance(record.entry, _DEBIT_ENTRY_TYPES):
             self.debits.apply_record(record)
             return
         entry = record.get_content()
@@ -130,6 +133,9 @@ class OwnerState:
                 self.check_session(command.session_id)
                 self.ledger.advance_receipted_position(command.receipted_position)
                 self.release.settle_debits(command)
+            case commands.RecordLostVerdicts():
+                self.check_session(command.session_id)
+                self.debits.append_run_ids(LostVerdictsEntry, sorted(self.debits.outbox_by_run_id))
             case commands.Resume():
                 return self.release.resume_debit(command, self.store.revocations)
             case commands.RaiseSlot():
