@@ -97,6 +97,13 @@ def test_a_corrected_clock_jump_renews_no_limit(scenario, limit, expected):
     assert scenario.execute_run() == "delivered"
 
 
+@pytest.mark.parametrize(("cap", "expected"), [(1, "year_not_open"), (0, "request_cap")])
+def test_an_exclusion_names_the_year_that_awaits_a_data_owner(scenario, cap, expected):
+    scenario.set_policy(request_cap=cap)
+    set_clock_offsets(scenario, YEAR_SECONDS)
+    assert scenario.execute_run() == expected
+
+
 @pytest.mark.parametrize("group", ["hub", OWNER])
 def test_the_clocks_of_one_group_renew_no_budget(december_scenario, group):
     scenario = december_scenario
@@ -205,7 +212,7 @@ def test_an_envelope_is_settled_although_each_reply_takes_3_seconds(scenario):
 def test_no_run_passes_the_budget_during_a_clock_jump(scenario):
     exhaust_limit(scenario)
     set_clock_offsets(scenario, YEAR_SECONDS)
-    assert scenario.execute_run() == "budget_exhausted"
+    assert scenario.execute_run() == "year_not_open"
 
 
 @pytest.mark.parametrize("reaches_hub", [True, False])

@@ -32,6 +32,7 @@ _EXCLUSION_DESCRIPTIONS = {
     "request_cap": "The run would pass its spending cap for one request.",
     "researcher_cap": "The run would pass its spending cap for one researcher.",
     "pace_limit": "The run costs more than its paced budget allows today.",
+    "year_not_open": "Last year's limits are used up, and its data owner must open the new year.",
     "affordable": "The run only asked whether it could pay, which it can.",
     "needs_zcdp": "Gaussian noise needs the zcdp accountant, which its dataset does not have.",
     "expired": "The request's last day has passed.",

@@ -53,13 +53,16 @@ _ENVELOPE_MARGIN_SECONDS = 0.05
 _MIN_EARLY_ROUND_TRIP_SECONDS, _MAX_EARLY_RUN_SECONDS = 0.008, 0.25
 # An early debit reads replaced rows only for this long. Replicas keep them for twice as long.
 _MAX_PINNED_MILLISECONDS = 300_000
-NEEDS_IMPORT = "needs_import"
+NEEDS_IMPORT, YEAR_NOT_OPEN = "needs_import", "year_not_open"
+# The reasons that a new budget year removes.
+_YEARLY_REASONS = ("budget_exhausted", "library_cap", "pace_limit", "request_cap", "researcher_cap")
 # Metrics list each from the start, since a rate over a series misses its first sample.
 RUN_RESULTS = (
     release.HELD,
     release.NOT_INTEGRATED,
     *("budget_unconfirmed", "expired", "library_cap", "needs_approval", "pace_limit"),
     NEEDS_IMPORT,
+    YEAR_NOT_OPEN,
     *("needs_zcdp", AFFORDABLE),
     *("already_answered", "budget_exhausted", "deadline", "failed", "invalid_run", "max_runs"),
     *("needs_revision", "request_cap", "researcher_cap", "restored", "revoked", "unknown_dataset"),
@@ -97,6 +100,8 @@ class RunServer:
     _on_result: Callable[[str, str], None]
     # Returns RunTerms.day.
     _get_latest_day: Callable[[], int]
+    # Tells whether the wall clocks are in a year that only a data owner can open.
+    _is_year_blocked: Callable[[], bool]
     # The runs that have no result yet.
     _run_ids: set[str] = field(default_factory=set)
 
@@ -144,6 +149,9 @@ class RunServer:
             # If only its wait made the run late, another leader may still be in time.
             if isinstance(error, DeadlineError) and error.padded_seconds > deadline_seconds:
                 result = f"needs_deadline_{compute_deadline_seconds(error.padded_seconds)}s"
+        # A limit of 0 is a prohibition, which the next year continues.
+        if result in _YEARLY_REASONS and self._is_year_blocked():
+            result = self._state.release.find_prohibition(terms) or YEAR_NOT_OPEN
         # Until now, the run's id may have had the debit of another question.
         if result == release.HELD:
             self._link.expiry_times[terms.run_id] = offer.expiry_time

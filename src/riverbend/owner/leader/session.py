@@ -102,7 +102,8 @@ class HubSession:
         self._fetcher = RecordFetcher(state, self._replica, link, credentials, queue)
         self._integrator = Integrator(state, self._replica, link, self._compute)
         parts = (credentials, state, link, self._compute, self._integrator, queue)
-        self._runs = RunServer(*parts, self._finish_run, self._get_latest_day)
+        callbacks = (self._finish_run, self._get_latest_day, lambda: bool(self.blocked_year))
+        self._runs = RunServer(*parts, *callbacks)
         receipts = ReceiptBuilder(state, credentials.sign, position, max_position=position)
         version = state.read_network_records().version
         self._reports = ReportStream(
