@@ -1,10 +1,12 @@
 """The rules of reuse, refinement and takeover, on a state machine without a network."""
 
 import hashlib
+import math
 
 import pytest
 from msgspec.structs import replace
 
+from riverbend.engine import version
 from riverbend.owner.state import commands
 from riverbend.privacy import pacing
 from riverbend.protocol.closures import ClosureDocument, RunRecord
@@ -115,6 +117,12 @@ def test_a_request_that_is_not_shared_reuses_only_the_researchers_own_values(own
     owner.answer_claims()
     assert deliver_run(owner, "own").charge == 0
     assert deliver_run(owner, "foreign", researcher="other").charge == EPSILON
+
+
+def test_a_value_from_a_machine_that_rounds_otherwise_is_reused(owner, monkeypatch):
+    monkeypatch.setattr(math, "exp", math.expm1)
+    deliver_run(owner, "first", engine_version=version._compute_engine_version())
+    assert deliver_run(owner, "second", engine_version=version.ENGINE_VERSION).charge == 0
 
 
 def test_other_parameters_code_or_software_get_no_stored_value():

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from riverbend.engine.version import ENGINE_VERSION
+from riverbend.engine.version import ENGINE_VERSION, get_software_version
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.deadlines import DeadlineError, compute_deadline_seconds
@@ -318,7 +318,9 @@ class RunServer:
             return None
         if epsilon := terms.get_new_epsilon():
             candidate = await self._compute_candidate(offer)
-            if candidate.engine_version != ENGINE_VERSION:
+            if get_software_version(candidate.engine_version) != get_software_version(
+                ENGINE_VERSION
+            ):
                 return None
             draws += read_draws(candidate.plaintext, terms.run_id, epsilon)
         return reuser.seal_candidate(offer.signed, offer.run, signer, draws)

@@ -9,6 +9,7 @@ import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from riverbend.engine.version import get_software_version
 from riverbend.model.statistic import EncodedParameters
 from riverbend.owner.state.commands import ReusePlan, RunTerms
 from riverbend.owner.state.debits import Debit, Debits
@@ -45,7 +46,9 @@ class ReuseRule:
         request = self._governance.requests[run.request_id, run.dataset]
         # A zero charge shows that somebody has asked before, so both requests must allow it.
         scope = None if request.is_shared else (run.request_id, run.researcher)
-        fields = (run.dataset, publication_id, engine_version, request.code_digest, scope)
+        # A stored draw needs no repetition, so the machine that computed it does not matter.
+        software_version = get_software_version(engine_version)
+        fields = (run.dataset, publication_id, software_version, request.code_digest, scope)
         digest = hashlib.sha256(encode((fields, normalize_parameters(parameters)))).digest()
         # The prefix keeps the runs of one statistic on few pages of the index.
         return request.code_digest[:4] + digest[:28]
