@@ -216,12 +216,24 @@ class AccountingModel:
         debit.reused_debits = tuple(draws[: max_count - 1])
         missing = debit.epsilon**2 - sum(draw.epsilon**2 for draw in debit.reused_debits)
         debit.epsilon = bisect.bisect_left(range(MAX_EPSILON), missing, key=lambda root: root**2)
-        for other in equal_debits:
-            is_late = other.state == "reserved" and other.has_closure and not other.was_settled
-            terms = (other.epsilon, other.year, other.is_paced)
-            is_equal = terms == (debit.epsilon, debit.year, debit.is_paced)
-            if is_late and is_equal and not self._has_revoked_source(other):
-                debit.reserved_debit = other
+        reserves = [
+            other
+            for other in equal_debits
+            if other.state == "reserved"
+            and other.has_closure
+            and not other.was_settled
+            and (other.year, other.is_paced) == (debit.year, debit.is_paced)
+            and not self._has_revoked_source(other)
+        ]
+        usable_reserves = [other for other in reserves if other.epsilon == debit.epsilon][-1:] or [
+            other
+            for other in reserves
+            if other.epsilon > debit.epsilon
+            and (other.request, other.researcher) == (debit.request, debit.researcher)
+        ]
+        if usable_reserves:
+            debit.reserved_debit = min(usable_reserves, key=lambda other: other.epsilon)
+            debit.epsilon = debit.reserved_debit.epsilon
 
     def _has_revoked_source(self, debit):
         source = debit.reserved_debit

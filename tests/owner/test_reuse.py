@@ -9,10 +9,12 @@ from msgspec.structs import replace
 from riverbend.engine import version
 from riverbend.owner.state import commands
 from riverbend.privacy import pacing
+from riverbend.privacy.refinement import plan_draws
 from riverbend.protocol.closures import ClosureDocument, RunRecord
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.values import count_max_draws
 from tests.faults.recorder import build_run_document
 from tests.owner.state_harness import DATASET, UNIT, OwnerHarness, wrap_document
 from tests.owner.unsigned_audit import check_audit
@@ -280,7 +282,7 @@ def test_a_takeover_counts_toward_the_cap_of_another_researcher(owner):
     assert owner.apply_command(plan_hold(owner, "a", researcher="other")) == "researcher_cap"
 
 
-@pytest.mark.parametrize("cause", ["no closure", "new year", "revocation", "other epsilon"])
+@pytest.mark.parametrize("cause", ["no closure", "new year", "revocation", "larger epsilon"])
 def test_a_reserve_is_taken_over_only_by_an_equal_run_after_its_closure(owner, cause):
     reserve_run(owner, "late", has_closure=cause != "no closure")
     if cause == "new year":
@@ -288,4 +290,19 @@ def test_a_reserve_is_taken_over_only_by_an_equal_run_after_its_closure(owner, c
     if cause == "revocation":
         owner.decide(owner.request_id, "revoke")
         owner.integrate(shared=True)
-    assert not plan_hold(owner, "second", EPSILON - (cause == "other epsilon")).terms.plan
+    assert not plan_hold(owner, "second", EPSILON + (cause == "larger epsilon")).terms.plan
+
+
+@pytest.mark.parametrize(("researcher", "expected"), [("rika", (2, 0)), ("other", (1, 2))])
+def test_a_more_precise_reserve_goes_to_the_researcher_whose_caps_count_it(
+    owner, researcher, expected
+):
+    reserve_run(owner, "late")
+    deliver_run(owner, "second", EPSILON // 2, researcher=researcher)
+    assert get_totals(owner) == tuple(count * EPSILON // 2 for count in expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="earlier draws are sent unmerged")
+def test_the_refinement_of_a_large_table_pays_only_the_difference():
+    plan = plan_draws(True, 5, [3], count_max_draws(250_001, dataset_count=1))
+    assert plan.fresh_epsilon == 4

@@ -29,11 +29,12 @@ def scenario():
         scenario.finish()
 
 
-def submit_run(scenario, epsilon=EPSILON, deadline_seconds=60):
+def submit_run(scenario, epsilon=EPSILON, deadline_seconds=60, **changes):
     workload = scenario.workload
     fields = (workload.request_ids[-1], (DATASET,), epsilon, deadline_seconds * 1000)
     researcher, run = workload.create_run(*fields)
-    workload.runs[-1] = researcher, run = researcher, replace(run, parameters={"minimum_age": "1"})
+    run = replace(run, parameters={"minimum_age": "1"}, **changes)
+    workload.runs[-1] = researcher, run
     workload.start_operation(researcher.submit_run(run, is_key_new=True))
     scenario.run_id = run.compute_id()
     return scenario.run_id
@@ -73,6 +74,18 @@ def test_a_run_that_waits_behind_a_late_envelope_takes_it_over(scenario):
     assert scenario.wait_for_answer(run_id) == "delivered"
     budget = scenario.get_budget()
     assert (budget.spent, budget.reserved) == (get_entry(scenario, late_id).charge, 0)
+
+
+def test_a_run_waits_for_the_scan_of_an_equal_run_without_reuse(scenario):
+    async def delay_first_run(compute_candidate, server, offer):
+        await asyncio.sleep(3 * (offer.terms.run_id == first_id))
+        return await compute_candidate(server, offer)
+
+    with inject_bug(Injection(RunServer, "_compute_candidate", delay_first_run)):
+        first_id = submit_run(scenario, reuse="never")
+        scenario.simulation.run_for(1)
+        assert scenario.wait_for_answer(run_id := submit_run(scenario)) == "delivered"
+    assert get_entry(scenario, run_id).options.reused_run_ids == (first_id,)
 
 
 def test_a_run_pays_rather_than_wait_for_an_equal_run_that_is_stalled(scenario):

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import hmac
 import weakref
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 
 from riverbend.engine.version import ENGINE_VERSION
 from riverbend.owner.compute.approved_code import ApprovedCode
@@ -31,6 +31,8 @@ class DrawReuser:
         self._queue = queue
         self._code = ApprovedCode(state.governance.read_integrated_request)
         self._locks = weakref.WeakValueDictionary[bytes, asyncio.Lock]()
+        # By question, an event for each run without reuse that has no debit or decline yet.
+        self._plain_runs: dict[bytes, set[asyncio.Event]] = {}
 
     def check_run(self, signed: Signed, dataset: str) -> Identity:
         """Make the checks that precede a scan, and return the signer of the run."""
@@ -50,6 +52,19 @@ class DrawReuser:
         max_count = count_max_draws(release.value_count, len(run.datasets))
         return self._state.release.plan_reuse(terms, self.compute_question(terms, run), max_count)
 
+    @contextlib.contextmanager
+    def announce_question(self, question: bytes) -> Iterator[None]:
+        """Make lock_question wait for the block, in which a run without reuse gets its debit."""
+        events, has_ended = self._plain_runs.setdefault(question, set()), asyncio.Event()
+        events.add(has_ended)
+        try:
+            yield
+        finally:
+            has_ended.set()
+            events.remove(has_ended)
+            if not events:
+                del self._plain_runs[question]
+
     @contextlib.asynccontextmanager
     async def lock_question(
         self, question: bytes, epsilon: int, deadline: float
@@ -60,10 +75,13 @@ class DrawReuser:
         epsilon is that of the draw which the run lacks.
         """
         lock, rule = self._locks.setdefault(question, asyncio.Lock()), self._state.release.reuse
+        earlier_runs = list(self._plain_runs.get(question, ()))
         async with contextlib.AsyncExitStack() as stack:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout((deadline - asyncio.get_running_loop().time()) / 2):
                     await stack.enter_async_context(lock)
+                    for has_ended in earlier_runs:
+                        await has_ended.wait()
                     while rule.has_held_draw(question):
                         await self._queue.wait_for_settlement()
                     async with asyncio.timeout(_CLOSURE_TIMEOUT_SECONDS):

@@ -196,7 +196,10 @@ class RunServer:
         request = state.governance.requests[terms.request_id, terms.dataset]
         if offer.run.allows_reuse(request.is_shared) and request.integration_position:
             return await self._debit_with_reuse(offer)
-        return obstacle or await self._submit_command(offer, await self._prepare_hold(offer))
+        if obstacle:
+            return obstacle
+        with self._reuser.announce_question(self._reuser.compute_question(terms, offer.run)):
+            return await self._submit_command(offer, await self._prepare_hold(offer))
 
     async def _debit_with_reuse(self, offer: _Offer) -> str:
         rule, reuser = self._state.release, self._reuser

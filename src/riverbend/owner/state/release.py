@@ -92,8 +92,13 @@ class ReleaseRule:
     def plan_reuse(self, run: RunTerms, question: bytes, max_draw_count: int) -> RunTerms:
         """Return run with its cheapest plan. question is from ReuseRule.compute_question."""
         budget = self._budgets.get_budget(run.dataset)
-        fields = (question, budget.year, self.is_paced(budget, run), max_draw_count)
-        return replace(run, plan=self.reuse.plan_run(run, *fields))
+        fields = (question, budget.year, self.is_paced(budget, run))
+        run = replace(run, plan=self.reuse.plan_run(run, *fields, max_draw_count))
+        if run.get_new_epsilon() and (plan := self.reuse.plan_larger_takeover(run, *fields)):
+            # On a later day, a daily cap may admit only the smaller charge.
+            takeover = replace(run, plan=plan)
+            return run if self.find_exceeded_limit(takeover) else takeover
+        return run
 
     def _sum_squared_shares(self, request_id: str, dataset: str) -> Fraction:
         payload = self._governance.read_integrated_request(request_id, dataset)

@@ -66,6 +66,22 @@ class ReuseRule:
         plan = ReusePlan(epsilon, tuple(draws[i].run_id for i in indexes), next(reserved, ""))
         return plan if plan.reused_run_ids or plan.reserved_run_id else None
 
+    def plan_larger_takeover(
+        self, run: RunTerms, question: bytes, year: int, is_paced: bool
+    ) -> ReusePlan | None:
+        """Return a plan that replaces the new draw of run with a more precise, reserved one.
+
+        That charge exceeds the run's own price, so it must already count toward the run's caps.
+        """
+        records, reused_run_ids = (
+            self._debits.run_records,
+            run.plan.reused_run_ids if run.plan else (),
+        )
+        for draw in records.list_larger_reserves(question, run, _MAX_SEARCHED_DRAW_COUNT):
+            if draw.run_id in self._iterate_reserved_ids(question, draw.epsilon, year, is_paced):
+                return ReusePlan(draw.epsilon, reused_run_ids, draw.run_id)
+        return None
+
     def is_plan_valid(self, plan: ReusePlan, question: bytes, year: int, is_paced: bool) -> bool:
         """Tell whether a run of question may still use every draw that plan names."""
         draws = [self._debits.run_records.find_draw(question, key) for key in plan.reused_run_ids]

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from riverbend.node.store import Store
+from riverbend.owner.state.commands import RunTerms
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.ledger import DebitEntry
@@ -63,6 +64,15 @@ class RunRecords:
         """Return the newest draws of question that have epsilon."""
         query = f"{_SELECT_DRAWS} AND epsilon = ? ORDER BY partials.rowid DESC LIMIT ?"
         return list(map(StoredDraw._make, self._store.execute(query, (question, epsilon, limit))))
+
+    def list_larger_reserves(self, question: bytes, run: RunTerms, limit: int) -> list[StoredDraw]:
+        """Return the reserved draws of run's request and researcher that exceed its new epsilon."""
+        query = (
+            f"{_SELECT_DRAWS} AND epsilon > ? AND state = 'reserved'"
+            " AND (request_id, researcher) = (?, ?) ORDER BY epsilon, partials.rowid LIMIT ?"
+        )
+        parameters = (question, run.get_new_epsilon(), run.request_id, run.researcher, limit)
+        return list(map(StoredDraw._make, self._store.execute(query, parameters)))
 
     def find_draw(self, question: bytes, run_id: str) -> StoredDraw | None:
         """Return the draw of a run, if it has one of question."""
