@@ -31,7 +31,8 @@ class Forgery:
         entries = [record.get_content() for record, _ in records]
         index = next(i for i, entry in enumerate(entries) if isinstance(entry, ledger.DebitEntry))
         self.prefix, self.debit, self.plaintext = entries[:index], entries[index], records[index][1]
-        self.prefix = [entry for entry in self.prefix if not isinstance(entry, ledger.LeaderEntry)]
+        omitted_types = (ledger.LeaderEntry, ledger.EvidenceEntry)
+        self.prefix = [entry for entry in self.prefix if not isinstance(entry, omitted_types)]
         *_, self.approval, self.integration = self.prefix
         *_, self.revocation = (e for e in entries if isinstance(e, ledger.DecisionEntry))
 

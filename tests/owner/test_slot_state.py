@@ -1,7 +1,5 @@
 """Slots in the replicated state."""
 
-import pytest
-
 from riverbend.owner.state.commands import OpenYear, RaiseSlot
 from riverbend.protocol.encoding import encode
 from tests.owner.restore_harness import RestoreHarness
@@ -23,7 +21,6 @@ def test_slot_only_rises_survives_a_restart_and_ends_with_its_year():
     assert state.slots.get_slot(2031, "h/visits", b"code") == (0, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hub returns only the ledger")
 def test_restored_hospital_recovers_the_timing_evidence_that_its_backup_lacks():
     harness = RestoreHarness()
     backup, year = harness.owner.copy(), harness.owner.state.budgets.year

@@ -25,6 +25,7 @@ _CURRENT_ENTRY_NAMES: dict[type, str] = {
     ledger.DebitEntry: "debit",
     ledger.CommitmentEntry: "commitment",
     ledger.VerdictEntry: "verdict",
+    ledger.EvidenceEntry: "evidence",
     ledger.LossEntry: "loss",
     ledger.LostRunsEntry: "lost_runs",
     ledger.LostVerdictsEntry: "lost_verdicts",

@@ -1,6 +1,7 @@
 """The entries of an owner's permanent, hash-chained ledger, and the receipts that carry them.
 
-The hub stores every record from the start of the chain, so no entry may depend on a patient.
+The hub stores every record from the start of the chain, so no entry may depend on a patient,
+except through the padded times of EvidenceEntry.
 """
 
 import hashlib
@@ -166,6 +167,17 @@ class VerdictEntry(_Entry, frozen=True):
     refunded: list[Name] = []
 
 
+class EvidenceEntry(_Entry, frozen=True):
+    """An account of timing evidence has spent this much in the open year, in units of 1e-12.
+
+    It follows from padded times alone, whose effect on privacy is what the account bounds.
+    """
+
+    dataset: Name
+    account: str
+    evidence: Count
+
+
 class LossEntry(_Entry, frozen=True):
     """Both copies of the ledger may have lost records, which can be of any year up to year.
 
@@ -240,6 +252,7 @@ LedgerEntry = (
     | DebitEntry
     | CommitmentEntry
     | VerdictEntry
+    | EvidenceEntry
     | LossEntry
     | LostRunsEntry
     | LostVerdictsEntry

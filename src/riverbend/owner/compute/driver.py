@@ -40,6 +40,7 @@ from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state.commands import Candidate, RaiseSlot
 from riverbend.owner.state.machine import OwnerState
+from riverbend.owner.state.slots import EVIDENCE_KEY_PREFIX
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import encode
 from riverbend.storage.array_groups import count_nominal_bytes
@@ -58,9 +59,9 @@ _MAPPING_TIMEOUT_SECONDS = 10.0
 # The log keeps a maximum and a count under each key. A statistic's keys are its code's digest with
 # these suffixes, and hold microseconds. The last has the count of overruns before an upgrade.
 _SCAN_KEY_SUFFIX, _SETUP_KEY_SUFFIX, _COUNT_KEY_SUFFIX = b"/scan", b"/setup", b"/3"
-# An evidence account's key is its name after this prefix. It holds multiples of 1e-12, so the
-# state returns the evidence times this factor in place of seconds.
-_EVIDENCE_KEY_PREFIX, _EVIDENCE_FACTOR = b"evidence/", 1e6
+# An evidence account holds multiples of 1e-12, so the state returns the evidence times this factor
+# in place of seconds.
+_EVIDENCE_FACTOR = 1e6
 
 
 class _StatisticKey(NamedTuple):
@@ -354,7 +355,7 @@ class ComputeDriver:
         byte_count = limits.segment_count * count_nominal_bytes(limits.array_groups.values())
 
         def read_evidence(name: str) -> float:
-            return read_value(_EVIDENCE_KEY_PREFIX + name.encode())[0] / _EVIDENCE_FACTOR
+            return read_value(EVIDENCE_KEY_PREFIX + name.encode())[0] / _EVIDENCE_FACTOR
 
         dataset = self._accounts.setdefault((key.year, key.dataset), DatasetEvidence(read_evidence))
         account = dataset.get_account(key.code_digest.hex(), MAX_STATISTIC_EVIDENCE)
@@ -437,7 +438,7 @@ class ComputeDriver:
             return
         if isinstance(effect, StoreEvidence):
             values = {
-                _EVIDENCE_KEY_PREFIX + item.name.encode(): item.spent_evidence * _EVIDENCE_FACTOR
+                EVIDENCE_KEY_PREFIX + item.name.encode(): item.spent_evidence * _EVIDENCE_FACTOR
                 for item in effect.accounts
             }
         else:

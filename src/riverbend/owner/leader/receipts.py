@@ -62,11 +62,11 @@ class ReceiptBuilder:
             for position, record in enumerate(records, first_position)
             if position not in self._state.debits.outbox
         }
-        # Like a debit, a commitment is receipted at once, and no user's call waits for that.
+        # Like a debit, a commitment or evidence is receipted at once, and no user's call waits.
         entries = {
             position: entry
             for position, entry in entries.items()
-            if not isinstance(entry, ledger.CommitmentEntry)
+            if not isinstance(entry, ledger.CommitmentEntry | ledger.EvidenceEntry)
         }
         self.is_awaited = not all(map(_is_background, entries.values()))
         if may_defer and not self.is_awaited and len(entries) == len(records):

@@ -13,7 +13,7 @@ from riverbend.owner.state.kept_requests import KeptRequests
 from riverbend.owner.state.ledger import Ledger
 from riverbend.owner.state.recovery import UNCONFIRMED_MESSAGE, Recovery
 from riverbend.owner.state.release import ReleaseRule
-from riverbend.owner.state.slots import Slots
+from riverbend.owner.state.slots import Slots, build_evidence_entry
 from riverbend.protocol.encoding import decode, decode_union, encode
 from riverbend.protocol.hub_calls import ReturnedRequest
 from riverbend.protocol.ledger import (
@@ -21,6 +21,7 @@ from riverbend.protocol.ledger import (
     CommitmentEntry,
     DayEntry,
     DebitEntry,
+    EvidenceEntry,
     LeaderEntry,
     LedgerRecord,
     LostRunsEntry,
@@ -104,6 +105,8 @@ class OwnerState:
             self.debits.apply_record(record)
             return
         entry = record.get_content()
+        if isinstance(entry, EvidenceEntry):
+            self.slots.apply_evidence(self.budgets.year, entry)
         if isinstance(entry, LeaderEntry):
             self.ledger.values["leader_position"] = record.position
         self.budgets.apply_record(record, entry)
@@ -139,7 +142,10 @@ class OwnerState:
             case commands.Resume():
                 return self.release.resume_debit(command, self.store.revocations)
             case commands.RaiseSlot():
-                self.slots.raise_slot(self.budgets.year, command)
+                if self.ledger.is_confirmed and (evidence := build_evidence_entry(command)):
+                    self.ledger.append_entry(evidence)
+                else:
+                    self.slots.raise_slot(self.budgets.year, command)
             case commands.StartSession():
                 self._start_session(command)
             case StoreRevocations():

@@ -1,7 +1,19 @@
-"""Each statistic's padded slot in the open budget year. Slots enter no ledger record or receipt."""
+"""Each statistic's padded slot in the open budget year. Only evidence enters the ledger."""
 
 from riverbend.node.store import Store
 from riverbend.owner.state.commands import RaiseSlot
+from riverbend.protocol.ledger import EvidenceEntry
+
+# The key of an evidence account is its name after this prefix.
+EVIDENCE_KEY_PREFIX = b"evidence/"
+
+
+def build_evidence_entry(command: RaiseSlot) -> EvidenceEntry | None:
+    """Return the entry that lets command survive a restore, if it raises an evidence account."""
+    if not command.code_digest.startswith(EVIDENCE_KEY_PREFIX):
+        return None
+    account = command.code_digest.removeprefix(EVIDENCE_KEY_PREFIX).decode(errors="replace")
+    return EvidenceEntry(command.dataset, account, command.microseconds)
 
 
 class Slots:
@@ -18,6 +30,11 @@ class Slots:
             (year, dataset, code_digest),
         ).fetchone()
         return (row[0] / 1e6, row[1]) if row else (0.0, 0)
+
+    def apply_evidence(self, year: int, entry: EvidenceEntry) -> None:
+        """Raise the account of entry. A replay of the ledger may repeat that."""
+        key = EVIDENCE_KEY_PREFIX + entry.account.encode()
+        self.raise_slot(year, RaiseSlot(0, entry.dataset, key, entry.evidence))
 
     def raise_slot(self, year: int, command: RaiseSlot) -> None:
         """Apply RaiseSlot in the open year. Each command is one overrun."""
