@@ -1,6 +1,7 @@
 """Intervals in the result exports of releases 0.1 and 0.2."""
 
 import json
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -23,9 +24,24 @@ def verify_edited_export(directory, field, column, value):
     return verify_export(path, next(directory.rglob("ca.pem")))
 
 
-def test_an_interval_that_cannot_be_verified_fails_with_a_remedy():
-    with pytest.raises(VerificationError, match=r"row 1 .* Export the result again"):
-        verify_export(EXPORT_DIRECTORY / "result.jsonl", EXPORT_DIRECTORY / "ca.pem")
+def test_an_earlier_result_verifies_with_a_note_on_its_intervals():
+    report = verify_export(EXPORT_DIRECTORY / "result.jsonl", EXPORT_DIRECTORY / "ca.pem")
+    assert report.intervals[0]["age_deviation"] != (0.0, 17.478545777142205)
+    assert "The values are verified, but the intervals of 3 rows" in report.notes[-1]
+
+
+@pytest.mark.parametrize(
+    "edit", [("values", "age_deviation", 21.5), ("intervals", "visit_count", [175, 177])]
+)
+def test_an_edited_value_or_total_beside_a_simulated_interval_fails_verification(tmp_path, edit):
+    with pytest.raises(VerificationError, match="row 3"):
+        verify_edited_export(shutil.copytree(EXPORT_DIRECTORY, tmp_path / "export"), *edit)
+
+
+def test_an_edited_simulated_interval_is_not_reported_as_verified(tmp_path):
+    directory = shutil.copytree(EXPORT_DIRECTORY, tmp_path / "export")
+    report = verify_edited_export(directory, "intervals", "age_deviation", [21.8, 21.9])
+    assert report == verify_export(EXPORT_DIRECTORY / "result.jsonl", EXPORT_DIRECTORY / "ca.pem")
 
 
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])

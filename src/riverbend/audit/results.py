@@ -32,6 +32,7 @@ from riverbend.audit.lines import (
 from riverbend.audit.reports import ResultReport
 from riverbend.client.result import Result
 from riverbend.model.epsilon import to_decimal
+from riverbend.model.relations import Project, Scan
 from riverbend.model.release import ReleaseSpec
 from riverbend.protocol.documents import (
     RequestDocument,
@@ -47,6 +48,8 @@ from riverbend.system.errors import RiverbendError
 from riverbend.system.text import format_count
 
 RESULT_FORMAT = "riverbend-result"
+# Exports before this version may have the simulated intervals of release 0.1 or 0.2.
+_EXACT_VERSION = 3
 # Floating-point results may differ in their last digits between processors.
 _RELATIVE_TOLERANCE = 1e-9
 
@@ -101,10 +104,24 @@ def _is_close(value: Any, expected: Any) -> bool:
     return bool(value == expected)
 
 
+def _list_total_columns(release: ReleaseSpec) -> list[str]:
+    """Return the unfiltered counts and sums, whose intervals are the same in every release."""
+    scan = release.output
+    while isinstance(scan, Project):
+        scan = scan.input
+    if not isinstance(scan, Scan):
+        return []
+    measures = release.tables[scan.table_index].measures
+    totals = {measure.name for measure in measures if measure.function in ("count", "sum")}
+    sources = {column.name: name for column, name in zip(scan.columns, scan.sources, strict=True)}
+    return [column.name for column in release.columns if sources.get(column.source.name) in totals]
+
+
 class ResultVerification:
     """One pass over the lines after the header."""
 
-    def __init__(self, codec: Codec, lines: Iterator[tuple[int, str]]) -> None:
+    def __init__(self, codec: Codec, lines: Iterator[tuple[int, str]], version: int) -> None:
+        self._version = version
         self._codec = codec
         self._lines = lines
         self._line_number = 1
@@ -155,7 +172,10 @@ class ResultVerification:
         for count in counts:
             check_rendering(self._read_line("a cut-off count", "cutoff"), _write_cutoff(count))
         intervals = widen_biased_intervals(request.release, counts, table.intervals)
-        interval_notes = self._verify_rows(table, intervals)
+        # The header is not signed, but the request is.
+        is_earlier = request.draft.statistic.is_before_version_3 and self._version < _EXACT_VERSION
+        checked_names = _list_total_columns(request.release) if is_earlier else table.columns
+        interval_notes = self._verify_rows(table, intervals, checked_names)
         notices = list_version_notices(request.draft.statistic) + list_cutoff_notices(counts)
         omitted_counts = {owner: draw.omitted_count for owner, draw in partials.items()}
         omissions = list_omission_notices(request.release, omitted_counts, epsilons)
@@ -196,9 +216,14 @@ class ResultVerification:
             check_rendering(line, _write_partial(self._codec, signed, plaintext))
         return partials, excluded
 
-    def _verify_rows(self, table: CombinedTable, intervals: list[dict[str, Any]]) -> list[str]:
-        """Return a note if the export has the noise intervals of table instead of `intervals`."""
-        unwidened_count = 0
+    def _verify_rows(
+        self, table: CombinedTable, intervals: list[dict[str, Any]], checked_names: list[str]
+    ) -> list[str]:
+        """Return notes on the rows whose intervals differ from `intervals` in an allowed way.
+
+        Those of checked_names may only be the noise intervals of table.
+        """
+        unwidened_count = unverified_count = 0
         rows = zip(table.rows, table.intervals, intervals, strict=True)
         for number, (row, noise_intervals, widened_intervals) in enumerate(rows, 1):
             line = self._read_line(f"row {number}", "row")
@@ -207,10 +232,20 @@ class ResultVerification:
                 _is_close(line | {"intervals": expected["intervals"]}, expected),
                 f"row {number} is not what the signed partials combine to",
             )
-            if not _is_close(line, expected):
+            exported = dict(line["intervals"])
+            unchecked = {
+                name: item
+                for name, item in expected["intervals"].items()
+                if name not in checked_names
+            }
+            unverified_count += not _is_close(exported | unchecked, exported)
+            if not _is_close(exported | unchecked, expected["intervals"]):
                 unwidened_count += 1
                 require_condition(
-                    _is_close(line, _write_row(row, noise_intervals)),
+                    _is_close(
+                        exported | unchecked,
+                        _write_row(row, noise_intervals)["intervals"] | unchecked,
+                    ),
                     f"row {number} is not what the signed partials combine to: an interval was "
                     "edited, or an earlier release computed it. Export the result again",
                 )
@@ -221,4 +256,9 @@ class ResultVerification:
             f"In the export, the intervals of {format_count(unwidened_count, 'row')} cover the "
             "noise but not the detected cut-off. Use the intervals of this report."
         )
-        return [note] if unwidened_count else []
+        earlier_note = (
+            "The values are verified, but the intervals of "
+            f"{format_count(unverified_count, 'row')} are not: release 0.1 or 0.2 simulated them "
+            "otherwise, or they were edited. Use the intervals of this report."
+        )
+        return [note] * bool(unwidened_count) + [earlier_note] * bool(unverified_count)

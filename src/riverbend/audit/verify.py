@@ -40,10 +40,10 @@ def verify_export(
         # A byte that is not UTF-8 is kept, so that it fails the check of its own line.
         with open(path, encoding="utf-8-sig", errors="surrogateescape") as file:
             lines = _number_lines(file, on_progress)
-            format_name = _read_format(next(lines, (1, ""))[1], path)
+            format_name, version = _read_format(next(lines, (1, ""))[1], path)
             if format_name == LEDGER_FORMAT:
                 return LedgerVerification(codec, lines).verify_entries()
-            return ResultVerification(codec, lines).verify_result()
+            return ResultVerification(codec, lines, version).verify_result()
     except OSError as error:
         raise InvalidRequestError(f"cannot read {path}: {error.strerror}") from None
 
@@ -58,7 +58,7 @@ def _number_lines(file: TextIO, on_progress: ProgressCallback | None) -> Iterato
             yield line_number, text
 
 
-def _read_format(text: str, path: str | os.PathLike[str]) -> str:
+def _read_format(text: str, path: str | os.PathLike[str]) -> tuple[str, int]:
     try:
         header = parse_line(text)
     except (ViolationError, *MALFORMED_ERRORS):
@@ -75,4 +75,4 @@ def _read_format(text: str, path: str | os.PathLike[str]) -> str:
             f"{path} has format version {quote_value(header['version'])}, and this release reads "
             f"versions 1 to {FORMAT_VERSION}"
         )
-    return str(header["format"])
+    return str(header["format"]), int(header["version"])
