@@ -176,3 +176,21 @@ def test_an_upgrade_must_restate_every_debit_and_block(cluster, history, tmp_pat
     for entry in (current.revocation, current.debit):
         with pytest.raises(VerificationError, match="the upgrade has omitted"):
             verify_upgrade(entry)
+
+
+def test_an_upgrade_excuses_no_removal_of_a_strict_debits_values(
+    cluster, history, tmp_path, forgery
+):
+    current, debit = Forgery(cluster, history, tmp_path), forgery.change_debit(is_escrow=False)
+    earlier = [*forgery.prefix, debit, ledger.SettlementEntry([debit.run_id], [])]
+    settlement = current_ledger.VerdictEntry(settled=[debit.run_id])
+
+    def verify_upgrade(verdicts, valueless):
+        restated = [current_ledger.CheckpointEntry(), *current.prefix, current.debit, *verdicts]
+        chain = ChainSummary(1, len(earlier) + 1, 0, [])
+        return forgery.verify_entries([*earlier, *restated], restated, valueless, chain=chain)
+
+    assert verify_upgrade([settlement], valueless=[]).held_count == 0
+    assert verify_upgrade([], valueless=[debit]).held_count == 1
+    with pytest.raises(VerificationError, match="were removed"):
+        verify_upgrade([settlement], valueless=[debit])

@@ -101,6 +101,10 @@ class LedgerVerification:
         if omitted := self._earlier_rules.list_restrictions() - self._rules.list_restrictions():
             cause = f"the upgrade has omitted the debit or block of {min(map(str, omitted))}"
             raise self._build_error(cause, min(self._chain.start_position, self._position))
+        # A strict debit that awaited its delivery was restated as held.
+        withheld_run_ids = self._rules.list_unconfirmed_run_ids()
+        if missing := self._earlier_rules.find_missing_values(withheld_run_ids):
+            raise self._build_error(str(missing), missing.position)
 
     def _build_error(self, cause: str, position: int) -> VerificationError:
         line_number = self._line_numbers[position - self._chain.first_position + 1]

@@ -167,6 +167,7 @@ class LedgerRules:
         )
         self._debits: dict[str, AuditedDebit] = {}
         self._lost_run_ids: set[str] = set()
+        self._restated_settled_ids: set[str] = set()
         # By run id: the hash of an early debit's values, until its CommitmentEntry.
         self._expected_commitments: dict[str, bytes] = {}
         # What is spent or reserved of each cap.
@@ -216,6 +217,8 @@ class LedgerRules:
                 for name in _PREVIOUS_STATES:
                     for run_id in getattr(entry, name):
                         self._check_verdict(run_id, name)
+                if self._is_restating and not self._is_adopted(record):
+                    self._restated_settled_ids.update(entry.settled)
             case ledger.LossEntry():
                 self._loss_position, self._confirmed_years = record.position, {}
                 self._doubtful_names = set(self._data_owners)
@@ -253,6 +256,10 @@ class LedgerRules:
         """Return the run ids with a debit, and the (request id, dataset) pairs with a block."""
         blocks = (key for key, state in self._request_states.items() if state.block_position)
         return {*self._debits, *blocks}
+
+    def list_unconfirmed_run_ids(self) -> set[str]:
+        """Return the runs with a debit, except those that this ledger's own upgrade settled."""
+        return self._debits.keys() - self._restated_settled_ids
 
     def count_events(self) -> collections.Counter[str]:
         """Return the number of "integration", "release", "held", "voided" and "recovered"."""
@@ -459,8 +466,10 @@ class LedgerRules:
         debit.may_lack_values |= self._may_lack_values(record)
 
     def _may_lack_values(self, record: ledger.LedgerRecord) -> bool:
-        ranges = self._adopted_ranges
-        return record.is_recovered or any(record.position in positions for positions in ranges)
+        return record.is_recovered or self._is_adopted(record)
+
+    def _is_adopted(self, record: ledger.LedgerRecord) -> bool:
+        return any(record.position in positions for positions in self._adopted_ranges)
 
     def find_uncommitted_values(self) -> UncommittedValuesError | None:
         """Return the error for values whose early debit has had no CommitmentEntry, if any."""
