@@ -213,6 +213,9 @@ def install_fakes(simulation):
         "hub.node.read_boot_id": lambda: get_process().replica.boot_id,
         "owner.dataset_api.time": clock,
         "owner.node.Witness": partial(FakeWitness, {}),
+        "owner.node.ReceiptMarker": lambda _: SimpleNamespace(
+            is_set=False, create_file=lambda: None
+        ),
         "owner.node.SnapshotStore": FakeSnapshotStore,
         "owner.compute.driver.random": SimpleNamespace(SystemRandom=lambda: simulation.random),
         "owner.compute.driver.time": SimpleNamespace(monotonic=lambda: simulation.now),

@@ -30,6 +30,7 @@ from riverbend.owner.leader.runs import RUN_RESULTS
 from riverbend.owner.leader.session import HubSession
 from riverbend.owner.leader.years import UptimeClock
 from riverbend.owner.peers import Peers
+from riverbend.owner.receipt_marker import ReceiptMarker
 from riverbend.owner.snapshot_api import SnapshotApi
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state.machine import OwnerState
@@ -82,6 +83,7 @@ class OwnerNode(Node):
         self._failover = HubFailover(self.hub, self.peers, self.replica)
         self.service.register(ProbeHub, ["owner"], self._failover.answer_probe)
         self._uptime_clock = UptimeClock()
+        self._receipt_marker = ReceiptMarker(config.data_directory)
         self._api = OwnerApi(self.state, self.replica, self.credentials)
         self._api.register_calls(self.service)
         self._dataset_api = DatasetApi(
@@ -157,6 +159,8 @@ class OwnerNode(Node):
         self.debit_queue.needs_report.set()
         self.debit_queue.check_refusals()
         self.compute.follow_state()
+        if self.state.ledger.receipted_position:
+            self._receipt_marker.create_file()
         now = asyncio.get_running_loop().time()
         self._uptime_clock.read_milliseconds(self.state.budgets.elapsed_until, now)
         if self._list_missing_snapshots():
@@ -295,6 +299,7 @@ class OwnerNode(Node):
             self._uptime_clock,
             self._run_results,
             answered_at,
+            self._receipt_marker.is_set,
         )
 
     async def _serve_sessions(self) -> None:

@@ -45,6 +45,8 @@ class LedgerSync:
     _replica: Replica
     _link: HubLink
     _credentials: Credentials
+    # ReceiptMarker.is_set.
+    _had_receipts: bool = False
     # The hub may lack the requests and runs that changed from here on. None if it is current.
     _return_position: int | None = None
 
@@ -58,7 +60,9 @@ class LedgerSync:
         await self.store_network_records(await self._link.call_hub(call))
         position = await self._merge_copies(copies, hub_records)
         loss, origins = None, self.list_lost_origins()
-        if origins or recovery.is_double_loss(copies):
+        # Both groups have returned to a time before the chain's first receipt.
+        is_forgotten = self._had_receipts and not (copies.receipted_position or copies.hub_position)
+        if origins or is_forgotten or recovery.is_double_loss(copies):
             _logger.error("both copies of the ledger may have lost records", extra=copies._asdict())
             loss = LossEntry(max(self._state.budgets.year, get_utc_year(time.time()), 1), origins)
         fields = (session_id, os.urandom(32), loss, session.open_run_ids if loss else [])

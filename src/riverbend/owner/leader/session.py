@@ -59,6 +59,8 @@ class HubSession:
     _run_results: dict[str, int]
     # When the hub last answered a pull of this leader, on the event loop's clock.
     answered_at: float
+    # ReceiptMarker.is_set.
+    _had_receipts: bool = False
     # A year that the wall clocks have reached, and that only a data owner can open. Otherwise 0.
     blocked_year = 0
     _is_recording_time = _is_vetoing = False
@@ -95,7 +97,7 @@ class HubSession:
         # Whatever an earlier session reported was committed before this barrier.
         await self._replica.read_barrier()
         queue.start_session(self._session_id)
-        self._sync = LedgerSync(state, self._replica, link, credentials)
+        self._sync = LedgerSync(state, self._replica, link, credentials, self._had_receipts)
         position = await self._sync.start_session(session, self._session_id)
         _logger.info("opened a hub session", extra={"session": session.number})
         self._opened_at, self._records_lock = link.get_time(), asyncio.Lock()
