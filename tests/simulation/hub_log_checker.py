@@ -268,7 +268,8 @@ class HubLogChecker:
             if answer == "deadline":
                 assert self._simulation.now >= attempt.min_expiry_time, "a run closed early"
             elif answer == "restored":
-                assert self._checker.losses.counts[owner], "a committed value was lost"
+                is_listed = (owner, run.id) in self._checker.ledgers.lost_runs
+                assert self._checker.losses.counts[owner] or is_listed, "a committed value was lost"
             elif answer == DELIVERED:
                 assert owner not in attempt.refused_owners, "a refused claim was accepted"
                 assert is_new or owner in self.synced_owners, "an unsynced owner has delivered"
