@@ -141,6 +141,7 @@ class CallGenerator:
             blob_calls.ReadBlob(blob_id),
             blob_calls.ReadItems([Extent(blob_id, len(HEADER), 100)]),
             blob_calls.ListMissingBlobs([(blob_id, 100)]),
+            blob_calls.HasSpace(100),
         ]
         revocation_list = b"-----BEGIN X509 CRL-----\nMAA=\n-----END X509 CRL-----\n"
         return [

@@ -48,6 +48,9 @@ class Machine:
         )
         self._maintenance = StoreMaintenance(self, store)
 
+    def is_unreachable(self):
+        return False
+
     def _fence_store(self):
         previous = self.table.get_store(self.name).incarnation
         session = commands.StoreSession(self.name, 1)

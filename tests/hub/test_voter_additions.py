@@ -1,17 +1,19 @@
 """A new voter raises the number of disks that the hub may lose, so its blobs need more copies."""
 
+import shutil
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 
 from riverbend.hub import messages
+from riverbend.hub.blobs import joiners, maintenance
 from riverbend.hub.blobs.maintenance import AdditionListing, check_removal, check_store
 from riverbend.hub.node import HubNode
 from riverbend.protocol import calls
 from riverbend.protocol.encoding import encode
 from riverbend.system.configuration import Member
-from riverbend.system.errors import UnavailableError
+from riverbend.system.errors import ConflictError, UnavailableError
 from tests.hub import test_blob_faults
 from tests.hub.test_blob_faults import append_chunks
 
@@ -19,15 +21,66 @@ machines = test_blob_faults.machines
 NAMES = ["hub-1", "hub-2", "hub-3", "hub-4"]
 
 
-async def test_an_addition_succeeds_only_once_a_majority_of_the_new_voters_has_every_blob():
+def create_node(monkeypatch, has_space):
+    """Return a voter of three, and a joiner that answers HasSpace with has_space."""
     *members, joiner = (Member(name, f"{name}:1", f"{name}:2") for name in NAMES)
     node = HubNode.__new__(HubNode)
-    node.config, node._check_operator = SimpleNamespace(name="hub-1", group="hub"), mock.Mock()
-    node.replica = mock.AsyncMock(members=members)
+    node.config = SimpleNamespace(name="hub-1", group="hub", peer_proxy="")
+    node._check_operator, node.credentials, node.state = mock.Mock(), None, mock.Mock()
+    node.state.blobs.list_blobs.return_value = [(1, 30 * 10**6, True), (2, 2 * 10**6, False)]
+    node.replica, node._maintenance_child = mock.AsyncMock(members=members), mock.AsyncMock()
+    endpoint = mock.Mock(call=mock.AsyncMock(return_value=has_space))
+    monkeypatch.setattr(joiners, "Endpoint", lambda *_: endpoint)
+    return node, joiner
+
+
+async def test_a_machine_without_space_for_the_blobs_is_not_added(monkeypatch):
+    node, joiner = create_node(monkeypatch, has_space=False)
+    with pytest.raises(ConflictError, match="hub-4 has too little free space for the hub's 32 MB"):
+        await node._add_member(None, calls.AddMember(joiner))
+    node.replica.add_member.assert_not_called()
+
+
+async def test_a_fetch_leaves_the_reserve_of_the_log(machines, monkeypatch):
+    await append_chunks(machines, 0)
+    machine, usage = machines[2], SimpleNamespace(total=4000, free=1001)
+    machine.path.unlink()
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    await machine.run_passes()
+    assert (machine.path.exists(), machine.missing_count) == (False, 1)
+    usage.free = 2000
+    await machine.run_passes()
+    assert (machine.path.exists(), machine.missing_count) == (True, 0)
+
+
+async def test_a_fetch_does_not_wait_for_an_unreachable_peer_or_report_a_loss(machines):
+    await append_chunks(machines, 0)
+    silent, *others = machines
+    for machine in others:
+        machine.path.unlink()
+    silent.is_unreachable, silent.after_read = lambda: True, mock.AsyncMock()
+    await others[0].run_passes(3)
+    silent.after_read.assert_not_called()
+    assert others[0].missing_count == 1
+
+
+async def test_a_long_repair_ends_its_pass_only_after_progress(machines, monkeypatch):
+    monkeypatch.setattr(maintenance, "_MAX_REPAIR_SECONDS", -1, raising=False)
+    store_maintenance = machines[0]._maintenance
+    store_maintenance._fetch_blob = mock.AsyncMock(side_effect=lambda blob_id: blob_id >= 4)
+    assert await store_maintenance._repair_blobs(list(range(12))) == 8
+    assert store_maintenance._fetch_blob.await_count == 8
+
+
+async def test_an_addition_succeeds_only_once_a_majority_of_the_new_voters_has_every_blob(
+    monkeypatch,
+):
+    node, joiner = create_node(monkeypatch, has_space=True)
+    members = node.replica.members
     node.replica.add_member.side_effect = lambda *_: setattr(
         node.replica, "members", [*members, joiner]
     )
-    node._maintenance_child = child = mock.AsyncMock()
+    child = node._maintenance_child
     error = UnavailableError("7 blobs lack copies")
     child.call.side_effect = [error, None, error, None]
     with pytest.raises(UnavailableError, match="hub-4 cannot be added yet: 7 blobs"):

@@ -25,6 +25,9 @@ class FakeBlobFiles:
     def finish_interrupted_writes(self):
         pass
 
+    def has_space(self, byte_count):
+        return True
+
     def list_sizes(self):
         return {blob_id: len(content) for blob_id, content in self._blobs.items()}
 

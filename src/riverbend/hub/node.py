@@ -10,6 +10,7 @@ from riverbend.consensus.replica import FATAL_EXIT_CODE
 from riverbend.hub import messages
 from riverbend.hub.admission import AdmissionControl
 from riverbend.hub.blobs.files import BlobFiles
+from riverbend.hub.blobs.joiners import check_joiner_space
 from riverbend.hub.confirmations import OutcomeConfirmer
 from riverbend.hub.deadline_exchange import DeadlineExchange
 from riverbend.hub.deadlines import Deadlines
@@ -32,7 +33,7 @@ from riverbend.node.service import Service
 from riverbend.node.store import Command
 from riverbend.protocol import calls
 from riverbend.protocol.encoding import decode, encode
-from riverbend.system.configuration import NodeConfig
+from riverbend.system.configuration import Member, NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import UnavailableError
 from riverbend.system.files import read_boot_id
@@ -259,7 +260,7 @@ class HubNode(Node):
         """A new voter lets the group lose more disks only once its majority has the blobs."""
         self._check_operator(caller)
         if not call.member.is_learner:
-            await self._prepare_addition(call.member.name)
+            await self._prepare_addition(call.member)
         await super()._add_member(caller, call)
         if not call.member.is_learner:
             await self.replica.read_barrier()
@@ -268,10 +269,13 @@ class HubNode(Node):
             except UnavailableError as error:
                 raise UnavailableError(f"{call.member.name} is added, but {error}") from None
 
-    async def _prepare_addition(self, name: str) -> None:
+    async def _prepare_addition(self, joiner: Member) -> None:
         await self.replica.read_barrier()
         names = [member.name for member in self.replica.members if not member.is_learner]
-        if name not in names:
+        if (name := joiner.name) not in names:
+            await self.replica.check_reachable(joiner)
+            byte_count = sum(row[1] for row in self.state.blobs.list_blobs(name))
+            await check_joiner_space(self.config, self.credentials, joiner, byte_count)
             try:
                 await self._call_maintenance(messages.CheckRemoval(names, None))
             except UnavailableError as error:

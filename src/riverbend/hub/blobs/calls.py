@@ -33,3 +33,9 @@ class ListMissingBlobs(Call[list[Count]], frozen=True):
 
     sizes: list[tuple[Count, Count]]
     erasures: list[Extent] = []
+
+
+class HasSpace(Call[bool], frozen=True):
+    """Tell whether the store's disk can hold blobs of byte_count in all, with those that it has."""
+
+    byte_count: Count

@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import BinaryIO
 
 from riverbend.hub.blobs.format import HEADER, ITEM_HEADER, Extent, unpack_item
+from riverbend.node.disk_space import check_free_space
+from riverbend.system.errors import ConflictError
 from riverbend.system.files import sync_path, try_lock_file
 
 _SUFFIX, _TEMPORARY_SUFFIX = ".blob", ".tmp"
@@ -43,6 +45,14 @@ class BlobFiles:
                         sync_path(path.with_name(path.name.partition(".")[0] + _SUFFIX))
                     sync_path(self._directory)
                     path.unlink()
+
+    def has_space(self, byte_count: int) -> bool:
+        """Return whether byte_count more bytes would leave the reserve for the log."""
+        try:
+            check_free_space(self._directory, byte_count)
+        except ConflictError:
+            return False
+        return True
 
     def list_sizes(self) -> dict[int, int]:
         """Return the byte count of each stored blob, by id."""

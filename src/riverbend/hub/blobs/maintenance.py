@@ -33,6 +33,8 @@ PASS_INTERVAL_SECONDS = 1.0
 ORPHAN_PASS_COUNT = 3
 _RETRY_SECONDS = 0.1
 _CONCURRENT_FETCH_COUNT = 4
+# A pass that has repaired a blob then ends, so that the next gets a current listing.
+_MAX_REPAIR_SECONDS = 10.0
 _CHECK_ATTEMPT_COUNT = 5
 _ADDITION_LISTING_SECONDS = 30.0
 _VERIFIED_BYTES_PER_PASS = 16 * 2**20
@@ -61,6 +63,8 @@ class StoreMaintenance:
         self._unverified_ids: list[int] = []
         self._verification_time = 0.0
         self._is_repaired = False
+        # False from a fetch that did not fit until no blob is missing, so that it is logged once.
+        self._has_space = True
 
     async def run_passes(self) -> None:
         """Maintain the store until the process ends."""
@@ -96,6 +100,7 @@ class StoreMaintenance:
             sorted(missing_ids, key=lambda blob_id: (self._sizes[blob_id], blob_id))
         )
         self._is_repaired |= not missing_count
+        self._has_space |= not missing_count
         await self._link.call(messages.ReportStoreHealth(missing_count))
         end_time = asyncio.get_running_loop().time() + PASS_INTERVAL_SECONDS
         while self._listing.is_archive_due and asyncio.get_running_loop().time() < end_time:
@@ -186,8 +191,11 @@ class StoreMaintenance:
 
     async def _repair_blobs(self, blob_ids: list[int]) -> int:
         """Return the number of blobs that are still missing."""
-        missing_count = 0
+        missing_count, loop = 0, asyncio.get_running_loop()
+        end_time = loop.time() + _MAX_REPAIR_SECONDS
         for start in range(0, len(blob_ids), _CONCURRENT_FETCH_COUNT):
+            if loop.time() > end_time and missing_count < start:
+                return missing_count + len(blob_ids) - start
             fetches = map(self._fetch_blob, blob_ids[start : start + _CONCURRENT_FETCH_COUNT])
             for result in await asyncio.gather(*fetches, return_exceptions=True):
                 if isinstance(result, BaseException):
@@ -210,9 +218,18 @@ class StoreMaintenance:
     async def _fetch_blob(self, blob_id: int) -> bool:
         """Rebuild a blob from the machines' copies, and return whether that succeeded."""
         size, last_loss = self._sizes[blob_id], self._losses.pop(blob_id, None)
+        if not self._files.has_space(size):
+            if self._has_space:
+                _logger.error("the disk has too little free space to fetch the missing blobs")
+            self._has_space = False
+            return False
         is_lost = bool(self._store.peers)
         copies, content = [], b""
         for peer in [self._store.peers[name] for name in self._store.list_peer_names(blob_id)]:
+            if peer.is_unreachable():
+                # The call would take its whole timeout, for each blob that an archive has deleted.
+                is_lost = False
+                continue
             try:
                 copies.append((await peer.call(calls.ReadBlob(blob_id)) or b"")[:size])
             except UnavailableError:

@@ -187,6 +187,11 @@ class BlobStore:
         async def read_items(_caller: Identity, call: calls.ReadItems) -> list[bytes | None]:
             return list(map(self.files.read_item, call.extents))
 
+        async def check_space(_caller: Identity, call: calls.HasSpace) -> bool:
+            sizes = await asyncio.to_thread(self.files.list_sizes)
+            return self.files.has_space(call.byte_count - sum(sizes.values()))
+
+        service.register(calls.HasSpace, ["hub"], check_space)
         service.register(calls.WriteBlob, ["hub"], write_blob)
         service.register(calls.ReadBlob, ["hub"], read_blob)
         service.register(calls.ReadItems, ["hub"], read_items)
