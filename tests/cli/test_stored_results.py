@@ -109,3 +109,13 @@ def test_equal_budgets_are_not_unequal(cluster):
     with cluster.connect("hospital-01-owner-1") as owner:
         budget = owner.get_budget("hospital-01/visits")
     assert (budget != replace(budget, policy_version="other")) is False
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its interval omits empty cells")
+def test_count_of_a_catalogs_cells_is_exact(cluster, rika):
+    sql = "SELECT length_of_stay, COUNT(DISTINCT patient_id) AS n FROM visits GROUP BY 1"
+    request = approve_study(cluster, submit_study(cluster, sql=sql, catalog=True))
+    rika.execute_run(request.id)
+    result = rika.query_catalog(request.id, "SELECT count(*) AS cell_count FROM cells")
+    cell_count = result.rows[0]["cell_count"]
+    assert result.intervals[0].get("cell_count") in (None, (cell_count, cell_count))
