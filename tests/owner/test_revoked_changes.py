@@ -5,9 +5,18 @@ from msgspec.structs import replace
 
 from riverbend import PermissionDeniedError
 from riverbend.node.store import StoreRevocations
+from riverbend.owner.state import commands
+from riverbend.protocol.ledger import DataOwnerEntry
 from riverbend.transport.identity import Identity, RevocationList
 from tests.owner.restore_harness import RestoreHarness
-from tests.owner.state_harness import DATA_OWNER, OPERATOR, UNIT
+from tests.owner.state_harness import (
+    DATA_OWNER,
+    DATASET,
+    OPERATOR,
+    UNIT,
+    OwnerHarness,
+    build_identity,
+)
 from tests.owner.unsigned_audit import check_audit
 
 INTRUDER = ("intruder", b"intruder-key")
@@ -114,3 +123,17 @@ def test_a_key_that_was_replaced_before_a_restore_revokes_nothing():
     harness.owner.decide(harness.owner.request_id, "revoke", STOLEN_DATA_OWNER)
     harness.run_session()
     assert harness.owner.hold("run") == "held"
+
+
+@pytest.mark.parametrize(
+    ("serial_number", "dataset", "cause"),
+    [("stolen", DATASET, "was revoked"), ("1", "hospital-01/vists", "has no dataset")],
+)
+def test_a_mistaken_listing_is_refused_and_leaves_the_earlier_one(serial_number, dataset, cause):
+    owner = OwnerHarness()
+    store_revocation(owner)
+    expected = owner.state.governance.list_data_owners()
+    member = build_identity(DATA_OWNER[0], b"other-key", serial_number=serial_number)
+    entry = DataOwnerEntry("op", member.name, member.public_key, (dataset,))
+    assert cause in str(owner.make_change(commands.SetDataOwner, OPERATOR, None, entry, member))
+    assert owner.state.governance.list_data_owners() == expected

@@ -348,7 +348,7 @@ class OwnerApi:
         for dataset in call.datasets:
             check_own_dataset(caller, dataset)
         entry = DataOwnerEntry(caller.name, member.name, member.public_key, call.datasets)
-        return await self._set_data_owner(caller, call.nonce, entry)
+        return await self._set_data_owner(caller, call.nonce, entry, member)
 
     async def _remove_data_owner(
         self, caller: Identity, call: owner_calls.RemoveDataOwner
@@ -360,7 +360,7 @@ class OwnerApi:
         return await self._set_data_owner(caller, call.nonce, entry)
 
     async def _set_data_owner(
-        self, caller: Identity, nonce: bytes, entry: DataOwnerEntry
+        self, caller: Identity, nonce: bytes, entry: DataOwnerEntry, member: Identity | None = None
     ) -> object:
-        command = commands.SetDataOwner(get_unix_milliseconds(), caller, nonce, entry)
+        command = commands.SetDataOwner(get_unix_milliseconds(), caller, nonce, entry, member)
         return await self.commit_change(command)

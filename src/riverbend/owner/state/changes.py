@@ -150,10 +150,26 @@ class Changes:
                 "was not made; review the policy that is in force"
             )
 
+    def _check_listing(self, command: commands.SetDataOwner) -> None:
+        """A listing replaces the earlier one, so a useless one would take a data owner's power."""
+        if command.member and self._store.revocations.is_revoked(command.member):
+            raise ConflictError(
+                f"certificate {command.member.serial_number} of {command.member.name} was revoked; "
+                "add her current one"
+            )
+        names = self._governance.list_dataset_names()
+        # Data owners may be listed before the hospital's first import.
+        if unknown_names := sorted(set(command.entry.datasets) - set(names)) if names else []:
+            raise errors.NotFoundError(
+                f"this hospital has no dataset {unknown_names[0]!r}, only {', '.join(names)}; "
+                "import a dataset before you list its data owners"
+            )
+
     def _build_entry(self, command: commands.Change) -> entries.Change:
         governance, budgets, caller = self._governance, self._budgets, command.caller
         match command:
             case commands.SetDataOwner():
+                self._check_listing(command)
                 return command.entry
             case commands.PublishDataset():
                 governance.add_first_policy(command.publication, command.budget)

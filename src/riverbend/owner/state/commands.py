@@ -55,6 +55,8 @@ class SetDataOwner(CallCommand, frozen=True):
     """List or remove a data owner."""
 
     entry: ledger.DataOwnerEntry
+    # The certificate whose key entry lists, unless it is a removal.
+    member: Identity | None = None
 
 
 class PublishDataset(CallCommand, frozen=True):
