@@ -233,10 +233,24 @@ def test_ledger_verifies_after_a_restore_of_every_disk(create_cluster, tmp_path)
             run_study(cluster, request)
         with cluster.connect("hospital-01-owner-1") as owner:
             owner.revoke_request(lost_request.id)
+            assert export_ledger(owner, tmp_path / "ledger.jsonl") is None
     assert run_study(cluster, kept_request).state == "complete"
     with cluster.connect("hospital-01-owner-1") as owner:
-        export_ledger(owner, tmp_path / "ledger.jsonl")
+        assert export_ledger(owner, tmp_path / "ledger.jsonl") == tmp_path / "ledger.1.jsonl"
+    earlier = verify_export(tmp_path / "ledger.1.jsonl", cluster.directory / "authority/ca.pem")
+    assert earlier.release_count == 3
     report = verify_export(tmp_path / "ledger.jsonl", cluster.directory / "authority/ca.pem")
     assert (report.recovered_count, report.release_count) == (2, 2)
     assert report.budgets[0].spent == Decimal("0.4")
     assert "recovered from receipts" in report.notes[0]
+
+
+def test_an_export_keeps_each_different_file_at_its_path(history, tmp_path):
+    path, contents = tmp_path / "result.jsonl", []
+    for result in (history.results[0], history.results[-1], history.results[0]):
+        export_result(result, path)
+        contents.append(path.read_bytes())
+        assert export_result(result, path) is None
+    names = ["result.1.jsonl", "result.2.jsonl", "result.jsonl"]
+    assert sorted(item.name for item in tmp_path.iterdir()) == names
+    assert [(tmp_path / name).read_bytes() for name in names] == contents

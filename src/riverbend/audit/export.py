@@ -1,10 +1,12 @@
 """Writing a hospital's ledger, or a researcher's result, as JSON lines."""
 
 import contextlib
+import filecmp
+import itertools
 import json
 import os
 import tempfile
-from collections.abc import AsyncGenerator, Callable, Iterator
+from collections.abc import AsyncGenerator, Callable
 from pathlib import Path
 from typing import TextIO
 
@@ -65,30 +67,36 @@ def format_result(result: Result) -> str:
 
 def export_ledger(
     client: Client, path: str | os.PathLike[str], on_progress: ProgressCallback | None = None
-) -> None:
-    """Write the whole ledger of a data owner's hospital to path."""
+) -> Path | None:
+    """Write the whole ledger of a data owner's hospital to path.
+
+    A different file at path is kept under a numbered name, which is returned.
+    """
 
     async def write_pages(file: TextIO) -> None:
         async for text in stream_ledger(client.asynchronous, on_progress):
             file.write(text)
 
-    with _open_export(Path(path)) as file:
-        client.run_coroutine(write_pages(file))
+    return _write_export(Path(path), lambda file: client.run_coroutine(write_pages(file)))
 
 
-def export_result(result: Result, path: str | os.PathLike[str]) -> None:
-    """Write a result to path, with the evidence that lets anyone verify it."""
-    with _open_export(Path(path)) as file:
-        file.write(format_result(result))
+def export_result(result: Result, path: str | os.PathLike[str]) -> Path | None:
+    """Write a result to path, with the evidence that lets anyone verify it.
+
+    A different file at path is kept under a numbered name, which is returned.
+    """
+    return _write_export(Path(path), lambda file: file.write(format_result(result)))
 
 
 def _format_header(format_name: str) -> str:
     return json.dumps({"format": format_name, "version": FORMAT_VERSION}) + "\n"
 
 
-@contextlib.contextmanager
-def _open_export(path: Path) -> Iterator[TextIO]:
-    """Yield a file of mode 0600 that replaces path only once it is complete."""
+def _write_export(path: Path, write_content: Callable[[TextIO], object]) -> Path | None:
+    """Write a file of mode 0600, which appears at path only once it is complete.
+
+    An earlier export can have values that a restore of the hospital has since lost, so it is kept.
+    """
     if path.exists() and not path.is_file():
         raise InvalidRequestError(f"cannot write {path}: it is not a regular file")
     try:
@@ -97,9 +105,22 @@ def _open_export(path: Path) -> Iterator[TextIO]:
         raise InvalidRequestError(f"cannot write {path}: {error.strerror}") from None
     try:
         with open(descriptor, "w", encoding="ascii", newline="\n") as file:
-            yield file
+            write_content(file)
             file.flush()
             os.fsync(descriptor)
+        is_different = path.exists() and not filecmp.cmp(path, temporary_name, shallow=False)
+        kept_path = _move_to_numbered_name(path) if is_different else None
         os.replace(temporary_name, path)
     finally:
         Path(temporary_name).unlink(missing_ok=True)
+    return kept_path
+
+
+def _move_to_numbered_name(path: Path) -> Path:
+    """Rename ledger.jsonl to the first unused name of ledger.1.jsonl, ledger.2.jsonl and so on."""
+    for number in itertools.count(1):
+        numbered_path = path.with_name(f"{path.stem}.{number}{path.suffix}")
+        with contextlib.suppress(FileExistsError):
+            numbered_path.touch(0o600, exist_ok=False)
+            break
+    return path.replace(numbered_path)

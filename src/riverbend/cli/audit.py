@@ -1,5 +1,6 @@
 """`riverbend audit`: what left a hospital, exports, and their offline verification."""
 
+import functools
 import shlex
 from pathlib import Path
 
@@ -55,13 +56,15 @@ def export_file(
         if run_id:
             result = wait_for_result(client, run_id)
             path = path or Path(f"run-{result.run.id[:SHORT_ID_LENGTH]}.jsonl")
-            export_result(result, path)
+            kept_path = export_result(result, path)
         elif client.role == "researcher":
             raise InvalidRequestError("a researcher exports a result: pass --run RUN_ID")
         else:
             path = path or Path(f"{client.group}-ledger.jsonl")
             with show_progress("Reading the ledger") as on_progress:
-                export_ledger(client, path, lambda *counts: on_progress("Entries", *counts))
+                kept_path = export_ledger(client, path, functools.partial(on_progress, "Entries"))
+    if kept_path:
+        print_note(f"The earlier {path} is now {kept_path}.")
     if output_format == "table":
         print_text(f"Wrote {path}. Check it with: riverbend audit verify {shlex.quote(str(path))}")
     else:
