@@ -1,13 +1,20 @@
 """An epoch interrupts the open runs. Only a resumption in a later generation closes them."""
 
 import pytest
+from msgspec.structs import replace
 
 from riverbend import PermissionDeniedError, UnavailableError
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import RunRecord, decode_closure
 from riverbend.protocol.hub_calls import Outcome
+from riverbend.transport.identity import Credentials
 from tests.hub.histories import DEADLINE_SECONDS, LOSSES, get_run_id
 from tests.hub.test_closures import finish_run
+
+
+def fetch_work(hospital):
+    version, session = hospital.network_records.version, hospital.session.number
+    return hospital.call(hub_calls.PullWork(0, 9, version, 0.01, session))
 
 
 def test_an_interrupted_run_gives_no_verdict_and_a_read_does_not_resume_it(network):
@@ -200,14 +207,11 @@ def test_a_hospital_is_told_of_a_returned_closure_if_a_later_one_has_excluded_it
     network.pass_deadline()
     assert network.read_run(run).answers == ["deadline", "delivered"]
     network.return_result(first)
-    pull = hub_calls.PullWork(
-        0, 9, network.a.network_records.version, 0.01, network.a.session.number
-    )
-    assert network.a.call(pull).missing_run_ids == [get_run_id(run)]
+    assert fetch_work(network.a).missing_run_ids == [get_run_id(run)]
     (record,) = network.a.call(hub_calls.FetchRunRecords([get_run_id(run)]))
     assert record.closure == first.closure
     network.pull_work()
-    assert network.a.call(pull).missing_run_ids == []
+    assert fetch_work(network.a).missing_run_ids == []
 
 
 def test_an_unsynced_hospital_gets_no_run_and_its_claim_is_not_accepted(network):
@@ -219,6 +223,35 @@ def test_an_unsynced_hospital_gets_no_run_and_its_claim_is_not_accepted(network)
     assert network.b.claim(run) == Outcome.OPEN
     network.sync("b")
     assert network.b.pull_work() == [get_run_id(run)]
+
+
+def test_the_hospital_of_a_kept_partial_is_told_of_the_closure(network):
+    network.a.claim(run := network.start_run(), stores_verdict=False)
+    network.reboot()
+    network.sync("abc")
+    assert network.a.query(run) == Outcome.INTERRUPTED
+    network.resume_run(run)
+    network.b.claim(run)
+    assert network.read_run(run).state == "complete"
+    assert fetch_work(network.a).missing_run_ids == [get_run_id(run)]
+    assert fetch_work(network.b).missing_run_ids == []
+    network.pull_work()
+    assert fetch_work(network.a).missing_run_ids == []
+
+
+def test_a_resumption_has_the_signature_of_the_researchers_new_key(network, tmp_path):
+    run = network.start_run()
+    network.reboot()
+    network.sync("abc")
+    files = network.authority.issue_identity("rika", "researcher", "consortium", tmp_path / "new")
+    network.rika = Credentials(files)
+    other_run, signed = network.sign_run(epsilon=1), network.rika.sign("run", run.payload)
+    assert network.call(hub_calls.ResumeRun(get_run_id(run), run=other_run)).state == "interrupted"
+    with pytest.raises(PermissionDeniedError):
+        network.call(hub_calls.ResumeRun(get_run_id(run), run=replace(signed, signature=bytes(64))))
+    network.call(hub_calls.ResumeRun(get_run_id(run), run=signed))
+    network.restart_process()
+    assert [item.run for item in fetch_work(network.b).runs] == [signed]
 
 
 def test_only_its_researcher_resumes_a_run(network):

@@ -97,12 +97,9 @@ class RequestChecker:
         else:
             assert (request_id, outcome) in self.cancellations, f"{outcome} without a cause"
         first_outcome = self._outcomes.setdefault(request_id, outcome)
-        is_same_side = "integrated" not in (first_outcome, outcome)
-        assert (
-            outcome == first_outcome
-            or (is_same_side and request_id in self._abandoned_ids)
-            or self.has_lost_votes(request_id)
-        ), f"outcome {first_outcome} became {outcome}"
+        assert outcome == first_outcome or self.has_lost_votes(request_id), (
+            f"outcome {first_outcome} became {outcome}"
+        )
 
     def check_ledger(self, model):
         """Check the votes in a ledger that its hospital continues."""

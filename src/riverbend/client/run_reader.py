@@ -162,13 +162,24 @@ class RunReader(BaseClient):
         if record := await self._return_stored_run(run_id):
             return read_run(run_id, build_status(record))
         try:
-            status = await self.call_hub(hub_calls.ResumeRun(run_id, omits_partials=True))
+            status = await self.call_hub(GetRunStatus(run_id, omits_partials=True))
+            if status.state == "interrupted":
+                call = hub_calls.ResumeRun(run_id, False, True, self._sign_again(run_id, status))
+                status = await self.call_hub(call)
         except NotFoundError:
             if run_id not in self._own_runs:
                 raise
-            call = hub_calls.SubmitRun(self._own_runs[run_id], omits_partials=True)
-            status = await self._submitter.send_submission(call)
+            submission = hub_calls.SubmitRun(self._own_runs[run_id], omits_partials=True)
+            status = await self._submitter.send_submission(submission)
         return await self._show_run(run_id, status)
+
+    def _sign_again(self, run_id: str, status: RunStatus) -> Signed:
+        """Return one's own run under the present certificate, since hospitals check that."""
+        read_run(run_id, status)
+        signed_part = extract_signed_part(status.run)
+        if self.credentials.verifier.verify("run", signed_part).name != self.name:
+            raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
+        return self.credentials.sign("run", signed_part.payload)
 
     async def wait_for_result(
         self,

@@ -200,7 +200,9 @@ class GatewayApi:
     async def _commit_resumption(self, _caller: Identity, call: messages.CommitResumption) -> None:
         await self._proposer.open_store()
         store, clock = self._proposer.session, self._deadlines.read_clock()
-        await self._commit_command(commands.ReopenRun(store, call.run_id, call.is_automatic, clock))
+        await self._commit_command(
+            commands.ReopenRun(store, call.run_id, call.is_automatic, clock, call.run)
+        )
 
     async def _commit_requests(self, _caller: Identity, call: messages.CommitRequests) -> None:
         await asyncio.gather(*map(self._commit_command, call.commands))

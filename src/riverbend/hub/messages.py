@@ -20,6 +20,7 @@ from riverbend.hub.state.commands import (
 from riverbend.hub.state.run import Run
 from riverbend.hub.state.runs import RunEntry
 from riverbend.protocol.calls import Call
+from riverbend.protocol.encoding import Signed
 from riverbend.protocol.hub_calls import Cancellation, EndedRun, ListRuns, Outcome, Session
 from riverbend.protocol.network_records import NetworkRecords
 from riverbend.transport.identity import Identity, RevocationList
@@ -185,6 +186,7 @@ class CommitResumption(Call[None], frozen=True):
 
     run_id: str
     is_automatic: bool
+    run: Signed | None
 
 
 def count_row_bytes(row: tuple[str, Item]) -> int:

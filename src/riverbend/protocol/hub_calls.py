@@ -295,6 +295,8 @@ class ResumeRun(Call[RunStatus], frozen=True):
     # True changes nothing unless RunStatus.may_resume.
     is_automatic: bool = False
     omits_partials: bool = False
+    # As in SubmitRun. Its signature replaces the first, whose certificate may no longer be valid.
+    run: Signed | None = None
 
     def is_refusal_final(self, error: BaseException) -> bool:
         # A holder can return the run between two copies.

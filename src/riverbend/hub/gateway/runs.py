@@ -157,7 +157,7 @@ class RunApi:
                 break
             await asyncio.sleep(_REASSESSMENT_SECONDS)
         await self._accept_run(caller, admission.run_id, found)
-        resumption = hub_calls.ResumeRun(admission.run_id, True, call.omits_partials)
+        resumption = hub_calls.ResumeRun(admission.run_id, True, call.omits_partials, call.run)
         return await self._resume_run(caller, resumption, found)
 
     async def resume_run(self, caller: Identity, call: hub_calls.ResumeRun) -> LargeReply:
@@ -169,7 +169,9 @@ class RunApi:
     ) -> LargeReply:
         """Return the status of found, after its resumption if it is interrupted."""
         if _get_phase(found) == Phase.INTERRUPTED:
-            await self._link.call(messages.CommitResumption(call.run_id, call.is_automatic))
+            await self._link.call(
+                messages.CommitResumption(call.run_id, call.is_automatic, call.run)
+            )
             found = await self._read_run(caller, call.run_id)
         read = hub_calls.GetRunStatus(call.run_id, omits_partials=call.omits_partials)
         return await self._finish_read(caller, read, found, self._preferred_address)

@@ -130,6 +130,8 @@ class Gateway:
                 # No call is older than its connection, so no earlier generation has refused it.
                 generation = self._link.get_generation_before(connection.creation_time)
                 body = encode(replace(call, attempt_id=hub_calls.Attempt(generation).encode_id()))
+        elif isinstance(call, hub_calls.ResumeRun) and call.run:
+            _check_run(connection, call.run)
         elif isinstance(call, hub_calls.SubmitRequest):
             _check_request(connection, call.request)
         elif isinstance(call, hub_calls.GetRunStatus) and call.wait:

@@ -272,6 +272,8 @@ class ReopenRun(FencedCommand, frozen=True):
     run_id: Name
     is_automatic: bool
     clock: ClockReading = ClockReading()
+    # As in ResumeRun.
+    run: Signed | None = None
 
 
 RecoveryCommand = EndSyncWindow | MergeNetworkRecords | ReopenRun | DropBlob

@@ -147,6 +147,8 @@ class HubState:
                 return self._apply_batch(command)
             case commands.ConfirmOutcomes():
                 for run_id, closure in command.closures:
+                    if run := self.runs.closed.get(run_id):
+                        self.results.announce_closure(run)
                     self.verdicts.finalize_run(run_id, closure)
                 for request_id in command.request_ids:
                     self.votes.confirm_outcome(request_id)

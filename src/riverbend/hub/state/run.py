@@ -100,6 +100,8 @@ class Run(msgspec.Struct, array_like=True, gc=False):
     # False once a known loss may have taken a closure of this attempt.
     may_resume: bool = True
     charges: list[int | None] = []
+    # The owners whose partial a resumption has kept, and which it has therefore not asked.
+    kept_owners: list[str] = []
 
     @property
     def state(self) -> RunState:

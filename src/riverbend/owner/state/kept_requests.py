@@ -36,20 +36,28 @@ class KeptRequests:
         return [request_id for (request_id,) in rows]
 
     def iterate_changes(self, ledger_position: int) -> Iterator[tuple[int, ReturnedRequest]]:
-        """Yield, in order, each decision or integration from a position on, with its request."""
+        """Yield, in order, each decision or integration from a position on, with its request.
+
+        A hub takes no run before its request. A restore can leave debits that precede both, so each
+        item has the position of its request's first debit if that is earlier.
+        """
         self._store.flush_tables()
         rows = self._store.execute(
-            "SELECT position, id FROM decided_requests WHERE position >= ?1 UNION ALL"
-            " SELECT integration_position, NULL FROM requests"
-            " WHERE integration_position >= max(?1, 1) ORDER BY 1, 2",
+            "SELECT min(position, ifnull(debit_position, position)), id, integration_position FROM"
+            " (SELECT position, id, NULL AS integration_position FROM decided_requests"
+            " WHERE position >= ?1 UNION ALL SELECT integration_position, id, integration_position"
+            " FROM requests WHERE integration_position >= max(?1, 1)) LEFT JOIN"
+            " (SELECT request_id AS id, max(min(position), ?1) AS debit_position FROM debits"
+            " GROUP BY request_id) USING (id)"
+            " ORDER BY 1, position, integration_position IS NULL, 2",
             (ledger_position,),
         )
-        for position, request_id in rows.fetchall():
-            if request_id:
+        for position, request_id, integration_position in rows.fetchall():
+            if not integration_position:
                 query = "SELECT request FROM decided_requests WHERE id = ?"
                 yield position, decode(self._store.fetch_value(query, request_id), ReturnedRequest)
                 continue
-            record = self._ledger.read_record(position)
+            record = self._ledger.read_record(integration_position)
             entry = record.entry
             assert isinstance(entry, IntegrationEntry)
             yield position, ReturnedRequest(entry.request, record.recorded_at, entry.endorsements)

@@ -17,8 +17,8 @@ from riverbend.hub.state.verdicts import VerdictRule
 from riverbend.hub.state.votes import VoteTable
 from riverbend.node.store import Store
 from riverbend.protocol.closures import DELIVERED, PENDING, matches_commitment
-from riverbend.protocol.documents import RunDocument
-from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.documents import RunDocument, extract_signed_part
+from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.fits import is_counted_run
 from riverbend.protocol.hub_calls import MAX_RUNS_MESSAGE
 from riverbend.system.errors import ConflictError, UnavailableError
@@ -109,7 +109,13 @@ class ResultRecovery:
             return
         if error := find_error(run):
             raise error
-        request_id = decode(decode(run.signed, Signed).payload, RunDocument).request_id
+        signed = decode(run.signed, Signed)
+        if command.run and command.run.certificate != signed.certificate:
+            # The first certificate may have been revoked, or have expired.
+            if extract_signed_part(command.run).payload != extract_signed_part(signed).payload:
+                return
+            signed = replace(command.run, payload=signed.payload)
+        request_id = decode(signed.payload, RunDocument).request_id
         quota = self._requests.load_quota(request_id)
         if quota.state != "integrated":
             raise UnavailableError(f"no hospital has returned the integration of run {run.id}")
@@ -119,11 +125,17 @@ class ResultRecovery:
         reset_answers(run)
         run.generation, run.opened_at, run.waited_milliseconds = generation, command.clock, 0
         run.is_resumed = run.may_resume = True
+        run.signed, run.kept_owners = encode(signed), run.list_owners(DELIVERED)
         self._runs.apply_event(run, Event.RESUME)
         if PENDING in run.answers:
             self._verdicts.exclude_ineligible_owners(run, quota)
         else:
             self._runs.apply_event(run, Event.CLOSE)
+
+    def announce_closure(self, run: Run) -> None:
+        """Make the owners of kept partials fetch a resumed run's closure, which charges them."""
+        for owner in run.kept_owners:
+            self._await_partial(owner, run.id)
 
     # Returned records
 
