@@ -56,6 +56,42 @@ def test_the_quoted_epsilon_is_the_least_that_gives_the_margin(noise, grouping, 
     assert measure_margin(epsilon) <= margin < measure_margin(epsilon - 1)
 
 
+@pytest.mark.parametrize("noise", ["laplace", "gaussian"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "FROM cells ORDER BY n DESC LIMIT 10",
+        "FROM cells WHERE n > 1200",
+        "FROM cells WHERE n > 1000 ORDER BY n LIMIT 1",
+        "(FROM cells ORDER BY n DESC LIMIT 1) UNION ALL FROM cells",
+        "FROM cells UNION ALL SELECT age + 200, n FROM cells",
+        "FROM (FROM cells UNION ALL SELECT age + 200, n FROM cells) ORDER BY n DESC LIMIT 1",
+        "SELECT a.* FROM cells a JOIN cells b ON a.age = b.age + 1 AND a.n > b.n + 200",
+    ],
+)
+def test_a_quoted_margin_holds_in_every_row_of_a_selection_or_union(query, noise):
+    sql = f"WITH cells AS (SELECT age, count(*) AS n FROM visits GROUP BY 1) {query}"
+    release = compile_release(sql, noise=noise, max_rows_per_patient=1)
+    epsilon = PublicMargins(release, 1).find_least_epsilon({"n": 200})
+    generator, margins = random.Random(0), []
+    for _ in range(5):
+        counts = [generator.randint(900, 1_300) for _ in range(release.value_count)]
+        table = combine_partials(release, [counts], epsilon, {})
+        pairs = zip(table.rows, table.intervals, strict=True)
+        margins += [max(item["n"][1] - row["n"], row["n"] - item["n"][0]) for row, item in pairs]
+    # The quote allows for a result that selects only one row.
+    assert 200 / 3 < max(margins) <= 200
+
+
+def test_a_filter_of_keys_does_not_raise_the_cost_of_a_margin():
+    cells = "(SELECT age, count(*) AS n FROM visits GROUP BY 1)"
+    first, second = (
+        PublicMargins(compile_release(f"FROM {cells} {test}"), 3).find_least_epsilon({"n": 200})
+        for test in ("", "WHERE age % 2 = 0")
+    )
+    assert first == second
+
+
 def test_a_union_has_the_margin_of_its_noisiest_branch():
     sql = "SELECT count(DISTINCT patient_id) AS n FROM visits UNION ALL SELECT count(*) FROM visits"
     release = compile_release(sql, noise="gaussian", max_rows_per_patient=7)
@@ -127,10 +163,22 @@ def test_an_invalid_target_is_refused(margin, label):
         ([-10_000], 0.02),
         ([0], math.inf),
         ([100_000, 20_000, 5_000, 1_000], 0.01),
-        ([20_000] * 5 + [0] * 5_000, 0.01),
+        ([20_000] * 5 + [0] * 500, 0.01),
+        # The noise of so many groups could hide over a tenth of the total.
+        ([20_000] * 5 + [0] * 5_000, math.inf),
+        ([7_000] + [300] * 10 + [0] * 355, math.inf),
         ([100_000] + [30] * 5_000, math.inf),
     ],
-    ids=["one", "negative", "empty", "small groups", "empty groups", "hidden groups"],
+    ids=[
+        "one",
+        "negative",
+        "empty",
+        "small groups",
+        "empty groups",
+        "many empty groups",
+        "groups among empty ones",
+        "hidden groups",
+    ],
 )
 def test_a_relative_margin_covers_the_groups_with_most_of_the_total(counts, expected):
     release, epsilon = build_gaussian_release(cell_count=len(counts)), parse_epsilon("0.0098")

@@ -222,7 +222,6 @@ def test_the_interval_of_the_last_row_covers_a_cell_that_noise_hides(query):
         "SELECT age, n AS x FROM cells WHERE sex = 'F' ORDER BY age DESC LIMIT 1",
         "SELECT 'age ' || age, n AS x FROM cells WHERE sex = 'F' ORDER BY age DESC LIMIT 1",
         "SELECT n AS x FROM cells WHERE sex = 'F' ORDER BY age LIMIT 1",
-        "SELECT n AS x FROM cells WHERE sex = 'F' ORDER BY n DESC LIMIT 1",
     ],
 )
 def test_a_row_whose_cell_is_shown_or_certain_keeps_its_interval(query):

@@ -3,13 +3,25 @@
 import bisect
 import math
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 from riverbend.aggregator.margins import TAIL_PROBABILITY, Epsilons, compute_total_noises
 from riverbend.aggregator.totals import Totals, add_partials
 from riverbend.model.epsilon import MAX_EPSILON_UNITS
-from riverbend.model.expressions import Expression
-from riverbend.model.relations import Project, Scan, UnionAll, walk_relation
+from riverbend.model.expressions import Expression, get_column_names
+from riverbend.model.relations import (
+    Filter,
+    Group,
+    Join,
+    Project,
+    Relation,
+    Scan,
+    UnionAll,
+    Values,
+    get_inputs,
+    list_column_sources,
+    walk_relation,
+)
 from riverbend.model.release import ReleaseSpec
 
 # A relative margin holds in the largest groups, which together have this share of the total.
@@ -50,13 +62,68 @@ def find_total_columns(release: ReleaseSpec) -> dict[str, list[_ComponentId]]:
     }
 
 
+class _Selection(NamedTuple):
+    """Upper bounds on a relation's rows, and on the candidates from which noise selects each."""
+
+    row_count: int
+    candidate_count: int = 1
+    # Whether one of its last filters depends on noise. Consecutive filters select together.
+    is_filtered: bool = False
+
+    @property
+    def total_candidate_count(self) -> int:
+        """The candidates of each row, including those of the last filters."""
+        return self.candidate_count * (self.row_count if self.is_filtered else 1)
+
+
+def _count_candidates(release: ReleaseSpec) -> int:
+    """Return an upper bound on 1 / Table.selected_share for the rows of any result."""
+    noised_names: set[str] = set()
+
+    def bound_selection(node: Relation) -> _Selection:
+        if isinstance(node, Scan):
+            table = release.tables[node.table_index]
+            key_names = {key.name for key in table.keys}
+            pairs = zip(node.columns, node.sources, strict=True)
+            noised_names.update(column.name for column, source in pairs if source not in key_names)
+            return _Selection(table.cell_count)
+        if isinstance(node, Values):
+            return _Selection(max(len(node.rows), 1))
+        inputs = list(map(bound_selection, get_inputs(node)))
+        for column, sources in list_column_sources(node):
+            if noised_names & get_column_names(*sources):
+                noised_names.add(column.name)
+        # Noise hides which cells are empty, and so can change any aggregate or window.
+        functions = (*getattr(node, "aggregates", ()), *getattr(node, "functions", ()))
+        noised_names.update(item.output.name for item in functions)
+        row_counts = [item.row_count for item in inputs]
+        candidate_counts = [item.total_candidate_count for item in inputs]
+        match node:
+            case UnionAll():
+                return _Selection(sum(row_counts), max(candidate_counts))
+            case Join():
+                is_noised = bool(noised_names & get_column_names(node.condition))
+                return _Selection(math.prod(row_counts), math.prod(candidate_counts), is_noised)
+            case Group():
+                return _Selection(row_counts[0] if node.keys else 1, candidate_counts[0])
+            case Filter() if noised_names & get_column_names(node.condition):
+                return inputs[0]._replace(is_filtered=True)
+        return inputs[0]
+
+    return bound_selection(release.output).total_candidate_count
+
+
 class PublicMargins:
-    """The 95% noise margins of a release's counts and sums, if owner_count hospitals contribute."""
+    """The 95% noise margins of a release's counts and sums, if owner_count hospitals contribute.
+
+    Where noised values select the rows, they are the widest margins that a result can have.
+    """
 
     def __init__(self, release: ReleaseSpec, owner_count: int) -> None:
         self._release = release
         self._owner_count = owner_count
         self._components = find_total_columns(release)
+        self._tail = TAIL_PROBABILITY / _count_candidates(release)
         self.column_names = list(self._components)
 
     def compute_margins(self, epsilon: int) -> dict[str, float]:
@@ -64,7 +131,8 @@ class PublicMargins:
         noises = compute_total_noises(self._release, [epsilon])
 
         def compute_margin(table_index: int, index: int) -> float:
-            margin = noises[table_index][index].sum_copies(self._owner_count).compute_margin()
+            noise = noises[table_index][index].sum_copies(self._owner_count)
+            margin = noise.compute_margin(self._tail)
             scale = self._release.tables[table_index].components[index].scale
             return float(f"{margin}e{-scale}")
 
@@ -131,14 +199,14 @@ def _measure_size(value: float | None, low: float, high: float) -> float:
 
 
 def _split_sizes(totals: Totals, sizes: Sequence[float]) -> tuple[list[float], float]:
-    """Return the magnitudes that noise cannot explain, and a lower bound on the others' share."""
+    """Return the magnitudes that noise cannot explain, and an upper bound on the others' share."""
     noise = totals.get_heaviest_noise()
     tail = TAIL_PROBABILITY / max(len(sizes), 1)
     threshold = noise.compute_unit_margin(tail) / noise.compute_unit_margin()
     visible_sizes = [abs(size) for size in sizes if abs(size) > threshold]
     hidden_sizes = [size for size in sizes if abs(size) <= threshold]
-    hidden_total = abs(sum(hidden_sizes)) - math.sqrt(len(hidden_sizes))
-    if hidden_total <= 0:
+    hidden_total = abs(sum(hidden_sizes)) + math.sqrt(len(hidden_sizes))
+    if not hidden_sizes:
         return visible_sizes, 0
     return visible_sizes, hidden_total / (hidden_total + sum(visible_sizes))
 

@@ -169,9 +169,10 @@ class RowRanges:
 
     def _bound_maximum(self, values: Bounds) -> Bounds:
         lows, highs = _linearize_ends(values)
+        # Its own noise can make a row certain, so the largest error is that of all possible rows.
         lows = bound_order_statistic(
             self._reduce_rows("max", lows[:, :FIRST_REPLICATE], self.is_certain),
-            self._reduce_rows("min", compute_deviations(lows), self.is_certain),
+            self._reduce_rows("min", compute_deviations(lows), self.is_possible),
         )
         lows = np.where(np.isnan(lows), self.bound_any_row(values).lows, lows)
         result = self._create_result(lows, self._reduce_rows("max", highs, self.is_possible))
@@ -186,7 +187,7 @@ class RowRanges:
             items = np.where(self.is_certain, ends[:, :FIRST_REPLICATE], -sign * math.inf)
             items = np.where(self.is_possible, items, math.nan)
             quantiles = aggregate_sorted_ranges(function, items, self.starts, self.ends, fraction)
-            deviations = self._reduce_rows("min", sign * compute_deviations(ends), self.is_certain)
+            deviations = self._reduce_rows("min", sign * compute_deviations(ends), self.is_possible)
             result = sign * bound_order_statistic(sign * quantiles, deviations)
             results.append(np.where(np.isfinite(result), result, limit))
         return self._create_result(*results)

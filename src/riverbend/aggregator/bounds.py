@@ -143,6 +143,15 @@ def concatenate_bounds(parts: Sequence[Bounds]) -> Bounds:
 def merge_alternatives(alternatives: Sequence[tuple[Flags, Bounds]]) -> Bounds:
     """Return bounds that hold each alternative in the rows where it is flagged as possible."""
     parts = [item.replace_ranges(~rows, math.nan, math.nan) for rows, item in alternatives]
+    is_contested = functools.reduce(np.add, (~part.is_null + 0 for part in parts)) > 1
+    if is_contested.any():
+        # Another alternative can hide the curvature from which an interval finds an extremum.
+        parts = [
+            part.replace_ranges(
+                is_contested, extend_to_tangent(part.lows), -extend_to_tangent(-part.highs)
+            )
+            for part in parts
+        ]
     return Bounds(
         functools.reduce(np.fmin, (part.lows for part in parts)),
         functools.reduce(np.fmax, (part.highs for part in parts)),

@@ -71,9 +71,17 @@ def keep_empty_cells(table: Table, mask: Flags | bool = True) -> Table:
     return replace(table, presences=tuple(presences))
 
 
-def keep_matched_cells(left: Table, is_matched: Flags) -> Table:
-    """Return a full join's left columns. An empty cell with a match stands for a row of NULL."""
+def keep_matched_cells(left: Table, is_matched: Flags, right_rows: Indexes) -> Table:
+    """Return the left columns of a full join, whose right row indexes are right_rows.
+
+    If all matches of a right row are empty cells, the first stands for its row of NULL.
+    """
     is_absent = ~compute_presence_mask(left)
+    order = np.argsort(right_rows, kind="stable")
+    starts, ends = np.searchsorted(right_rows[order], [right_rows, right_rows + 1])
+    is_first = (order[starts] == np.arange(len(order)))[:, None]
+    # A right row may be unmatched unless a match is certain.
+    is_unmatched = count_ranges(~is_absent[order][:, [0, 2, 1]], starts, ends) == 0
     may_be_null = is_absent[:, 1:2] & is_matched[:, 2:]
     is_null = is_absent[:, 2:] & is_matched[:, 1:2]
     columns, bounds = dict(left.columns), {}
@@ -84,7 +92,8 @@ def keep_matched_cells(left: Table, is_matched: Flags) -> Table:
             bounds[name] = nullable_bounds.replace_ranges(is_null, math.nan, math.nan)
             if _is_zero_if_empty(left, name):
                 bounds[name + ZERO_SUFFIX] = left.bounds.get(name + ZERO_SUFFIX, item)
-    return keep_empty_cells(replace(left, columns=columns, bounds=bounds), is_matched)
+    left = replace(left, columns=columns, bounds=bounds)
+    return keep_empty_cells(left, is_matched & is_first & is_unmatched)
 
 
 def _is_zero_if_empty(table: Table, name: str) -> bool:
@@ -100,8 +109,8 @@ def _is_zero_or_null(bounds: Bounds) -> Flags:
 def _assume_empty(table: Table, presence: Presence) -> Table:
     """Return table with the enclosures that each row has if its cell of presence is empty."""
     enclosures = {
-        name: replace(item, lows=item.lows[:, :1], highs=item.highs[:, :1])
-        for name, item in table.bounds.items()
+        name: item
+        for name, item in table.keep_enclosures().bounds.items()
         if name.removesuffix(ZERO_SUFFIX) not in presence.empty_bounds
     }
     return Table(table.row_count, table.columns, enclosures | presence.empty_bounds)

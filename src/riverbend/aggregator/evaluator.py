@@ -74,20 +74,41 @@ class Table:
     bounds: dict[str, Bounds] = field(default_factory=dict)
     # Whether the noise-free table may have other rows, so that no aggregate of it has bounds.
     has_uncertain_rows: bool = False
-    # The share of the candidate rows that noised conditions kept.
-    selected_share: float = 1.0
+    # The share of the candidate rows that noised conditions kept. Under a union, it is by row.
+    selected_share: Floats | float = 1.0
     # Plain SQL has a row only if it is present in all of these. See empty_cells.py.
     presences: tuple[Presence, ...] = ()
+    # In a union whose mask is not applied yet: the share that each row's own branch keeps, or 0 if
+    # that branch does not keep the row.
+    branch_shares: Floats | None = None
+
+    @property
+    def row_shares(self) -> Floats:
+        """The selected_share of each row."""
+        return np.broadcast_to(self.selected_share, (self.row_count, 1))
 
     def take_rows(self, indexes: Indexes) -> "Table":
         """Return the rows at indexes, where index -1 gives a row of NULL."""
+        share, branch_shares = self.selected_share, self.branch_shares
+        if isinstance(share, np.ndarray):
+            share = np.append(share, share.min(initial=1))[indexes, None]
         return replace(
             self,
+            selected_share=share,
+            branch_shares=None if branch_shares is None else take_or_null(branch_shares, indexes),
             row_count=len(indexes),
             columns={name: take_or_null(array, indexes) for name, array in self.columns.items()},
             bounds={name: bounds.take_rows(indexes) for name, bounds in self.bounds.items()},
             presences=tuple(item.take_rows(indexes) for item in self.presences),
         )
+
+    def keep_enclosures(self) -> "Table":
+        """Return the table with bounds of width 1, which have no replicates."""
+        bounds = {
+            name: replace(item, lows=item.lows[:, :1], highs=item.highs[:, :1])
+            for name, item in self.bounds.items()
+        }
+        return replace(self, bounds=bounds)
 
     def split_batches(self) -> Iterator["Table"]:
         """Yield the rows in batches of _BATCH_ROW_COUNT, without copying them."""

@@ -62,6 +62,13 @@ def list_full_join_halves(release: ReleaseSpec) -> list[Join]:
     ]
 
 
+def find_full_left_join(release: ReleaseSpec, union: UnionAll) -> Join | None:
+    """Return the left join in union's first branch, if union is a full join."""
+    if len(union.inputs) != 2 or set(union.columns).isdisjoint(release.full_join_columns or ()):
+        return None
+    return next(item for item in walk_relation(union.inputs[0]) if isinstance(item, Join))
+
+
 def find_copied_columns(group: Group, left: Table) -> dict[str, str]:
     """Map each output of a group by left row that copies a column of left to that column."""
     sources = [(key.output, key.expression) for key in group.keys] + [
@@ -126,7 +133,8 @@ def concatenate_batches(parts: Sequence[Table]) -> Table:
         map(concatenate_presence_rows, zip(*(part.presences for part in parts), strict=True))
     )
     row_count = sum(part.row_count for part in parts)
-    return replace(first, row_count=row_count, columns=columns, bounds=bounds, presences=presences)
+    shares = np.concatenate([part.row_shares for part in parts])
+    return Table(row_count, columns, bounds, first.has_uncertain_rows, shares, presences)
 
 
 def _copy_columns(columns: Mapping[str, _Item], sources: Mapping[str, str]) -> dict[str, _Item]:

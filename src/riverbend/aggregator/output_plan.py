@@ -15,22 +15,21 @@ import numpy as np
 
 from riverbend.aggregator import empty_cells
 from riverbend.aggregator.bounds import (
-    Bounds,
-    compute_intervals,
     concatenate_bounds,
-    get_centers,
 )
+from riverbend.aggregator.column_summaries import ColumnSummaries
 from riverbend.aggregator.evaluator import ZERO_SUFFIX, Evaluator, Table
+from riverbend.aggregator.full_join_bounds import flag_uncertain_left_rows, widen_full_join
 from riverbend.aggregator.join_bounds import (
     JoinResult,
     aggregate_matches,
     concatenate_batches,
     find_copied_columns,
+    find_full_left_join,
     is_grouped_by_left_row,
     list_full_join_halves,
     widen_matches,
 )
-from riverbend.aggregator.margins import TAIL_PROBABILITY
 from riverbend.aggregator.measures import (
     bound_totals,
     choose_width,
@@ -42,7 +41,11 @@ from riverbend.aggregator.order_bounds import OrderBounds, list_certain_keys
 from riverbend.aggregator.ranges import Flags, Floats, Indexes, sort_rows
 from riverbend.aggregator.text_intervals import add_number_columns
 from riverbend.aggregator.totals import ResultColumn, Totals
-from riverbend.aggregator.unidentified_rows import find_identifying_names, widen_unidentified_rows
+from riverbend.aggregator.unidentified_rows import (
+    compute_identifying_keys,
+    remove_unidentified_bounds,
+    widen_unidentified_rows,
+)
 from riverbend.aggregator.windows import (
     RANK_FUNCTIONS,
     execute_group,
@@ -50,8 +53,6 @@ from riverbend.aggregator.windows import (
     find_uncertain_rows,
 )
 from riverbend.model.expressions import (
-    MAX_DATE,
-    MIN_DATE,
     Column,
     Expression,
     Operation,
@@ -70,12 +71,11 @@ from riverbend.model.relations import (
     Window,
     walk_relation,
 )
-from riverbend.model.release import Measure
 from riverbend.model.statistic import ParameterValue
 from riverbend.query.analysis.empty_values import has_inner_cell_join
+from riverbend.query.analysis.output_ranges import remove_exact_casts
 from riverbend.query.limits import MAX_OUTPUT_ROWS, RECURSION_LIMIT
 
-_TYPE_LIMITS: dict[str, tuple[float, float]] = {"boolean": (0, 1), "date": (MIN_DATE, MAX_DATE)}
 # In choosing the width of bounds, this many pairs of a join count as one released value.
 _PAIRS_PER_VALUE = 20
 
@@ -104,9 +104,9 @@ def execute_output_plan(
         order = sort_rows(sort_columns, table.row_count)
         columns = []
         for item in release.columns:
-            column = executor.summarize_column(item.source, table, order)
+            column = executor.summaries.summarize_column(item.source, table, order)
             if number := numbers.get(item.source):
-                _, lows, highs = executor.summarize_column(number, table, order)
+                _, lows, highs = executor.summaries.summarize_column(number, table, order)
                 column = ResultColumn(column.values, lows, highs)
             columns.append(column)
         return columns
@@ -118,60 +118,13 @@ class _Executor:
     ) -> None:
         self.evaluator = Evaluator(totals.release, parameters, compute_enclosure_factor(totals))
         self._totals = totals
-        # The table index and measure of each column that is an unchanged measure.
-        self._measures: dict[str, tuple[int, Measure]] = {}
-        self._rank_names: set[str] = set()
-        # The ranks whose order has no noise, and whether a filter has read one of them.
-        self._key_rank_names: set[str] = set()
-        self._has_key_rank_filter = False
+        self.summaries = ColumnSummaries(totals, self.evaluator)
         self._full_join_ids = set(map(id, list_full_join_halves(totals.release)))
+        # The rows that the left input may have, by the id of a full join's left join.
+        self._possible_left_tables: dict[int, Table] = {}
         value_count = max(totals.release.value_count, expected_pair_count // _PAIRS_PER_VALUE)
         self.width = choose_width(value_count)
         self.max_pair_count = 0
-
-    def summarize_column(self, column: Column, table: Table, order: Indexes) -> ResultColumn:
-        """Return the estimates of column in order and, if they depend on noise, their intervals."""
-        values, bounds = table.columns[column.name], table.bounds.get(column.name)
-        limits = _TYPE_LIMITS.get(column.type.kind, (-math.inf, math.inf))
-        for item in self._totals.release.column_ranges or ():
-            if item.column == column:
-                limits, values = item.limits, np.clip(values, *item.limits) + 0
-        arrays = [values]
-        is_noised_rank = column.name in self._rank_names - self._key_rank_names
-        if bounds and column.type.kind != "text" and not is_noised_rank:
-            lows, highs = self._compute_intervals(column, values, bounds, table.selected_share)
-            # Adding 0 turns -0.0 into 0.0.
-            arrays += [
-                np.clip(ends, *limits) + 0
-                for ends in (np.fmin(lows, values), np.fmax(highs, values))
-            ]
-        return ResultColumn(
-            *(self.evaluator.decode_values(array[order, 0], column.type) for array in arrays)
-        )
-
-    def _compute_intervals(
-        self, column: Column, values: Floats, bounds: Bounds, selected_share: float
-    ) -> tuple[Floats, Floats]:
-        """Return intervals of which 95% hold, even if the selected rows have the largest errors."""
-        tail, noise = TAIL_PROBABILITY * selected_share, self._totals.get_heaviest_noise()
-        source = self._measures.get(column.name)
-        is_sum = source and source[1].function in ("count", "sum")
-        if source and is_sum and (bounds.is_null == bounds.may_be_null).all():
-            margin = self._totals.compute_sum_margin(*source, tail)
-            return values - margin, values + margin
-        lows, highs = compute_intervals(bounds, is_monotonic=source is not None)
-        if selected_share == 1:
-            return lows, highs
-        # There are too few replicates for a smaller tail, so extrapolate as for a total.
-        growth = noise.compute_unit_margin(tail) / noise.compute_unit_margin() - 1
-
-        def extend_lows(ends: Floats, ranges: Floats) -> Floats:
-            distances = np.where(
-                bounds.is_irregular, ends - ranges[:, :1], get_centers(ranges) - ends
-            )
-            return np.asarray(np.maximum(ends - np.fmax(growth * distances, 0), ranges[:, :1]))
-
-        return extend_lows(lows, bounds.lows), -extend_lows(-highs, -bounds.highs)
 
     def execute_relation(self, relation: Relation) -> Table:
         """Return the rows of relation."""
@@ -196,7 +149,18 @@ class _Executor:
             branches = list(zip(tables, relation.sources, strict=True))
             width = max(item.shape[1] for item in masks)
             mask = np.concatenate([np.broadcast_to(item, (len(item), width)) for item in masks])
-            return self._concatenate_branches(relation.columns, branches), mask
+            table = self._concatenate_branches(relation.columns, branches)
+            table = replace(
+                table,
+                columns=table.columns | self.summaries.trace_union(relation.columns, branches),
+                branch_shares=np.concatenate(list(map(_compute_row_shares, tables, masks))),
+            )
+            if join := find_full_left_join(self._totals.release, relation):
+                # Without an entry, the branch is no plain left join and its rows are unknown.
+                unknown_rows = Table(0, {}, has_uncertain_rows=True)
+                left = self._possible_left_tables.get(id(join), unknown_rows)
+                table = widen_full_join(self.evaluator, relation, table, mask, tables, left)
+            return table, mask
         if not isinstance(relation, Window | Filter | Project):
             table = self.execute_relation(relation)
             return table, np.ones((table.row_count, 1), np.bool_)
@@ -204,16 +168,14 @@ class _Executor:
         if isinstance(relation, Project):
             return self._project_columns(relation, table), mask
         if isinstance(relation, Window):
-            names = [
-                item.output.name for item in relation.functions if item.function in RANK_FUNCTIONS
-            ]
-            self._rank_names.update(names)
-            if not table.select_columns(*(key.expression for key in relation.order_by)).bounds:
-                self._key_rank_names.update(names)
+            if table.select_columns(*(key.expression for key in relation.order_by)).bounds:
+                self.summaries.noised_rank_names.update(
+                    item.output.name
+                    for item in relation.functions
+                    if item.function in RANK_FUNCTIONS
+                )
             return execute_window(self.evaluator, relation, table, mask), mask
         mask = mask & self.evaluator.evaluate_mask(relation.condition, table)
-        if self._key_rank_names & get_column_names(relation.condition):
-            self._has_key_rank_filter = True
         table = empty_cells.filter_presences(self.evaluator, table, relation.condition)
         rows = np.flatnonzero(mask.any(axis=1))
         return (table, mask) if len(rows) == len(mask) else (table.take_rows(rows), mask[rows])
@@ -221,18 +183,18 @@ class _Executor:
     def _select_rows(self, relation: Relation, table: Table, mask: Flags) -> Table:
         """Return the rows of relation's table that the estimates in mask select."""
         if mask.all():
-            return table
-        if self._has_key_rank_filter:
-            names = find_identifying_names(self._totals.release, relation)
-            if (widened := widen_unidentified_rows(table, mask, names)) is not table:
-                table = widened
-                for name in table.bounds:
-                    self._measures.pop(name, None)
+            return replace(table, branch_shares=None)
+        shares = table.selected_share * _compute_row_shares(table, mask)
+        table = replace(table, selected_share=shares, branch_shares=None)
         return replace(
-            table.take_rows(np.flatnonzero(mask[:, 0])),
+            self._widen_rows(relation, table.take_rows(np.flatnonzero(mask[:, 0])), table, mask),
             has_uncertain_rows=table.has_uncertain_rows or bool(find_uncertain_rows(mask).any()),
-            selected_share=table.selected_share * _compute_share(mask),
         )
+
+    def _widen_rows(self, relation: Relation, rows: Table, candidates: Table, mask: Flags) -> Table:
+        """Return rows, which mask selects, with bounds for each of candidates that they may be."""
+        keys = compute_identifying_keys(self.evaluator, self._totals.release, relation, candidates)
+        return widen_unidentified_rows(rows, candidates, mask, keys)
 
     def _scan_cells(self, scan: Scan) -> Table:
         totals, table_index = self._totals, scan.table_index
@@ -256,7 +218,7 @@ class _Executor:
                 empty_cells.nullify_sum(name, columns, bounds, has_values)
             elif column in (totals.release.nullable_sums or ()):
                 bounds |= empty_cells.allow_null_sum(name, bounds[name])
-            self._measures[name] = table_index, measure
+            self.summaries.measures[name] = table_index, measure
             functions[name] = measure.function
         table = Table(cell_table.cell_count, columns, bounds)
         if not cell_table.keys:
@@ -271,21 +233,14 @@ class _Executor:
             columns[name] = self.evaluator.evaluate_column(expression, table)
             if column_bounds := self.evaluator.find_bounds(expression, table):
                 bounds[name] = column_bounds
-            if isinstance(expression, Column):
-                self._register_alias(name, expression.name)
-                if filled_bounds := table.bounds.get(expression.name + ZERO_SUFFIX):
+            if isinstance(source := remove_exact_casts(expression), Column):
+                self.summaries.register_alias(name, source.name)
+                filled_bounds = table.bounds.get(source.name + ZERO_SUFFIX)
+                if filled_bounds and source is expression:
                     bounds[name + ZERO_SUFFIX] = filled_bounds
         expressions = {item.output.name: item.expression for item in project.definitions}
         presences = empty_cells.project_presences(self.evaluator, table, expressions)
         return replace(table, columns=columns, bounds=bounds, presences=presences)
-
-    def _register_alias(self, name: str, source: str) -> None:
-        if source in self._measures:
-            self._measures[name] = self._measures[source]
-        if source in self._rank_names:
-            self._rank_names.add(name)
-        if source in self._key_rank_names:
-            self._key_rank_names.add(name)
 
     def _concatenate_branches(
         self, outputs: Sequence[Column], branches: Sequence[tuple[Table, Sequence[Expression]]]
@@ -306,20 +261,21 @@ class _Executor:
             columns,
             bounds,
             any(table.has_uncertain_rows for table in tables),
-            min((table.selected_share for table in tables), default=1),
+            np.concatenate([np.empty((0, 1)), *(table.row_shares for table in tables)]),
             empty_cells.concatenate_presences(evaluator, named_branches),
         )
 
     def _execute_subquery(self, group: Group, join: Join) -> Table:
         left = self.execute_relation(join.left)
         for name, source in find_copied_columns(group, left).items():
-            self._register_alias(name, source)
+            self.summaries.register_alias(name, source)
         possible_right, right_mask = self._mask_rows(join.right)
         if id(join) in self._full_join_ids:
             # A match with an empty cell is in the other half, and must not be listed again.
             possible_right = empty_cells.keep_empty_cells(possible_right)
         right = self._select_rows(join.right, possible_right, right_mask)
-        pair_counts = list(map(len, self._list_candidates(join.condition, left, right)))
+        equalities = _find_equalities(join.condition, left, right)
+        pair_counts = list(map(len, self._list_candidates(equalities, left, right)))
         self.max_pair_count = max(self.max_pair_count, sum(pair_counts))
         batch_numbers = (np.cumsum(pair_counts, dtype=np.intp) - 1).clip(0) // MAX_OUTPUT_ROWS
         batch_starts, parts = np.flatnonzero(np.diff(batch_numbers)) + 1, []
@@ -330,10 +286,38 @@ class _Executor:
         return concatenate_batches(parts)
 
     def _execute_join(self, join: Join) -> Table:
-        left = self.execute_relation(join.left)
+        possible_left, left_mask = self._mask_rows(join.left)
+        left = self._select_rows(join.left, possible_left, left_mask)
+        if is_full_join := id(join) in self._full_join_ids:
+            self._possible_left_tables[id(join)] = possible_left
+            is_uncertain = ~np.asarray(left_mask[left_mask[:, 0]].all(axis=1, keepdims=True))
+            left = flag_uncertain_left_rows(left, is_uncertain | possible_left.has_uncertain_rows)
         possible_right, right_mask = self._mask_rows(join.right)
         right = self._select_rows(join.right, possible_right, right_mask)
-        return self._join_tables(join, left, right, possible_right, right_mask, False).table
+        result = self._join_tables(join, left, right, possible_right, right_mask, False)
+        rows = result.table
+        has_noise = any(item.select_columns(join.condition).bounds for item in (left, right))
+        if is_full_join and has_noise:
+            rows = flag_uncertain_left_rows(rows, ~result.is_certain)
+        if join.kind != "inner" or join.condition is None or not has_noise:
+            return rows
+        left, right = left.keep_enclosures(), right.keep_enclosures()
+        public_equalities = [
+            pair
+            for pair in _find_equalities(join.condition, left, right)
+            if not any(item.select_columns(*pair).bounds for item in (left, right))
+        ]
+        candidates = self._list_candidates(public_equalities, left, right)
+        if sum(map(len, candidates)) > MAX_OUTPUT_ROWS:
+            is_uncertain = find_uncertain_rows(self.evaluator.evaluate_mask(join.condition, rows))
+            for source in (left, right) if is_uncertain.any() else ():
+                keys = compute_identifying_keys(self.evaluator, self._totals.release, join, source)
+                rows = remove_unidentified_bounds(rows, source, is_uncertain, keys)
+            return rows
+        left_rows, right_rows = _list_pairs(candidates)
+        pairs = _combine_columns(left.take_rows(left_rows), right.take_rows(right_rows))
+        mask = self.evaluator.evaluate_mask(join.condition, pairs)
+        return self._widen_rows(join, rows, pairs, mask)
 
     def _join_tables(
         self,
@@ -345,9 +329,8 @@ class _Executor:
         is_subquery: bool,
     ) -> JoinResult:
         """Join left with right, which has the rows of possible_right that right_mask selects."""
-        candidates = self._list_candidates(join.condition, left, right)
-        left_rows = np.repeat(np.arange(left.row_count), list(map(len, candidates)))
-        right_rows = np.array([row for rows in candidates for row in rows], np.intp)
+        equalities = _find_equalities(join.condition, left, right)
+        left_rows, right_rows = _list_pairs(self._list_candidates(equalities, left, right))
         self.max_pair_count = max(self.max_pair_count, len(left_rows))
         mask = right_mask[right_mask[:, 0]][right_rows]
         if join.condition is not None:
@@ -382,7 +365,7 @@ class _Executor:
         left = left.take_rows(left_rows)
         if not is_subquery and id(join) in self._full_join_ids:
             is_matched = empty_cells.compute_presence_mask(matches) & (right_rows[:, None] >= 0)
-            left = empty_cells.keep_matched_cells(left, is_matched)
+            left = empty_cells.keep_matched_cells(left, is_matched, right_rows)
         if join.kind == "left" and not is_subquery:
             matches = empty_cells.nullify_empty_matches(matches, left_rows)
         table = _combine_columns(left, matches)
@@ -404,10 +387,9 @@ class _Executor:
         return order_bounds.count_overlaps(slice(left.row_count, None))[: left.row_count]
 
     def _list_candidates(
-        self, condition: Expression | None, left: Table, right: Table
+        self, equalities: Sequence[tuple[Expression, Expression]], left: Table, right: Table
     ) -> list[list[int]]:
-        """Return, for each left row, the right rows that agree on condition's equalities."""
-        equalities = _find_equalities(condition, left, right)
+        """Return, for each left row, the right rows whose estimates meet equalities."""
         right_rows_by_key = defaultdict(list)
         for row, key in enumerate(self._compute_keys([pair[1] for pair in equalities], right)):
             right_rows_by_key[key].append(row)
@@ -428,6 +410,23 @@ def _compute_share(mask: Flags, omitted_count: int = 0) -> float:
     omitted_count more rows, which mask lacks, may meet the condition.
     """
     return max(int(mask[:, 0].sum()), 1) / max(int(mask.any(axis=1).sum()) + omitted_count, 1)
+
+
+def _compute_row_shares(table: Table, mask: Flags) -> Floats:
+    """Return the share with which mask selects each row, or 0 for a row that it does not select.
+
+    The rows of a union compete first within their branch, and then with those that remain.
+    """
+    if table.branch_shares is None:
+        return np.asarray(mask[:, :1] * _compute_share(mask))
+    outer_share = _compute_share(mask[table.branch_shares[:, 0] > 0])
+    return np.asarray(mask[:, :1] * table.branch_shares * outer_share)
+
+
+def _list_pairs(candidates: Sequence[Sequence[int]]) -> tuple[Indexes, Indexes]:
+    """Return the left and the right row of each pair, given the right rows of each left row."""
+    left_rows = np.repeat(np.arange(len(candidates)), list(map(len, candidates)))
+    return left_rows, np.array([row for rows in candidates for row in rows], np.intp)
 
 
 def _combine_columns(left: Table, right: Table) -> Table:

@@ -1,58 +1,124 @@
-"""The bounds of rows that are selected by position, if the result does not show their keys.
+"""The bounds of rows that are selected under noise, if the result does not show their keys.
 
-Noise hides whether a small cell is empty, and so which cell is the last in key order. A result
+Noise hides whether a small cell is empty, and which cells meet a condition or have a rank. A result
 that shows the key has the interval of that cell. Any other must cover each cell that it could be.
+Its keys get bounds too, so that a later join covers each row that it could match.
 """
 
-from collections.abc import Set
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
 import numpy as np
 
-from riverbend.aggregator.bounds import create_bounds, select_bounds
+from riverbend.aggregator.bounds import create_bounds, create_unbounded, select_bounds
 from riverbend.aggregator.empty_cells import compute_presence_mask
-from riverbend.aggregator.evaluator import Table
-from riverbend.aggregator.ranges import Flags, count_ranges, find_runs, reduce_ranges, sort_rows
+from riverbend.aggregator.evaluator import Evaluator, Table
+from riverbend.aggregator.join_bounds import is_grouped_by_left_row
+from riverbend.aggregator.ranges import (
+    Flags,
+    Floats,
+    Indexes,
+    count_ranges,
+    find_runs,
+    reduce_ranges,
+    sort_rows,
+)
 from riverbend.aggregator.windows import split_mask
-from riverbend.model.expressions import get_column_names
+from riverbend.model.expressions import Column, Expression, Operation, get_column_names
 from riverbend.model.relations import Group, Join, Project, Relation, UnionAll, walk_relation
 from riverbend.model.release import ReleaseSpec
 
 
-def find_identifying_names(release: ReleaseSpec, relation: Relation) -> set[str]:
-    """Return the columns of relation that a later join or a result column without noise reads."""
+def compute_identifying_keys(
+    evaluator: Evaluator, release: ReleaseSpec, relation: Relation, table: Table
+) -> list[Floats]:
+    """Return the result columns without noise that table, which has rows of relation, fixes."""
     names = {column.source.name for column in release.columns if not column.is_noised}
+    required_names, definitions = set(names), []
     for node in walk_relation(release.output):
-        if node is relation or all(item is not relation for item in walk_relation(node)):
+        if node is relation or not _contains_relation(node, relation):
             continue
-        match node:
-            case Project(definitions=definitions) | Group(keys=definitions):
-                for item in reversed(definitions):
-                    if item.output.name in names:
-                        names |= get_column_names(item.expression)
-            case UnionAll():
-                for index, column in enumerate(node.columns):
-                    if column.name in names:
-                        names |= get_column_names(*(row[index] for row in node.sources))
-            case Join():
-                names |= get_column_names(node.condition)
-    return names
+        if (
+            isinstance(node, Join)
+            and node.kind == "left"
+            and _contains_relation(node.right, relation)
+        ):
+            # widen_matches covers the other right rows that a left row could match.
+            names |= get_column_names(node.condition)
+            required_names |= names
+        for column, expression in _list_definitions(node, relation):
+            if column.name in required_names:
+                required_names |= get_column_names(expression)
+                definitions.append((column.name, expression))
+    columns = {name: item for name, item in table.columns.items() if name not in table.bounds}
+    for name, expression in reversed(definitions):
+        if name not in columns and get_column_names(expression) <= columns.keys():
+            columns[name] = evaluator.evaluate_column(expression, Table(table.row_count, columns))
+    return [np.nan_to_num(columns[name][:, 0], nan=np.inf) for name in names & columns.keys()]
 
 
-def widen_unidentified_rows(table: Table, mask: Flags, identifying_names: Set[str]) -> Table:
-    """Merge the bounds of the uncertainly selected rows that agree in `identifying_names`."""
+def _contains_relation(root: Relation, relation: Relation) -> bool:
+    return any(node is relation for node in walk_relation(root))
+
+
+def _list_definitions(node: Relation, relation: Relation) -> Iterator[tuple[Column, Expression]]:
+    """Yield columns of node, an ancestor of relation, with expressions that equal them."""
+    match node:
+        case Group(input=Join() as join) if is_grouped_by_left_row(node, join):
+            for item in node.aggregates:
+                if item.function == "first" and item.argument is not None:
+                    yield item.output, item.argument
+        case Project(definitions=definitions) | Group(keys=definitions):
+            for definition in reversed(definitions):
+                expression = definition.expression
+                # The merged key of a full join is the left key in each row that has one.
+                if isinstance(expression, Operation) and expression.operator == "coalesce":
+                    yield definition.output, expression.arguments[0]
+                yield definition.output, expression
+        case UnionAll():
+            for branch, sources in zip(node.inputs, node.sources, strict=True):
+                if _contains_relation(branch, relation):
+                    yield from zip(node.columns, sources, strict=True)
+        case Join(kind="inner"):
+            yield from _list_equated_columns(node.condition)
+
+
+def _list_equated_columns(condition: Expression | None) -> Iterator[tuple[Column, Expression]]:
+    match condition:
+        case Operation(operator="and"):
+            for conjunct in condition.arguments:
+                yield from _list_equated_columns(conjunct)
+        case Operation(operator="equal"):
+            for first, second in (condition.arguments, condition.arguments[::-1]):
+                if isinstance(first, Column):
+                    yield first, second
+
+
+def _find_equal_rows(keys: Sequence[Floats], row_count: int) -> tuple[Indexes, Indexes, Indexes]:
+    """Return the order by keys and, for each row, the range of order that has its keys."""
+    order = sort_rows(keys, row_count)
+    runs = find_runs([key[order] for key in keys], row_count)
+    starts, ends = (indexes[np.argsort(order)] for indexes in runs)
+    return order, starts, ends
+
+
+def widen_unidentified_rows(
+    rows: Table, table: Table, mask: Flags, identifying_keys: Sequence[Floats]
+) -> Table:
+    """Return rows, which are those of table that the estimates in mask select.
+
+    An uncertain row gets the bounds of all of table's that agree with it in identifying_keys.
+    """
     is_certain, is_possible = split_mask(mask)
     is_uncertain = is_possible & ~(is_certain & compute_presence_mask(table)[:, 1:2])
-    names = sorted(identifying_names & (table.columns.keys() - table.bounds.keys()))
-    keys = [np.nan_to_num(table.columns[name][:, 0], nan=np.inf) for name in names]
-    order = sort_rows(keys, table.row_count)
-    runs = find_runs([key[order] for key in keys], table.row_count)
-    starts, ends = (indexes[np.argsort(order)] for indexes in runs)
+    order, starts, ends = _find_equal_rows(identifying_keys, table.row_count)
     is_ambiguous = is_uncertain & (count_ranges(is_uncertain[order], starts, ends) > 1)
+    is_ambiguous, starts, ends = is_ambiguous[mask[:, 0]], starts[mask[:, 0]], ends[mask[:, 0]]
     if not is_ambiguous.any():
-        return table
+        return rows
     bounds = {}
-    for name, item in table.bounds.items():
+    for name in table.columns | table.bounds:
+        item = table.bounds.get(name) or create_bounds(table.columns[name], table.columns[name])
         lows, highs = (
             reduce_ranges(
                 function, np.where(is_uncertain, side[:, :1], np.nan)[order], starts, ends
@@ -60,5 +126,25 @@ def widen_unidentified_rows(table: Table, mask: Flags, identifying_names: Set[st
             for function, side in (("min", item.lows), ("max", item.highs))
         )
         may_be_null = count_ranges((item.may_be_null & is_uncertain)[order], starts, ends) > 0
-        bounds[name] = select_bounds(is_ambiguous, create_bounds(lows, highs, may_be_null), item)
-    return replace(table, bounds=bounds)
+        merged = create_bounds(lows, highs, may_be_null)
+        if name in rows.bounds or (is_ambiguous & ~merged.is_certain).any():
+            own_bounds = rows.bounds.get(name) or item.take_rows(np.flatnonzero(mask[:, 0]))
+            bounds[name] = select_bounds(is_ambiguous, merged, own_bounds)
+    return replace(rows, bounds=bounds)
+
+
+def remove_unidentified_bounds(
+    rows: Table, source: Table, is_uncertain: Flags, identifying_keys: Sequence[Floats]
+) -> Table:
+    """Return a join's rows, with unbounded columns of its input source where is_uncertain.
+
+    They keep their bounds if identifying_keys are unique in source.
+    """
+    _, starts, ends = _find_equal_rows(identifying_keys, source.row_count)
+    if (ends - starts == 1).all():
+        return rows
+    unbounded = create_unbounded(rows.row_count)
+    bounds = {
+        name: select_bounds(is_uncertain, unbounded, rows.bounds[name]) for name in source.bounds
+    }
+    return replace(rows, bounds=rows.bounds | bounds)

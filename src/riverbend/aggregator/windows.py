@@ -279,7 +279,8 @@ def execute_group(
         if item.output in evaluator.value_count_indexes:
             has_values = _mask_ranges_with_values(evaluator, item, table, order, ranges, mask)
             nullify_sum(item.output.name, columns, bounds, has_values)
-    result = Table(len(starts), columns, bounds, selected_share=table.selected_share)
+    share = float(np.min(table.selected_share, initial=1))
+    result = Table(len(starts), columns, bounds, selected_share=share)
     if not keys:
         return result
     if table.presences:

@@ -242,7 +242,8 @@ class ReleaseSpec(msgspec.Struct, frozen=True):
     # The same for a running sum or product whose SQL does not prove the range. It restricts only
     # estimates, and only where the noised totals do not contradict it.
     assumed_term_ranges: tuple[ColumnRange, ...] | msgspec.UnsetType = msgspec.UNSET
-    # The ranges of those `columns` that derive from a noised quotient.
+    # The ranges of those `columns` that derive from a noised quotient. From version 5, also those
+    # of the branches of a union in `columns`, where they differ from the union's.
     column_ranges: tuple[ColumnRange, ...] | msgspec.UnsetType = msgspec.UNSET
     # If the statistic declares keys, the names of those that can drop a row whose value is 0 or
     # more, or above a declared one. A life table by such a key lacks patients at risk.

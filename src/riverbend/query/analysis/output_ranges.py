@@ -5,6 +5,7 @@ The aggregator restricts such estimates to their ranges. Counts, sums and their 
 stay unrestricted, so that they add up without bias. See journal/implied-ranges.md.
 """
 
+import functools
 import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -26,6 +27,7 @@ from riverbend.model.relations import (
     Project,
     Relation,
     Scan,
+    UnionAll,
     Window,
     WindowFunction,
     get_inputs,
@@ -97,7 +99,10 @@ class OutputRanges:
         self._ranges: dict[Expression, _Range] = {}
         self._totals: dict[Expression, _Total] = {}
         self._definitions: dict[Expression, Expression] = {}
+        self._branch_sources: dict[Expression, Sequence[Expression]] = {}
         self._sums: dict[Expression, tuple[Relation, Aggregate | WindowFunction]] = {}
+        # Definitions share their arguments, so the number of paths can double with each one.
+        self._is_at_most = functools.cache(self._prove_at_most)
         for node in reversed(list(walk_relation(output))):
             if isinstance(node, Scan):
                 self._add_scan(node, aggregations[node.table_index])
@@ -106,6 +111,10 @@ class OutputRanges:
                 self._ranges[column] = self._unite_ranges([item for item in sources if item])
             if isinstance(node, Project):
                 self._definitions |= {item.output: item.expression for item in node.definitions}
+            elif isinstance(node, UnionAll):
+                self._branch_sources |= zip(
+                    node.columns, zip(*node.sources, strict=True), strict=True
+                )
             elif isinstance(node, Group | Join | Window):
                 for item in node.functions if isinstance(node, Window) else node.aggregates:
                     self._add_aggregate(node, item)
@@ -113,11 +122,22 @@ class OutputRanges:
     def list_column_ranges(self, columns: Sequence[Column]) -> tuple[ColumnRange, ...]:
         """Return ReleaseSpec.column_ranges."""
         ranges = {column: self._find_range(column) for column in columns}
+        for column in columns:
+            whole = ranges[column]
+            for source in self._list_branch_columns(column):
+                if not whole.restricts_quotient or self._find_range(source)[:2] != whole[:2]:
+                    ranges[source] = self._find_range(source)
         return tuple(
             _create_column_range(column, item)
             for column, item in ranges.items()
             if item.restricts_quotient
         )
+
+    def _list_branch_columns(self, column: Column) -> list[Column]:
+        """Return the innermost columns of the branches of a union, if `column` copies one."""
+        sources = map(remove_exact_casts, self._branch_sources.get(self._resolve_value(column), ()))
+        columns = (item for item in dict.fromkeys(sources) if isinstance(item, Column))
+        return [leaf for item in columns for leaf in self._list_branch_columns(item) or [item]]
 
     def list_assumed_term_ranges(self) -> tuple[ColumnRange, ...]:
         """Return ReleaseSpec.assumed_term_ranges."""
@@ -190,7 +210,10 @@ class OutputRanges:
 
     def _unite_ranges(self, expressions: Sequence[Expression]) -> _Range:
         ranges = [self._find_range(item) for item in expressions if not is_null_constant(item)]
-        return _create_range([end for item in ranges for end in item[:2]], ranges)
+        united = _create_range([end for item in ranges for end in item[:2]], ranges)
+        # A count or a sum beside a quotient stays unrestricted.
+        has_total = any(item.is_noised and not item.has_noised_divisor for item in ranges)
+        return united._replace(has_noised_divisor=united.has_noised_divisor and not has_total)
 
     def _find_range(self, expression: Expression) -> _Range:
         if isinstance(expression, Constant):
@@ -242,10 +265,8 @@ class OutputRanges:
 
     def _resolve_value(self, expression: Expression) -> Expression:
         """Return `expression` without aliases and exact casts."""
-        if expression in self._definitions:
+        if (expression := remove_exact_casts(expression)) in self._definitions:
             return self._resolve_value(self._definitions[expression])
-        if isinstance(expression, Operation) and _is_exact_cast(expression):
-            return self._resolve_value(expression.arguments[0])
         return expression
 
     def _find_max_quotient(self, dividend: Expression, divisor: Expression) -> float:
@@ -260,7 +281,7 @@ class OutputRanges:
                         return limits.high * self._find_max_quotient(value, divisor)
         return 1 if self._is_at_most(dividend, divisor) else math.inf
 
-    def _is_at_most(self, part: Expression, whole: Expression) -> bool:
+    def _prove_at_most(self, part: Expression, whole: Expression) -> bool:
         """Return True only if `whole` is at least `part`, and not NULL, wherever `part` is not."""
         part, whole = self._resolve_value(part), self._resolve_value(whole)
         if part == whole:
@@ -316,6 +337,13 @@ def _clamp_value(value: Expression, limits: _Range) -> Expression:
             result = Operation(operator, (result, Constant(number, value_type)), value_type)
     # GREATEST and LEAST skip NULL.
     return make_case(make_is_null(value), Constant(None, value_type), result)
+
+
+def remove_exact_casts(expression: Expression) -> Expression:
+    """Return the value that `expression` only converts to a wider type of number."""
+    while isinstance(expression, Operation) and _is_exact_cast(expression):
+        expression = expression.arguments[0]
+    return expression
 
 
 def _is_exact_cast(node: Operation | Call) -> bool:
