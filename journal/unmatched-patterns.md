@@ -29,7 +29,7 @@ one bad code, and `$sex = 'all' OR sex = $sex`. So the tests of one subject in a
 | No storable text matches | `sex = 'female'` | If so in every schema, unless negated |
 | Only other text could match | `= 'E849.0'`, `LIKE 'u%'` | No |
 
-`LIKE '%I214%'` passes, since the default pattern allows `A00.I214`.
+The default pattern allows `A00.I214`, so `LIKE '%I214%'` needs [a rule of its own](bugs/impossible-keys-and-filters.md).
 
 **Where.** The client checks a request at submission. Over 153 statistics, that took a median of 0.8 ms of CPU time and at most 4.3 ms,
 beside 13 ms to compile. Checking every run would put a compilation on the path of a burst, and a hospital cannot tell whether

@@ -76,7 +76,10 @@ def test_a_statistic_of_version_3_runs_unless_a_correction_changes_its_release()
 
 
 @pytest.mark.parametrize("sql", ["SELECT avg(age) FROM visits", "SELECT max(age) FROM visits"])
-@pytest.mark.parametrize(("version", "error"), [(3, NeedsRevisionError), (4, InvalidRequestError)])
+@pytest.mark.parametrize(
+    ("version", "error"),
+    [(3, NeedsRevisionError), (4, NeedsRevisionError), (5, InvalidRequestError)],
+)
 def test_sql_that_is_refused_or_has_another_release_does_not_run(sql, version, error):
     approved = compile_sql("SELECT sum(age) FROM visits")
     statistic = replace(make_statistic(sql), version=version)

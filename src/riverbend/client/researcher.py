@@ -98,7 +98,9 @@ class ResearcherClient(RunSender):
             list_unmatched_parameters,
         )
         from riverbend.query.compiler import compile_statistic
+        from riverbend.query.impossible_filters import refuse_impossible_filters
         from riverbend.query.release_equality import has_same_release
+        from riverbend.query.unmatched_keys import refuse_unmatched_keys
 
         plans = {}
         for name, schema in schemas.items():
@@ -117,6 +119,8 @@ class ResearcherClient(RunSender):
                 raise InvalidRequestError(f"the schemas of {draft.datasets[0]} and {name} {advice}")
         texts = collect_listed_texts(draft.statistic.parameters)
         refuse_unmatched_conditions(plans, schemas, texts)
+        refuse_unmatched_keys(draft.statistic, schemas)
+        refuse_impossible_filters(draft.statistic, schemas.values())
         warnings = (list_unmatched_parameters(plans[name], schemas[name], texts) for name in plans)
         return RequestDocument(
             author=self.name,

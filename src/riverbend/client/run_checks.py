@@ -4,13 +4,15 @@ import contextlib
 import functools
 
 from riverbend.model.schema import Schema
-from riverbend.model.statistic import EncodedParameters, Statistic
+from riverbend.model.statistic import STATISTIC_VERSION, EncodedParameters, Statistic
 from riverbend.protocol.encoding import decode, encode
 from riverbend.query.analysis.unmatched_conditions import refuse_unmatched_conditions
 from riverbend.query.analysis.unmatched_texts import list_unmatched_parameters
 from riverbend.query.analysis.warnings import truncate_warnings
 from riverbend.query.compiler import compile_statistic
+from riverbend.query.impossible_filters import refuse_impossible_filters
 from riverbend.query.plan import Plan
+from riverbend.query.unmatched_keys import refuse_unmatched_keys
 from riverbend.system.errors import InvalidRequestError
 
 
@@ -35,10 +37,22 @@ def check_run_texts(
         with contextlib.suppress(InvalidRequestError):
             plans[dataset] = _compile_plan(encode(statistic), schema)
     refuse_unmatched_conditions(plans, schemas, texts)
+    if statistic.version != STATISTIC_VERSION:
+        _check_earlier_statistic(encode(statistic), tuple((name, schemas[name]) for name in plans))
     if not lists_warnings:
         return []
     warnings = (list_unmatched_parameters(plans[name], schemas[name], texts) for name in plans)
     return truncate_warnings(set().union(*warnings))
+
+
+@functools.lru_cache(maxsize=128)
+def _check_earlier_statistic(
+    encoded_statistic: bytes, schemas: tuple[tuple[str, Schema], ...]
+) -> None:
+    """Apply the rules that an earlier release did not apply when it submitted the request."""
+    statistic = decode(encoded_statistic, Statistic)
+    refuse_unmatched_keys(statistic, dict(schemas))
+    refuse_impossible_filters(statistic, dict(schemas).values())
 
 
 @functools.lru_cache(maxsize=128)

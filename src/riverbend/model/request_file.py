@@ -21,6 +21,7 @@ from riverbend.model.scalars import (
     ScalarType,
     count_decimal_places,
     format_scalar,
+    format_user_value,
     parse_boolean,
     parse_decimal,
     parse_integer,
@@ -374,7 +375,7 @@ def _format_domain(
     """Return min, max and values of table as canonical text, with None for an absent key."""
 
     def format_item(item: object, key: str) -> str:
-        return format_scalar(parse_scalar(scalar_type, item, f"{name}.{key}"))
+        return format_user_value(scalar_type, item, f"{name}.{key}")
 
     minimum, maximum = (
         format_item(table[key], key) if key in table else None for key in ("min", "max")

@@ -2,6 +2,7 @@
 
 import datetime
 import re
+import unicodedata
 from collections.abc import Callable
 from decimal import Decimal
 from typing import Literal
@@ -109,6 +110,11 @@ _PARSERS: dict[ScalarType, Callable[[object, str], Scalar]] = {
 def parse_scalar(scalar_type: ScalarType, value: object, name: str) -> Scalar:
     """Return value, a Python value or its text, as scalar_type. name labels it in errors."""
     return _PARSERS[scalar_type](value, name)
+
+
+def format_user_value(scalar_type: ScalarType, value: object, name: str) -> str:
+    """Return the canonical text of a user's value. Like imported texts, it is in the form NFC."""
+    return unicodedata.normalize("NFC", format_scalar(parse_scalar(scalar_type, value, name)))
 
 
 def is_between(value: Scalar, minimum: Scalar, maximum: Scalar) -> bool:

@@ -21,6 +21,7 @@ from riverbend.model.scalars import (
     ScalarType,
     count_decimal_places,
     format_scalar,
+    format_user_value,
     is_between,
     parse_decimal,
     parse_integer,
@@ -30,7 +31,7 @@ from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import check_visible_text, quote_value
 
 # The version of the rules by which the compiler turns SQL into a release.
-STATISTIC_VERSION: Final = 4
+STATISTIC_VERSION: Final = 5
 RESUBMIT_ADVICE = "submit it under the present SQL rules with `riverbend request resubmit ID`"
 MAX_SQL_LENGTH = 65_536
 MAX_ROWS_PER_PATIENT = 100_000
@@ -111,7 +112,7 @@ class Statistic(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     # By output column.
     keys: dict[str, KeyDomain] = {}
     # The rules that gave the request its release. The encoding of version 1 has no such field.
-    version: Literal[2, 3, 4] | msgspec.UnsetType = msgspec.UNSET
+    version: Literal[2, 3, 4, 5] | msgspec.UnsetType = msgspec.UNSET
     # An unset field is not encoded, so it does not change a request's id. Unset noise is Laplace.
     noise: Literal["gaussian"] | msgspec.UnsetType = msgspec.UNSET
     # By output column, the Component.weight of the components that it derives from.
@@ -359,7 +360,7 @@ def encode_parameters(
         items = _split_list(value, label) if domain.is_list else [value]
         if domain.is_list and domain.type == "text" and domain.values is None:
             _check_separators(value, label)
-        texts = [format_scalar(parse_scalar(domain.type, item, label)) for item in items]
+        texts = [format_user_value(domain.type, item, label) for item in items]
         encoded[name] = texts if domain.is_list else texts[0]
     decode_parameters(domains, encoded)
     return encoded
@@ -378,9 +379,7 @@ def guess_encoding(user_values: Mapping[str, object]) -> tuple[EncodedParameters
         is_list = isinstance(value, list | tuple)
         items = _split_list(value, name) if is_list else [value]
         types = [_SCALAR_TYPES.get(type(item), "text") for item in items]
-        texts = [
-            format_scalar(parse_scalar(*pair, name)) for pair in zip(types, items, strict=True)
-        ]
+        texts = [format_user_value(*pair, name) for pair in zip(types, items, strict=True)]
         encoded[name] = texts if is_list else texts[0]
         if set(types) != {"text"}:
             non_text_names.append(name)

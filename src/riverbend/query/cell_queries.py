@@ -25,6 +25,7 @@ from riverbend.query.optimizer.passes import push_filters
 from riverbend.query.plan import Aggregation, Sample
 from riverbend.query.presence_counts import check_full_join_keys
 from riverbend.query.refusals import RefusalError
+from riverbend.query.syntax.duckdb_grammar import check_duckdb_grammar
 from riverbend.query.syntax.parsing import parse_sql
 from riverbend.system.errors import InvalidRequestError
 
@@ -87,6 +88,7 @@ def compile_cell_query(sql: str, catalog: ReleaseSpec, keys: CatalogKeys) -> Cel
         return BoundQuery(scan, "cells", fields)
 
     root, compilation, query = bind_statistic(statistic, parse_sql(sql), _CELL_SCHEMA, scan_cells)
+    check_duckdb_grammar(sql)
     compilation.aggregations[id(root)] = root, _build_opaque_aggregation(table)
     compilation.row_count_indexes[id(root)] = None
     if query.level != "cells":

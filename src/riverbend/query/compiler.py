@@ -69,6 +69,7 @@ from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.release_equality import renumber_columns
 from riverbend.query.rewriting import list_expressions, replace_inputs
 from riverbend.query.samples import list_cutoff_components, merge_samples
+from riverbend.query.syntax.duckdb_grammar import check_duckdb_grammar
 from riverbend.query.syntax.parsing import parse_sql
 from riverbend.query.weights import apply_weights
 
@@ -82,6 +83,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     validate_statistic(statistic)
     limits.raise_recursion_limit()
     root, compilation, query = bind_statistic(*regression.lower_statistic(statistic), schema)
+    check_duckdb_grammar(statistic.sql)
     if query.level != "cells":
         raise RefusalError(
             "the result must be aggregated across patients, with COUNT, SUM, AVG, VARIANCE or a "

@@ -88,6 +88,8 @@ def check_full_join_keys(
     if not compilation.full_join_columns:
         return
     flow, keys = NoiseFlow(output, compilation.noised_names), set[Expression | None]()
+    # Only a key that the join equates has the right row's value where its own cell is empty.
+    unequated_keys = set[Expression | None]()
     operands: list[Expression] = []
     nodes = list(walk_relation(output))
     for node in reversed(nodes):
@@ -99,17 +101,21 @@ def check_full_join_keys(
             is_left &= sources[-1] == Constant(None, column.type)
             if keys.intersection(sources) or (is_left and not flow.trace_expressions([column])):
                 keys.add(column)
+                is_unequated = is_left and column not in compilation.equated_columns
+                if is_unequated or unequated_keys.intersection(sources):
+                    unequated_keys.add(column)
     for part in list_distinct_nodes(*fields, *list_expressions(tuple(nodes))):
         match part:
             case Operation("coalesce", arguments) if any(
                 isinstance(item, Column) and item not in keys for item in arguments
             ):
-                pass
+                operands += (item for item in arguments if item in unequated_keys)
             case _:
                 operands += getattr(part, "arguments", ())
     if keys.intersection(operands):
         raise RefusalError(
             "it tests or computes with a key of the left side of a FULL JOIN of aggregates, and "
-            "noise hides whether that side has the group; use COALESCE(a.key, b.key) or USING "
-            "(key), and test a count instead, as in COALESCE(a.n, 0) < 10"
+            "noise hides whether that side has the group; use USING (key), or "
+            "COALESCE(a.key, b.key) after ON a.key = b.key, and test a count instead, as in "
+            "COALESCE(a.n, 0) < 10"
         )

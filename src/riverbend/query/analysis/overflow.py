@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from riverbend.model.expressions import (
     DATE_PART_RANGES,
     DOUBLE,
-    INTEGER,
     Call,
     Column,
     Constant,
@@ -135,9 +134,8 @@ class OverflowCheck:
         if is_growing and self.estimate_magnitude(node) > MAX_INTEGER:
             operands = [self._narrow_magnitude(item, relation) for item in node.arguments]
             self._magnitudes[node] = _combine_magnitudes(node, operands)
-            # DuckDB widens a decimal, but fails if a BIGINT or a cast overflows.
-            keeps_width = node.type == INTEGER or node.arguments[0].type == DOUBLE
-            if not (keeps_width and self._magnitudes[node] == math.inf):
+            # Like any failed cast, that of a double without a range is NULL.
+            if not (node.arguments[0].type == DOUBLE and self._magnitudes[node] == math.inf):
                 _check_magnitude(self._magnitudes[node], node, "its value")
 
     def check_sum(self, argument: Expression, relation: Relation) -> None:

@@ -57,6 +57,8 @@ _MAX_LISTED_VALUES = 10
 # A few seconds. A list of 2,000 codes takes about a tenth of it.
 MAX_STEP_COUNT = 2_000_000
 _MIRRORED_OPERATORS = {"less": "greater", "greater": "less"}
+# A column's pattern may allow such a text behind a dot, as in A00.I214, but no real code has one.
+_DOTLESS_CODE_PATTERN = re.compile(r"(?:%|\.\*)?([A-Za-z][0-9]{3})(?:%|\.\*|\$)?")
 _TEST_FUNCTIONS = (
     *("like_escape", "ilike_escape", "starts_with", "ends_with", "contains"),
     *("regexp_matches", "regexp_full_match"),
@@ -326,8 +328,12 @@ class TextChecker:
             summary = f"{source.sql} is compared with {quote_value(text)}"
             return Mismatch("unusual", summary, hint) if hint else None
         can_match = functools.partial(self._can_match, operator=operator, arguments=arguments)
-        if _is_placeholder(column, operator, text) or can_match(sources):
+        summary = f"{source.sql} {_describe_failure(operator, arguments)}"
+        if _is_placeholder(column, operator, text):
             return None
+        if can_match(sources):
+            hint = self._find_dotless_code_hint(sources, operator, text)
+            return Mismatch("misspelled", summary, hint) if hint else None
         is_open = not column.values and column.import_rules.allows_other_text
         spelling_hint = self._find_spelling_hint(sources, operator, arguments)
         # A test such as LIKE 'u%' may be meant for words, which import does not respell.
@@ -344,11 +350,21 @@ class TextChecker:
         if not hint:
             hint = f"Its codes have the pattern {quote_value(column.pattern)}"
             hint += ", so only other text could match." if is_open else "."
-        summary = f"{source.sql} {_describe_failure(operator, arguments)}"
         if is_misspelled:
             return Mismatch("misspelled", summary, hint)
         is_possible = is_open and can_match(list_sources("any"))
         return Mismatch("unusual" if is_possible else "impossible", summary, hint)
+
+    def _find_dotless_code_hint(
+        self, sources: list[_Source], operator: str, text: str
+    ) -> str | None:
+        """Return the stored spelling of a code that a test can match only behind another's dot."""
+        match = _DOTLESS_CODE_PATTERN.fullmatch(text)
+        if not match or operator in ("equal", *_MIRRORED_OPERATORS, "between"):
+            return None
+        if self._can_match(sources, "starts_with", [match[1]]):
+            return None
+        return self._find_spelling_hint(sources, "starts_with", [match[1]])
 
     def _find_spelling_hint(
         self, sources: list[_Source], operator: str, arguments: list[Value]

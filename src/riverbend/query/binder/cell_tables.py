@@ -41,6 +41,7 @@ from riverbend.query import builders as build
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.binder.aggregate_calls import AggregateCall
 from riverbend.query.binder.aggregates import mark_first_rows
+from riverbend.query.binder.declarations import DOUBLE_KEY_DIGITS, DeclaredKey
 from riverbend.query.binder.scopes import Compilation, QueryBlock
 from riverbend.query.plan import Aggregation, Contribution, CutoffTest, Sample
 from riverbend.query.refusals import RefusalError, format_node, locate_refusals
@@ -49,8 +50,6 @@ from riverbend.system.text import quote_value
 
 # A double has this many decimal places, or as many significant digits if its range is below 1.
 _DOUBLE_SCALE, _MAX_DOUBLE_SCALE = 6, 18
-# A double key matches a declared value in this many significant digits of the largest one.
-_DOUBLE_KEY_DIGITS = 12
 # Near zero, the bins of a double are 0.001 wide, or 2**-16 of its range if that is less.
 _DOUBLE_BIN_WIDTH, _DOUBLE_BIN_SHIFT = 1024, 16
 # A histogram with many cells gets no more bins than equal ones would take.
@@ -75,6 +74,8 @@ class GroupKey(NamedTuple):
     expression: Expression
     node: exp.Expr
     column_names: Sequence[str]
+    # The output columns of its SELECT that have no aggregate.
+    output_names: Sequence[str] = ()
 
 
 class _ClampedValue(NamedTuple):
@@ -144,13 +145,15 @@ class CellTableBuilder:
                 "an identifier cannot be a key of the result; count it instead, or add "
                 f"{self._compilation.schema.privacy_unit} to GROUP BY in a CTE"
             )
-        declared = self._compilation.declarations.keys.find_entry(key.column_names, key.node)
-        declared = declared or KeyDomain()
+        declared = _find_declaration(self._compilation, key) or KeyDomain()
         listed = expand_key_domain(declared, f"keys.{name}")
         has_null = declared.includes_null
         if listed is not None:
-            values = [_convert_key_value(value, value_type, f"keys.{name}") for value in listed]
+            values = [convert_key_value(value, value_type, f"keys.{name}") for value in listed]
             domain = self._infer_domain(key.expression, None)
+            self._compilation.declared_keys.append(
+                DeclaredKey(name, key.expression, self._block.relation, declared, values, domain)
+            )
             possible = domain.list_values(value_type)
             is_covered = possible is not None and set(possible) <= set(values)
             if not is_covered or (domain.is_nullable and not has_null):
@@ -164,7 +167,10 @@ class CellTableBuilder:
             inferred = domain.list_values(value_type)
             values, has_null = list(inferred or ()), has_null or domain.is_nullable
             if inferred == () and not has_null:
-                raise RefusalError("the filters leave this key no value; check their literals")
+                raise RefusalError(
+                    "the filters leave this key no value; check their literals"
+                    + self._describe_unfiltered_values(key.expression)
+                )
             if inferred is None:
                 example = '["a", "b"]' if value_type.kind == "text" else "[...]"
                 raise RefusalError(
@@ -175,6 +181,13 @@ class CellTableBuilder:
         distinct_values = tuple(dict.fromkeys([*values, *([None] if has_null else [])]))
         self._keys.append(Key(self._create_name(name), value_type, distinct_values))
         self.key_columns.append(self._compilation.create_column(name, value_type))
+
+    def _describe_unfiltered_values(self, key: Expression) -> str:
+        domains = self._compilation.inference.scan_domains
+        domain = domains.get(key.name) if isinstance(key, Column) else None
+        if key.type.kind != "text" or not domain or not domain.values:
+            return ""
+        return " against its values: " + ", ".join(map(quote_value, domain.values[:10]))
 
     def _infer_domain(self, expression: Expression, condition: Expression | None) -> Domain:
         return self._compilation.inference.infer_domain(expression, self._block.relation, condition)
@@ -490,14 +503,18 @@ def _label_argument(call: AggregateCall, node: exp.Expr) -> str:
     return f"{label} {format_node(node.expression)}" if isinstance(node, exp.Filter) else label
 
 
+def _find_declaration(compilation: Compilation, key: GroupKey) -> KeyDomain | None:
+    return compilation.declarations.keys.find_entry(key.column_names, key.node, key.output_names)
+
+
 def check_constant_key(block: QueryBlock, key: GroupKey) -> None:
     """Refuse declared values that omit that of `key`, which reads no column and so has one cell."""
-    declared = block.compilation.declarations.keys.find_entry(key.column_names, key.node)
+    declared = _find_declaration(block.compilation, key)
     if declared is None:
         return
     value_type, label = key.expression.type, f"keys.{[*key.column_names, format_node(key.node)][0]}"
     listed = {
-        _convert_key_value(item, value_type, label)
+        convert_key_value(item, value_type, label)
         for item in expand_key_domain(declared, label) or ()
     }
     possible = block.compilation.inference.infer_domain(key.expression, None).list_values(
@@ -510,7 +527,8 @@ def check_constant_key(block: QueryBlock, key: GroupKey) -> None:
         )
 
 
-def _convert_key_value(value: Scalar, value_type: ValueType, label: str) -> Value:
+def convert_key_value(value: Scalar, value_type: ValueType, label: str) -> Value:
+    """Return the representation in `value_type` of a value that the entry `label` declares."""
     if value_type.kind == "text" and not isinstance(value, str):
         raise InvalidRequestError(f"{label} is a text key; list its values in quotes")
     converted = parse_scalar(_SCALAR_TYPES[value_type.kind], value, label)
@@ -536,7 +554,7 @@ def _is_truncated(domain: Domain, values: Sequence[Value], value_type: ValueType
 def _round_key(key: Expression, values: Sequence[Value]) -> Expression:
     """Return a double `key` without its rounding error: 17 * 0.2 is not the declared value 3.4."""
     numbers = [Decimal(repr(value)) for value in values]
-    places = _DOUBLE_KEY_DIGITS - 1 - max(map(abs, numbers)).adjusted()
+    places = DOUBLE_KEY_DIGITS - 1 - max(map(abs, numbers)).adjusted()
     return build.make_rounded_double(key, max(places, *map(count_decimal_places, numbers)))
 
 

@@ -205,7 +205,12 @@ def check_time_texts(block: QueryBlock, node: exp.Expr, expression: Expression) 
     match expression:
         case Call("strftime" | "strptime", (_, date_format)):
             formats = block.compilation.inference.infer_domain(date_format, None).values or ()
-            texts = (str(item).replace("%%", "") for item in formats)
+            texts = [str(item).replace("%%", "") for item in formats]
+            if expression.function == "strptime" and any(re.search("%[zZ]", t) for t in texts):
+                raise RefusalError(
+                    "with %z or %Z, the date would depend on the time zone of a hospital's "
+                    "machines; parse the text without its zone, as in left(text, 10)"
+                )
             has_time = any(re.search("%-?[HIMSpTXcfgn]", text) for text in texts)
     if has_time:
         check_resolution("second")

@@ -1,7 +1,8 @@
 """The parameters, bounds and keys that a request declares, as the binder looks them up."""
 
-from collections.abc import Mapping, Sequence
-from typing import Generic, TypeVar
+import unicodedata
+from collections.abc import Collection, Mapping, Sequence
+from typing import Generic, NamedTuple, TypeVar
 
 from sqlglot import exp
 
@@ -10,13 +11,16 @@ from riverbend.model.expressions import (
     DATE,
     INTEGER,
     TEXT,
+    Expression,
     Parameter,
+    Value,
     ValueType,
     encode_value,
 )
+from riverbend.model.relations import Relation
 from riverbend.model.release import CLIPPING_UNIT, MAX_COMPONENTS, MAX_MODEL_COMPONENTS
 from riverbend.model.scalars import parse_scalar
-from riverbend.model.statistic import ParameterDomain, Statistic
+from riverbend.model.statistic import KeyDomain, ParameterDomain, Statistic
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.builders import MAX_INTEGER
 from riverbend.query.refusals import RefusalError
@@ -26,7 +30,20 @@ from riverbend.system.text import quote_value
 
 Declared = TypeVar("Declared")
 
+# A double key matches a declared value in this many significant digits of the largest one.
+DOUBLE_KEY_DIGITS = 12
 _PARAMETER_TYPES = {"int": INTEGER, "date": DATE, "text": TEXT, "boolean": BOOLEAN}
+
+
+class DeclaredKey(NamedTuple):
+    """A key over the rows of `relation`, its entry of [keys], and its inferred domain."""
+
+    name: str
+    expression: Expression
+    relation: Relation
+    entry: KeyDomain
+    values: Sequence[Value]
+    domain: Domain
 
 
 class Section(Generic[Declared]):
@@ -36,15 +53,22 @@ class Section(Generic[Declared]):
         self._title = title
         self._entries = dict(sorted(entries.items()))
         self._syntax = {name: _parse_name(name) for name in self._entries}
-        self._used_names: set[str] = set()
+        # By entry, the expressions that it matched through an output column, and by their syntax.
+        self._output_matches: dict[str, list[exp.Expr]] = {}
+        self._syntax_matches: dict[str, list[exp.Expr]] = {}
+        # The entries that match a key's syntax, but name an output column with other values.
+        self._shadowed_names: set[str] = set()
         self._candidates: dict[str, None] = {}
 
-    def find_entry(self, column_names: Sequence[str], node: exp.Expr) -> Declared | None:
-        """Return the entry for one of `column_names`, or else for the expression `node`."""
+    def find_entry(
+        self, column_names: Sequence[str], node: exp.Expr, output_names: Collection[str] = ()
+    ) -> Declared | None:
+        """Return the entry for one of `column_names`, or else for the expression `node`.
+
+        An entry that names another of `output_names` belongs to that column.
+        """
         node = unwrap_parentheses(node)
-        unqualified = node.transform(
-            lambda part: exp.column(part.this) if isinstance(part, exp.Column) else part
-        )
+        unqualified = _remove_qualifiers(node)
         self._candidates.update(dict.fromkeys([*column_names, unqualified.sql("duckdb")[:80]]))
         plain_names = [*column_names, *([node.name] if isinstance(node, exp.Column) else [])]
         matches = [name for name in self._entries if name in column_names]
@@ -52,18 +76,66 @@ class Section(Generic[Declared]):
         for plain_name in plain_names:
             matches += [name for name in self._entries if name.lower() == plain_name.lower()]
         matches += [name for name in self._entries if self._syntax[name] == unqualified]
-        self._used_names.update(matches)
+        own_names = set(map(str.lower, column_names))
+        other_names = set(map(str.lower, output_names)) - own_names
+        self._shadowed_names.update(name for name in matches if name.lower() in other_names)
+        matches = [name for name in dict.fromkeys(matches) if name.lower() not in other_names]
+        for name in matches:
+            nodes = self._output_matches if name.lower() in own_names else self._syntax_matches
+            nodes.setdefault(name, []).append(node)
         return self._entries[matches[0]] if matches else None
 
     def check_usage(self) -> None:
-        """Refuse an entry that applied to nothing, which is probably misspelled."""
+        """Refuse an entry that has two meanings, or none."""
         for name in self._entries:
-            if name not in self._used_names:
+            is_used = name in self._output_matches or name in self._syntax_matches
+            if self._is_ambiguous(name) or (not is_used and name in self._shadowed_names):
+                raise InvalidRequestError(
+                    f"[{self._title}] has the entry {quote_value(name)}, which names both an "
+                    "output column and an input column with other values; give the output column "
+                    "another alias"
+                    + ("" if is_used else ", or group by its position, as in GROUP BY 1")
+                )
+            if not is_used:
                 candidates = ", ".join(map(quote_value, list(self._candidates)[:20]))
                 raise InvalidRequestError(
                     f"[{self._title}] has the entry {quote_value(name)}, which applies to nothing "
                     "in the SELECT that aggregates across patients; "
                     + (f"remove it or use one of {candidates}" if candidates else "remove it")
+                )
+
+    def _is_ambiguous(self, name: str) -> bool:
+        # A constant, such as the label of a row of totals, is no other meaning of the name.
+        outputs = [node for node in self._output_matches.get(name, ()) if node.find(exp.Column)]
+        return bool(outputs) and not all(
+            any(_is_same_value(node, output) for output in outputs)
+            for node in self._syntax_matches.get(name, ())
+        )
+
+
+def _remove_qualifiers(node: exp.Expr) -> exp.Expr:
+    return node.transform(
+        lambda part: exp.column(part.this) if isinstance(part, exp.Column) else part
+    )
+
+
+def _is_same_value(first: exp.Expr, second: exp.Expr) -> bool:
+    """Return whether two expressions differ at most in table aliases that may mean one table."""
+    if not isinstance(first, exp.Column) or not isinstance(second, exp.Column):
+        return _remove_qualifiers(first) == _remove_qualifiers(second)
+    tables = {first.table.lower(), second.table.lower()} - {""}
+    has_two_tables = len(tables) > 1 and first.parent_select is second.parent_select
+    return first.name.lower() == second.name.lower() and not has_two_tables
+
+
+def _check_normal_form(domains: Mapping[str, KeyDomain | ParameterDomain], title: str) -> None:
+    """Refuse a text that no stored one equals. Only a request of an earlier release has one."""
+    for name, domain in domains.items():
+        for text in domain.values or ():
+            if not unicodedata.is_normalized("NFC", text):
+                raise InvalidRequestError(
+                    f"{title}.{name} lists {quote_value(text)}, which is not in Unicode's form "
+                    "NFC, as imported texts are; submit the request's file again"
                 )
 
 
@@ -78,6 +150,8 @@ class Declarations:
     """The declarations of one statistic, and which of them its SQL has used."""
 
     def __init__(self, statistic: Statistic) -> None:
+        _check_normal_form(statistic.keys, "keys")
+        _check_normal_form(statistic.parameters, "parameters")
         self.max_rows_per_patient = statistic.max_rows_per_patient
         self.max_norm = int((statistic.max_row_norm or 0) * CLIPPING_UNIT)
         self.max_component_count = MAX_MODEL_COMPONENTS if statistic.model else MAX_COMPONENTS

@@ -7,6 +7,7 @@ from sqlglot import exp
 
 from riverbend.model.expressions import Expression, get_column_names
 from riverbend.model.relations import Definition, Group, Relation, get_output_names
+from riverbend.query import builders as build
 from riverbend.query.binder.aggregate_calls import bind_call, find_aggregates, get_called_function
 from riverbend.query.binder.aggregates import AggregateLowering
 from riverbend.query.binder.cell_tables import CellTableBuilder, GroupKey, check_constant_key
@@ -14,6 +15,7 @@ from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.syntax.parsing import (
     get_function_name,
+    get_position,
     get_row_items,
     unwrap_parentheses,
     walk_outside_subqueries,
@@ -41,10 +43,10 @@ def find_select_aggregates(select: exp.Expr) -> list[exp.Expr]:
 
 def find_item(items: Sequence[SelectItem], node: exp.Expr) -> SelectItem | None:
     """Return the item that `node` names by position or by name, if any."""
-    if isinstance(node, exp.Literal) and node.is_int:
-        if not 1 <= int(node.name) <= len(items):
+    if (position := get_position(node)) is not None:
+        if not 1 <= position <= len(items):
             raise RefusalError(f"a column position must be from 1 to {len(items)}", node)
-        return items[int(node.name) - 1]
+        return items[position - 1]
     is_name = isinstance(node, exp.Column) and not node.table
     matches = [item for item in items if is_name and item.name.lower() == node.name.lower()]
     aliases = [item for item in reversed(matches) if item.overrides_name]
@@ -72,7 +74,11 @@ def apply_grouping(block: QueryBlock, select: exp.Expr, items: Sequence[SelectIt
         for key in keys:
             if is_across and not get_column_names(key.expression):
                 check_constant_key(block, key)
+        has_written_keys = bool(keys and group and not group.args.get("all"))
         keys = [key for key in keys if get_column_names(key.expression)]
+        # Unlike a total, a group of no rows does not exist. A result shows empty cells anyway.
+        if has_written_keys and not keys and (not is_across or select.parent_select):
+            keys = [GroupKey(build.TRUE, exp.true(), ())]
         if is_across:
             _aggregate_patients(block, select, keys, calls, items)
         else:
@@ -120,6 +126,7 @@ def _bind_keys(
     block: QueryBlock, nodes: Iterable[exp.Expr], items: Sequence[SelectItem]
 ) -> list[GroupKey]:
     keys: dict[Expression, GroupKey] = {}
+    output_names = [item.name for item in items if not any(find_aggregates(item.node))]
     for node in nodes:
         alias = next((item.name for item in items if item.node is node), "")
         expression = block.apply_keys(block.bind_alias(alias, node))
@@ -128,7 +135,7 @@ def _bind_keys(
             for item in items
             if item.node == node or _get_plain_column(block, item.node) == expression
         ]
-        key = keys.setdefault(expression, GroupKey(expression, node, names))
+        key = keys.setdefault(expression, GroupKey(expression, node, names, output_names))
         merged_names = list(dict.fromkeys([*key.column_names, *names]))
         keys[expression] = key._replace(column_names=merged_names)
     return list(keys.values())

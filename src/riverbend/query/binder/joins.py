@@ -12,6 +12,7 @@ from riverbend.model.expressions import (
     Expression,
     Operation,
     get_column_names,
+    list_distinct_nodes,
 )
 from riverbend.model.relations import (
     Join,
@@ -51,6 +52,8 @@ _UNLINKED_JOIN = (
     "it pairs different patients' rows; join on {unit}, as in ON a.{unit} = b.{unit} AND ..., "
     "outside any OR"
 )
+# What an equality consists of, also if it merges keys or takes two NULLs as equal.
+_EQUALITY_OPERATORS = ("equal", "cast", "coalesce", "is_null", "and", "or")
 
 
 def bind_rows(select: exp.Expr, environment: Environment) -> tuple[QueryBlock, list[SelectItem]]:
@@ -292,6 +295,13 @@ def _bind_full_join(block: QueryBlock, copy: QueryBlock, join: exp.Join) -> Quer
         for item, value in zip(fields, matched_values, strict=True)
     ]
     block.compilation.full_join_columns.update(columns)
+    assert isinstance(block.relation, Join)
+    equated_names = _find_equated_names(block.relation)
+    block.compilation.equated_columns.update(
+        column
+        for column, value in zip(columns, matched_values, strict=True)
+        if get_column_names(value) <= equated_names
+    )
     sources = (tuple(matched_values), tuple(unmatched_values))
     union: Relation = UnionAll((block.relation, unmatched), tuple(columns), sources)
     fields = [
@@ -301,6 +311,21 @@ def _bind_full_join(block: QueryBlock, copy: QueryBlock, join: exp.Join) -> Quer
         raise RefusalError("it reads other patients' rows; match both tables with the outer row")
     query = BoundQuery(union, block.level, tuple(fields), block.links.is_correlated)
     return open_block(query, block.environment)
+
+
+def _find_equated_names(join: Join) -> set[str]:
+    """Return the columns that a conjunct of `join` equates across its sides, without arithmetic."""
+    names: set[str] = set()
+    sides = get_output_names(join.left), get_output_names(join.right)
+    for test in build.split_connective("and", join.condition):
+        is_plain = all(
+            isinstance(node, Column | Constant)
+            or (isinstance(node, Operation) and node.operator in _EQUALITY_OPERATORS)
+            for node in list_distinct_nodes(test)
+        )
+        if is_plain and all(side & get_column_names(test) for side in sides):
+            names |= get_column_names(test)
+    return names
 
 
 def _pair_patient_keys(block: QueryBlock, left_count: int) -> list[tuple[int, int]]:

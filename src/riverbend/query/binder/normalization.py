@@ -12,6 +12,7 @@ from riverbend.query.binder.grouping import RESOLVED_ALIASES, find_select_aggreg
 from riverbend.query.refusals import RefusalError, format_node
 from riverbend.query.syntax.parsing import (
     get_function_name,
+    get_position,
     get_row_items,
     unwrap_parentheses,
     walk_outside_subqueries,
@@ -93,12 +94,15 @@ def _remove_key_parentheses(select: exp.Select) -> None:
     nodes = [item.unalias() for item in select.expressions]
     for row in select.args["group"].find_all(exp.Tuple):
         nodes += row.expressions
-    for root in _list_output_roots(select):
-        for part in walk_outside_subqueries(root):
-            nodes += part.expressions if get_function_name(part) in _GROUPING_FUNCTIONS else []
-    for node in nodes:
+    for node in [*nodes, *_list_grouping_arguments(select)]:
         if isinstance(node, exp.Paren):
             node.replace(unwrap_parentheses(node))
+
+
+def _list_grouping_arguments(select: exp.Select) -> list[exp.Expr]:
+    parts = (part for root in _list_output_roots(select) for part in walk_outside_subqueries(root))
+    calls = (part for part in parts if get_function_name(part) in _GROUPING_FUNCTIONS)
+    return [argument for call in calls for argument in call.expressions]
 
 
 def _select_sort_keys(select: exp.Select) -> None:
@@ -137,7 +141,13 @@ def _expand_subtotals(select: exp.Select, sets: _GroupingSets) -> None:
     ):
         raise RefusalError("with subtotals, put windows and DISTINCT in an outer SELECT", select)
     _check_alias_references(select)
+    arguments = _list_grouping_arguments(select)
+    argument_ids = set(map(id, arguments))
+    parts = [part for part in parts if id(part) not in argument_ids]
     sets = [[_resolve_key(select, parts, key) for key in keys] for keys in sets]
+    for argument in arguments:
+        if isinstance(argument, exp.Column):
+            argument.replace(_resolve_key(select, parts, argument).copy())
     _check_key_spellings(select, {key for keys in sets for key in keys})
     for item in select.expressions:
         if not isinstance(item, exp.Alias | exp.Column | exp.Star):
@@ -194,7 +204,7 @@ def _resolve_key(select: exp.Select, selected_parts: list[exp.Expr], key: exp.Ex
     """Return the expression that `key` names by position or by alias."""
     for position, item in enumerate(select.expressions, 1):
         is_alias = isinstance(key, exp.Column) and key.name.lower() == item.alias.lower()
-        if key == exp.Literal.number(position) or (is_alias and key not in selected_parts):
+        if get_position(key) == position or (is_alias and key not in selected_parts):
             resolved: exp.Expr = item.unalias()
             if is_alias and not (isinstance(resolved, exp.Column) and resolved.this == key.this):
                 select.meta.setdefault(RESOLVED_ALIASES, []).append(key.name)

@@ -72,6 +72,9 @@ def bind_predicate(block: QueryBlock, node: exp.Expr) -> Expression:
     operator, left = _COMPARISONS[type(node)], _bind_row(block, node.this)
     if isinstance(node.expression, exp.Any | exp.All):
         return _bind_quantified(block, operator, left, node.expression)
+    if get_function_name(node.expression) == "all" and len(node.expression.expressions) == 1:
+        # sqlglot reads ALL as a quantifier only before a subquery.
+        return _bind_all(block, operator, left, node.expression.expressions[0])
     return compare_rows(operator, left, _bind_row(block, node.expression), block)
 
 
@@ -158,8 +161,14 @@ def _bind_quantified(
     if isinstance(quantifier, exp.Any):
         is_in_filter = quantifier.parent is not None and subqueries.is_in_filter(quantifier.parent)
         return _bind_any(block, operator, left, quantifier.this, is_in_filter)
+    return _bind_all(block, operator, left, quantifier.this)
+
+
+def _bind_all(
+    block: QueryBlock, operator: Operator, left: list[Expression], source: exp.Expr
+) -> Expression:
     negated = build.NEGATED_COMPARISONS[operator]
-    return build.make_not(_bind_any(block, negated, left, quantifier.this, False))
+    return build.make_not(_bind_any(block, negated, left, source, False))
 
 
 def _bind_any(

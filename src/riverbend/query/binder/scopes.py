@@ -30,7 +30,7 @@ from riverbend.query import limits
 from riverbend.query.analysis.cardinality import CardinalityAnalysis
 from riverbend.query.analysis.expression_checks import ExpressionChecks
 from riverbend.query.analysis.inference import DomainInference
-from riverbend.query.binder.declarations import Declarations
+from riverbend.query.binder.declarations import Declarations, DeclaredKey
 from riverbend.query.binder.links import PatientLinks
 from riverbend.query.builders import (
     make_and,
@@ -128,6 +128,7 @@ class Compilation:
         # In a query of a catalog, the schema's table holds released cells, which this scans.
         self.scan_cells: Callable[[Compilation], BoundQuery] | None = None
         self.noised_names: set[str] = set()
+        self.declared_keys: list[DeclaredKey] = []
         # The items of ReleaseSpec.row_count_indexes, with the keys of `aggregations`.
         self.row_count_indexes: dict[int, int | None] = {}
         # The columns of the sums that can have no value in a cell that plain SQL has.
@@ -136,6 +137,8 @@ class Compilation:
         self.value_count_indexes: dict[Column, int | None] = {}
         # The columns of the unions that stand for full joins.
         self.full_join_columns: set[Column] = set()
+        # Those of them that a join's condition compares, unchanged, with a value of the other side.
+        self.equated_columns: set[Column] = set()
         self.checks = ExpressionChecks(self.inference)
         # Expressions of patients' rows, and the more exact forms that replace them after inference.
         self.exact_forms: dict[Expression, Expression] = {}

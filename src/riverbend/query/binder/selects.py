@@ -77,6 +77,16 @@ def _bind_output_reference(
     """Bind a term of ORDER BY or DISTINCT ON, in which output columns take precedence."""
     if isinstance(node, exp.PositionalColumn):
         node = node.this
+    value = node.this if isinstance(node, exp.Neg) else node
+    is_position = isinstance(node, exp.Literal) and node.is_int
+    if not is_position and isinstance(
+        value, exp.Literal | exp.Null | exp.Boolean | exp.Placeholder
+    ):
+        raise RefusalError(
+            "a constant has no effect here; write a column's position, or its name without "
+            "single quotes",
+            node,
+        )
     item = find_item(items, node) or next((item for item in items if item.node == node), None)
     if item is None:
         return block.bind_final(node)

@@ -1,6 +1,7 @@
 """Parses SQL with sqlglot, and refuses all syntax that is not on the allow-list."""
 
 import typing
+import unicodedata
 from collections.abc import Iterator
 
 from sqlglot import exp
@@ -12,10 +13,13 @@ from sqlglot.tokenizer_core import Token, TokenType
 from riverbend.query import limits
 from riverbend.query.refusals import RefusalError
 
+# In the metadata of an operand of the unary +, for which sqlglot has no node.
+_HAS_PLUS_SIGN = "has_plus_sign"
+_COMPARISON_NODES = (exp.EQ, exp.NEQ, exp.LT, exp.LTE, exp.GT, exp.GTE)
 _MODIFIERS = "with_ order limit offset"
 _BINARY_NODES = (
     *(exp.And, exp.Or, exp.Add, exp.Sub, exp.Mul, exp.IntDiv, exp.Pow, exp.Escape, exp.Filter),
-    *(exp.EQ, exp.NEQ, exp.LT, exp.LTE, exp.GT, exp.GTE, exp.NullSafeEQ, exp.NullSafeNEQ),
+    *(*_COMPARISON_NODES, exp.NullSafeEQ, exp.NullSafeNEQ),
     *(exp.RegexpLike, exp.RegexpFullMatch, exp.StartsWith, exp.Extract, exp.WithinGroup, exp.Slice),
 )
 _UNARY_NODES = (
@@ -94,6 +98,10 @@ class _Parser(DuckDBParser):
         name: DuckDBParser.FUNCTION_PARSERS[name]
         for name in ("CAST", "TRY_CAST", "EXTRACT", "SUBSTRING", "TRIM", "POSITION")
     }
+    UNARY_PARSERS: typing.ClassVar = {
+        **DuckDBParser.UNARY_PARSERS,
+        TokenType.PLUS: lambda self: self._parse_plus_operand(),
+    }
     step_count = 0
 
     def _advance(self, times: int = 1) -> None:
@@ -109,6 +117,22 @@ class _Parser(DuckDBParser):
         node.meta["has_list"] = has_list
         return node
 
+    def _parse_plus_operand(self) -> exp.Expr | None:
+        if node := self._parse_unary():
+            node.meta[_HAS_PLUS_SIGN] = True
+        return node
+
+    def _parse_cube_or_rollup(self, with_prefix: bool = False) -> exp.Cube | exp.Rollup | None:
+        """Read any expression as a key. sqlglot stops at a comparison."""
+        if with_prefix or not self._match_set((TokenType.CUBE, TokenType.ROLLUP)):
+            return super()._parse_cube_or_rollup(with_prefix)
+        kind = exp.Cube if self._prev.token_type == TokenType.CUBE else exp.Rollup
+        return kind(expressions=self._parse_wrapped_csv(self._parse_disjunction))
+
+    def _parse_grouping_set(self) -> exp.Expr | None:
+        subtotals = self._parse_grouping_sets() or self._parse_cube_or_rollup()
+        return subtotals or self._parse_disjunction()
+
     def _warn_unsupported(self) -> None:
         """Write no log record; the allow-list refuses the statement."""
 
@@ -119,6 +143,10 @@ def parse_sql(sql: str) -> exp.Expr:
     try:
         tokens = dialect.tokenize(sql)
         _check_tokens(tokens)
+        for token in tokens:
+            if token.token_type == TokenType.STRING:
+                # Import stores every text in this form.
+                token.text = unicodedata.normalize("NFC", token.text)
         parsed = _Parser(dialect=dialect).parse(tokens, sql)
     except ParseError as error:
         raise RefusalError(_describe_parse_error(error)) from None
@@ -134,6 +162,7 @@ def parse_sql(sql: str) -> exp.Expr:
         _hoist_joins(select)
     for node in statements[0].walk():
         _check_node(node)
+        _check_operands(node)
     return statements[0]
 
 
@@ -206,11 +235,39 @@ def _check_node(node: exp.Expr) -> None:
             raise RefusalError(advice, value if name == "sample" else node)
 
 
+def _check_operands(node: exp.Expr) -> None:
+    """Refuse a test whose meaning differs between SQL dialects, or from that of its notation."""
+    if isinstance(node, _COMPARISON_NODES) and any(
+        isinstance(operand, _COMPARISON_NODES) for operand in node.iter_expressions()
+    ):
+        raise RefusalError(
+            "comparisons cannot be chained; join them with AND or OR, write BETWEEN for a range, "
+            "or put the inner one in parentheses",
+            node,
+        )
+    is_negated_like = isinstance(node, exp.Like | exp.ILike) and node.args.get("negate")
+    if is_negated_like and isinstance(node.expression, exp.Any):
+        raise RefusalError(
+            "it would hold if any one pattern does not match; to exclude all patterns, write "
+            "NOT (x LIKE ANY (...))",
+            node,
+        )
+
+
 def unwrap_parentheses(node: exp.Expr) -> exp.Expr:
     """Return the expression inside any parentheses."""
     while isinstance(node, exp.Paren):
         node = node.this
     return node
+
+
+def get_position(node: exp.Expr) -> int | None:
+    """Return the position of the output column that a term of GROUP BY or ORDER BY names."""
+    if not isinstance(node, exp.Literal) or not node.is_int:
+        return None
+    if node.meta.get(_HAS_PLUS_SIGN):
+        raise RefusalError("with a + sign it is a constant, not a position; remove the sign", node)
+    return int(node.name)
 
 
 def get_row_items(node: exp.Expr) -> list[exp.Expr]:

@@ -1,0 +1,67 @@
+"""Refuses a request with a filter that no number or date can pass, or a comparison with NULL.
+
+analysis/unmatched_conditions.py does the same for texts. The client applies both rules.
+"""
+
+from collections.abc import Iterable, Iterator
+
+from sqlglot import exp
+
+from riverbend.model.expressions import Operation, get_column_names
+from riverbend.model.relations import Filter, walk_relation
+from riverbend.model.schema import Schema
+from riverbend.model.statistic import Statistic
+from riverbend.query import limits, regression
+from riverbend.query.binder.scopes import Compilation
+from riverbend.query.builders import NUMERIC_KINDS, split_connective
+from riverbend.query.compiler import bind_statistic
+from riverbend.query.refusals import RefusalError
+from riverbend.query.syntax.parsing import parse_sql, unwrap_parentheses
+
+_COMPARISONS = ("equal", "less", "less_equal", "greater", "greater_equal", "in")
+
+
+def refuse_impossible_filters(statistic: Statistic, schemas: Iterable[Schema]) -> None:
+    """Raise InvalidRequestError if, in all schemas, a filter leaves a compared value no range."""
+    limits.raise_recursion_limit()
+    _refuse_null_comparisons(parse_sql(statistic.sql))
+    errors = []
+    for schema in schemas:
+        _, compilation, _ = bind_statistic(*regression.lower_statistic(statistic), schema)
+        if (error := next(_list_impossible_filters(compilation), None)) is None:
+            return
+        errors.append(error)
+    if errors:
+        raise errors[0]
+
+
+def _refuse_null_comparisons(root: exp.Expr) -> None:
+    for node in root.find_all(exp.EQ, exp.NEQ):
+        if any(isinstance(unwrap_parentheses(item), exp.Null) for item in node.iter_expressions()):
+            raise RefusalError(
+                "a comparison with NULL is never true; write IS NULL or IS NOT NULL", node
+            )
+
+
+def _list_impossible_filters(compilation: Compilation) -> Iterator[RefusalError]:
+    for select, aggregation in compilation.aggregations.values():
+        # An input's empty range also empties the filters above it.
+        for node in reversed(list(walk_relation(aggregation.input))):
+            tests = split_connective("and", node.condition) if isinstance(node, Filter) else ()
+            for test in tests:
+                if not isinstance(test, Operation) or test.operator not in _COMPARISONS:
+                    continue
+                for value in test.arguments[:2]:
+                    if not get_column_names(value) or value.type.kind not in (
+                        *NUMERIC_KINDS,
+                        "date",
+                    ):
+                        continue
+                    domain = compilation.inference.infer_domain(value, node)
+                    if domain.values == () or domain.low > domain.high:
+                        yield RefusalError(
+                            "its filters leave a number or a date no value within the schema's "
+                            "range, so no row can pass; check their constants, and that each "
+                            "range has its lower end first",
+                            select,
+                        )

@@ -1,0 +1,245 @@
+"""SQL and declarations that could be read in two ways give DuckDB's result, or are refused."""
+
+import unicodedata
+
+import pytest
+from msgspec.structs import replace
+
+from riverbend.client.run_checks import check_run_texts
+from riverbend.model.statistic import KeyDomain, encode_parameters, guess_encoding
+from riverbend.protocol.schema import load_default_schema
+from riverbend.query.compiler import compile_statistic
+from riverbend.query.impossible_filters import refuse_impossible_filters
+from riverbend.system.errors import InvalidRequestError
+from tests.query.harness import assert_same_rows, compile_sql, make_statistic, run_plain
+from tests.query.test_sql_cutoffs import run_statistic
+
+COUNT = "SELECT count(*) AS n FROM visits"
+BY_SEX = "SELECT sex, count(*) AS n FROM visits"
+DECADES = "avg(age // 10) AS age"
+PAIRS = """FROM visits a JOIN visits b ON a.patient_id = b.patient_id
+    AND b.admit_date - a.admit_date BETWEEN 1 AND 30"""
+YEARS = "WITH years AS (SELECT year(admit_date) AS year, count(*) AS n FROM visits GROUP BY 1)"
+SCHEMAS = {"hospital-01/visits": load_default_schema()}
+
+
+@pytest.fixture
+def assert_equals_duckdb(snapshot, plain_database):
+    def assert_equals_duckdb(sql, **sections):
+        table, _ = run_statistic(snapshot, sql, 2_000, **sections)
+        expected = run_plain(plain_database, sql, {})[1]
+        assert_same_rows(compile_sql(sql, 2_000, **sections), table, expected)
+
+    return assert_equals_duckdb
+
+
+@pytest.mark.parametrize(
+    ("sql", "cause"),
+    [
+        (f"{COUNT} WHERE 18 <= age <= 64", "cannot be chained"),
+        (f"{COUNT} WHERE 65 > age >= 18", "cannot be chained"),
+        (f"{COUNT} WHERE sex = 'M' || sex = 'F'", "cannot be chained"),
+        (f"{COUNT} WHERE true = age = ANY([1, 2])", "cannot be chained"),
+        (f"{COUNT} WHERE diagnosis_code NOT LIKE ANY (['E10%', 'E11%'])", r"NOT \(x LIKE ANY"),
+        (f"{COUNT} a OUTER JOIN visits b ON a.patient_id = b.patient_id", "DuckDB's dialect"),
+        (f"{COUNT} a LEFT INNER JOIN visits b USING (patient_id)", "DuckDB's dialect"),
+        (f"{COUNT} {{# WHERE age > 18 #}}", "DuckDB's dialect"),
+        (f"{BY_SEX} GROUP BY 1 ORDER BY 'n' DESC LIMIT 1", "no effect"),
+        (f"{BY_SEX} GROUP BY 1 ORDER BY -2 LIMIT 1", "no effect"),
+        (f"{BY_SEX} GROUP BY 1 ORDER BY 2.0 LIMIT 1", "no effect"),
+        (f"{BY_SEX} GROUP BY 1 ORDER BY +2 LIMIT 1", "not a position"),
+        (f"{BY_SEX} GROUP BY +1", "not a position"),
+        (f"{BY_SEX} GROUP BY ROLLUP(+1)", "not a position"),
+        (f"{COUNT} WHERE year(strptime(procedure_code, '%Y-%m-%d%z')) = 2024", "time zone"),
+        (f"{COUNT} WHERE year(strptime(procedure_code, '%Y-%m-%d %Z')) = 2024", "time zone"),
+        (f"{COUNT} WHERE procedure_code::BIGINT * 1000 + age > 0", "overflows"),
+        (f"{COUNT} WHERE (age / ln(total_cost))::BIGINT * 1000 > 0", "overflows"),
+    ],
+)
+def test_sql_with_another_meaning_than_it_shows_is_refused(sql, cause):
+    with pytest.raises(InvalidRequestError, match=cause):
+        compile_sql(sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"{COUNT} WHERE (18 <= age) = (age <= +64)",
+        f"{COUNT} WHERE sex <> ALL (['F', 'U']) AND age > ALL ([10, 20])",
+        "SELECT age >= 65, count(*) FROM visits GROUP BY ROLLUP(age >= 65)",
+        "SELECT age >= 65, sex, count(*) FROM visits GROUP BY CUBE(age >= 65, sex)",
+        "SELECT age >= 65, count(*) FROM visits GROUP BY GROUPING SETS (age >= 65, ())",
+        "SELECT age // 50 AS band, GROUPING(band), count(*) FROM visits GROUP BY ROLLUP(band)",
+        "SELECT sex AS s, count(*) FROM visits GROUP BY ROLLUP(s) HAVING GROUPING(s) = 1",
+    ],
+)
+def test_supported_sql_equals_duckdb(sql, assert_equals_duckdb):
+    assert_equals_duckdb(sql)
+
+
+@pytest.mark.parametrize("group", ["GROUP BY 1", "GROUP BY ALL", ""])
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "SELECT 'before' AS period, sum(n) AS n FROM years WHERE year < 2015",
+        "SELECT 'before' AS period, sum(n) AS n FROM years WHERE year < 2030",
+        "SELECT 'before' AS period, count(*) AS n FROM visits WHERE diagnosis_code = 'Z99.99'",
+        "SELECT 'before' AS period, count(*) AS n FROM visits",
+    ],
+)
+def test_a_group_of_constants_exists_only_with_a_row(rows, group, snapshot, plain_database):
+    sql = f"""{YEARS}, periods AS ({rows} {group} UNION ALL SELECT 'since', sum(n) FROM years)
+        SELECT count(*), min(period) FROM periods"""
+    (row,) = run_statistic(snapshot, sql, 2_000)[0].rows
+    assert [tuple(row.values())] == run_plain(plain_database, sql, {})[1]
+
+
+def test_the_keys_of_an_output_column_restrict_no_other_column(assert_equals_duckdb):
+    sql = f"""SELECT a.visit_type, b.visit_type AS next_type, count(*) {PAIRS}
+        WHERE a.visit_type IN ('inpatient', 'emergency') GROUP BY ALL"""
+    assert_equals_duckdb(sql, keys={"visit_type": ["inpatient", "emergency"]})
+
+
+@pytest.mark.parametrize(
+    ("sql", "section"),
+    [
+        ("SELECT age // 10 * 10 AS age, count(*) FROM visits GROUP BY age", "keys"),
+        ("SELECT least(v.age, 10) AS AGE, count(*) FROM visits v GROUP BY v.age", "keys"),
+        (
+            """SELECT age // 10 AS age, count(*) FROM visits GROUP BY 1
+            UNION ALL SELECT 100 + age AS other, count(*) FROM visits GROUP BY age""",
+            "keys",
+        ),
+        (f"SELECT {DECADES}, sum(age) AS total FROM visits", "bounds"),
+        (f"SELECT {DECADES} FROM visits HAVING avg(age) > 12", "bounds"),
+        (f"SELECT sex, {DECADES}, sum(age) FROM visits GROUP BY ROLLUP (sex)", "bounds"),
+        (f"FROM (SELECT sum(age) AS total FROM visits), (SELECT {DECADES} FROM visits)", "bounds"),
+        (f"SELECT avg(a.age) AS age, avg(b.age) AS next_age {PAIRS}", "bounds"),
+    ],
+)
+def test_an_entry_that_names_two_values_is_refused(sql, section):
+    with pytest.raises(InvalidRequestError, match="both an output column and an input column"):
+        compile_sql(sql, **{section: {"age": [0, 10]}})
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT avg(age) AS age, sum(v.age) FILTER (sex = 'F') AS total FROM visits v",
+        "SELECT avg(a.age) AS age FROM visits a UNION ALL SELECT sum(b.age) FROM visits b",
+        "SELECT age // 10 AS age, avg(age), sum(age) FROM visits GROUP BY 1",
+        "SELECT count(*) AS age, avg(age), sum(age) FROM visits",
+        f"SELECT avg(a.age), avg(b.age) {PAIRS}",
+    ],
+)
+def test_bounds_apply_to_each_argument_of_their_name(sql):
+    tables = compile_sql(sql, bounds={"age": [0, 50]}).release.aggregate_tables
+    sums = [item for table in tables for item in table.components if "sum" in item.kind]
+    assert [(item.lower, item.upper) for item in sums] == [(0, 50)] * 2
+
+
+def test_decomposed_texts_give_the_plan_and_parameters_of_composed_ones():
+    def compile_text(form):
+        text = unicodedata.normalize(form, "Hämodialyse")
+        statistic = make_statistic(
+            f"""SELECT procedure_code, count(*) AS n FROM visits
+            WHERE procedure_code LIKE '{text}%' OR procedure_code = $code GROUP BY 1""",
+            keys={"procedure_code": [text]},
+            parameters={"code": {"type": "text", "values": [text]}},
+        )
+        parameters = encode_parameters(statistic.parameters, {"code": text})
+        plan = compile_statistic(statistic, load_default_schema())
+        return plan, parameters, guess_encoding({"code": text})
+
+    assert compile_text("NFD") == compile_text("NFC")
+
+
+def test_a_decomposed_key_of_an_earlier_request_is_refused():
+    statistic = make_statistic("SELECT procedure_code, count(*) FROM visits GROUP BY 1")
+    keys = {"procedure_code": KeyDomain(type="text", values=("a\N{COMBINING DIAERESIS}",))}
+    with pytest.raises(InvalidRequestError, match="NFC"):
+        compile_statistic(replace(statistic, keys=keys, version=4), load_default_schema())
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        "diagnosis_code LIKE '%I214%'",
+        "diagnosis_code ILIKE '%i214'",
+        "contains(diagnosis_code, 'I214')",
+        "regexp_matches(diagnosis_code, 'I214')",
+    ],
+)
+def test_a_code_without_its_dot_is_refused_behind_a_wildcard(test):
+    with pytest.raises(InvalidRequestError, match=r"Import writes '[Ii]21\.4'"):
+        check_run_texts(make_statistic(f"{COUNT} WHERE {test}"), SCHEMAS, {})
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        "diagnosis_code LIKE '%I21%'",
+        "diagnosis_code LIKE '%.A111'",
+        "diagnosis_code LIKE '%X1A'",
+        "replace(diagnosis_code, '.', '') LIKE '%I214%'",
+    ],
+)
+def test_a_part_of_a_stored_code_is_accepted_behind_a_wildcard(test):
+    assert check_run_texts(make_statistic(f"{COUNT} WHERE {test}"), SCHEMAS, {}) == []
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        *("hba1c = NULL", "hba1c <> NULL", "age BETWEEN 80 AND 18", "age > 200"),
+        *("year(admit_date) = 20", "admit_date < DATE '2010-01-01'", "hba1c >= 48"),
+    ],
+)
+def test_a_filter_that_no_row_can_pass_is_refused(test):
+    with pytest.raises(InvalidRequestError, match=r"IS NULL|no row can pass"):
+        refuse_impossible_filters(make_statistic(f"{COUNT} WHERE {test}"), SCHEMAS.values())
+
+
+@pytest.mark.parametrize(
+    "test", ["age > 200 OR age < 5", "age <= 200", "hba1c IS NULL", "age = 110"]
+)
+def test_a_filter_that_a_row_can_pass_is_accepted(test):
+    refuse_impossible_filters(make_statistic(f"{COUNT} WHERE {test}"), SCHEMAS.values())
+
+
+@pytest.mark.parametrize(
+    "statistic",
+    [
+        make_statistic(f"{BY_SEX} GROUP BY 1", keys={"sex": ["f", "m"]}),
+        make_statistic(f"{COUNT} WHERE hba1c = NULL"),
+    ],
+)
+def test_a_run_of_an_earlier_request_that_can_match_nothing_is_refused(statistic):
+    with pytest.raises(InvalidRequestError, match=r"never"):
+        check_run_texts(replace(statistic, version=4), SCHEMAS, {})
+
+
+def test_the_refusal_of_an_empty_key_names_its_values():
+    with pytest.raises(InvalidRequestError, match="'F', 'M', 'U'"):
+        compile_sql(f"{BY_SEX} WHERE sex = 'female' GROUP BY 1")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only a run's texts are checked"
+)
+def test_a_run_whose_range_has_its_upper_end_first_is_refused():
+    ages = {"type": "int", "min": 0, "max": 110}
+    sql = f"{COUNT} WHERE age BETWEEN $min_age AND $max_age"
+    statistic = make_statistic(sql, parameters={"min_age": ages, "max_age": ages})
+    with pytest.raises(InvalidRequestError):
+        check_run_texts(statistic, SCHEMAS, {"min_age": "80", "max_age": "18"})
+
+
+def test_a_quotient_of_many_nested_maxima_compiles():
+    steps = (
+        f"t{index + 1} AS (SELECT greatest(x, y) AS x, greatest(y, x) AS y, z FROM t{index})"
+        for index in range(40)
+    )
+    first = "SELECT count_if(age > 1) AS x, count_if(age > 2) AS y, count(*) AS z FROM visits"
+    plan = compile_sql(f"WITH t0 AS ({first}), {', '.join(steps)} SELECT z / x AS q FROM t40")
+    assert [item.limits for item in plan.release.column_ranges] == [(0, float("inf"))]
