@@ -10,6 +10,9 @@ Found by independent model testers of budgets and of recorded faults.
 | A run on one of three datasets made every query `complete` with a third of the rows | The run's datasets counted as all | The request's do, and the others are excluded as `not_asked`. |
 | A union of two selections of 108 cells was refused as over 250,000 rows | Each scan counted all cells | A catalog's cardinalities follow the number of values that each key keeps. Those of requests are unchanged, since they can affect a release. |
 
+**Conditions.** A further model tester got 0 (0, 0) through a `UNION ALL` of constants or of selections, and with a range that two filters split. The first fix also refused
+exclusions such as `NOT LIKE 'V%'`. The check now follows each branch and the filters below a test, and skips negated tests and labels.
+
 **Keys.** Always releasing the count of patients outside the keys would give a closed interval where there are none. It was rejected because it would change every catalog's release,
 and leave the published ones wrong. An author gets closed intervals by filtering to her keys, which the compiler then proves.
 

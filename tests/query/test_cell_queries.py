@@ -97,6 +97,14 @@ class RandomCatalog:
         "SELECT sum(n) FROM cells WHERE is_high IS NULL OR NOT is_high",
         "SELECT sum(n) FROM cells WHERE code = 'E11' OR sex = 'F'",
         "SELECT sum(n) FROM cells WHERE code IS NULL",
+        "SELECT sum(n) FROM cells WHERE code NOT LIKE 'V%' AND sex <> ''",
+        "SELECT sum(n) FROM cells WHERE left(code, 1) NOT IN ('I', 'V', 'Z')",
+        "SELECT CASE WHEN band < 0 THEN 'invalid' ELSE 'valid' END, sum(n) FROM cells GROUP BY 1",
+        "SELECT sum(n), sum(n) FILTER (sex = 'M' AND band > 40) FROM cells WHERE sex = 'F'",
+        """SELECT sum(n) FROM (FROM cells WHERE band < 20 UNION ALL FROM cells WHERE band > 50)
+        WHERE band < 55""",
+        """SELECT sum(a.n) FROM cells a LEFT JOIN (SELECT DISTINCT sex FROM cells WHERE sex = 'F') b
+        ON a.sex = b.sex WHERE coalesce(b.sex, 'none') = 'none'""",
         "SELECT sum(n) FROM cells WHERE n > 5000",
         "SELECT sum(n) FILTER (sex = 'F' AND band = 0), count(*) FILTER (band = 20) FROM cells",
         "SELECT sum(n) FILTER (sex = 'F'), sum(n) FROM cells WHERE band = 0",
@@ -233,6 +241,15 @@ def test_a_catalog_has_plain_cells(suffix):
         "SELECT n * (band > 80)::INT FROM cells",
         "SELECT sum(n) FROM (SELECT left(code, 1) AS chapter, n FROM cells) WHERE chapter = 'W'",
         "SELECT sum(n) FROM cells JOIN (VALUES ('E11'), ('W19')) v(c) ON code = c",
+        "SELECT sum(n) FROM cells WHERE NOT band < 90",
+        "SELECT sum(n) FROM cells WHERE sex <> 'male'",
+        "SELECT sum(n) FROM cells JOIN (SELECT 'E11.9' AS c UNION ALL SELECT 'I10') ON code = c",
+        """SELECT (SELECT sum(n) FROM cells WHERE code = c)
+        FROM (SELECT 'E11.9' AS c UNION ALL SELECT 'I10')""",
+        """SELECT sum(n) FROM (FROM cells WHERE sex = 'F' UNION ALL FROM cells WHERE sex = 'M')
+        WHERE code = 'E11.9'""",
+        "SELECT sum(n) FROM (FROM cells WHERE band >= 65) WHERE band <= 69",
+        "SELECT sum(n) FILTER (band < 70) FROM cells WHERE band > 64",
     ],
 )
 def test_a_value_without_a_cell_is_refused(sql):
