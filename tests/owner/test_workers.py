@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
+from riverbend.engine.version import get_software_version
 from riverbend.model.request_file import load_request_draft
 from riverbend.node.children import ChildTemplate
 from riverbend.owner.compute import supervisor, tasks
@@ -178,6 +179,26 @@ def test_requests_with_equal_code_share_a_batch_and_every_split_gives_equal_valu
             mixed = replace(total, part_versions=[b"other", *versions[1:]])
             mixed_values = await study.compute_values(workers, mixed)
             assert mixed_values not in (expected, await study.compute_values(workers, mixed))
+
+    asyncio.run(compute())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="mixed parts get a random version")
+def test_a_value_from_parts_of_machines_that_round_differently_can_be_reused(study):
+    task = study.build_task()
+
+    async def compute():
+        async with study.run_workers(1) as workers:
+            parts = [replace(task, part_index=index, part_count=2) for index in range(2)]
+            first, second = [await study.run_task(workers, part) for part in parts]
+            software_version = get_software_version(first.engine_version)
+            total = replace(
+                task,
+                exact_parts=[first.exact_values, second.exact_values],
+                part_versions=[first.engine_version, software_version + bytes(16)],
+            )
+            (candidate,) = (await study.run_task(workers, total)).candidates
+            assert get_software_version(candidate.engine_version) == software_version
 
     asyncio.run(compute())
 
