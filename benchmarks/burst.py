@@ -1,6 +1,7 @@
 """Burst and Growth on one machine: the wait from each run's submission to its combined answer."""
 
 import argparse
+import functools
 import sys
 from collections.abc import Sequence
 from pathlib import Path
@@ -34,6 +35,11 @@ def _build_parser() -> argparse.ArgumentParser:
         type=Path,
         help="create or reuse the cluster here, and leave it running until `cluster down`",
     )
+    parser.add_argument(
+        "--shares-cores",
+        action="store_true",
+        help="set shares_cores in a new cluster, which gives up the bound on answer time",
+    )
     parser.add_argument("--fsync-delay", type=float, default=0.0, help="seconds added to each")
     parser.add_argument("--fault", choices=FAULT_KINDS, help="inject this into every burst")
     parser.add_argument("--fault-at", type=float, help="seconds; default: half of --window")
@@ -58,9 +64,9 @@ def main(argument_list: Sequence[str] | None = None) -> int:
         parser.error(f"--preset {arguments.preset} requires --schema visits")
     schema = load_schema(arguments.schema)
     settings = msgspec.structs.replace(options.build_settings(arguments), schema=schema)
-    with run_cluster(
-        settings, arguments.cluster_directory, arguments.data_directory, arguments.fsync_delay
-    ) as cluster:
+    edit_config = functools.partial(msgspec.structs.replace, shares_cores=arguments.shares_cores)
+    directories = arguments.cluster_directory, arguments.data_directory
+    with run_cluster(settings, *directories, arguments.fsync_delay, edit_config) as cluster:
         records = run_bursts(cluster, arguments, _build_fault_plan(arguments))
         print_cpu_per_row(cluster, records)
         problems = check_bursts(cluster, arguments, records)
