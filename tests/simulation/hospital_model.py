@@ -73,6 +73,10 @@ class HospitalModel:
         self.schedule.workers = dict.fromkeys(self.workers, frozenset([SNAPSHOT_ID]))
         self.compute_scan_seconds = compute_scan_seconds
         self.slowdowns = {}
+        # Returns a further factor for each scan's elapsed time, as from waits for a core.
+        self.draw_slowdown = lambda: 1
+        # The wait for a core that each job reports from outside its scan.
+        self.outside_wait_seconds = 0.0
         # As NodeConfig.shares_cores.
         self.shares_cores = False
         # The CPU time that a worker adds to each scan, as when it rebuilds its lookup tables.
@@ -153,7 +157,7 @@ class HospitalModel:
 
     def _start_attempt(self, attempt):
         self.attempts.append(attempt)
-        task, slowdown = attempt.task, self.slowdowns.get(attempt.worker, 1)
+        task, slowdown = attempt.task, self.slowdowns.get(attempt.worker, 1) * self.draw_slowdown()
         if slowdown == math.inf:
             return
         time = self.now + OVERHEAD_SECONDS + self.other_seconds.get(attempt.job.works[0], 0.0)
@@ -175,8 +179,11 @@ class HospitalModel:
         exact_values = b"%3d" % task.part_index if has_exact_values else b""
         wall_seconds = cpu_seconds * slowdown
         counted_seconds = cpu_seconds if self.shares_cores else wall_seconds
-        times = counted_seconds, wall_seconds, wall_seconds - counted_seconds
-        outcome = tasks.Computed(candidates, exact_values, *times)
+        wait_seconds = wall_seconds - counted_seconds + self.outside_wait_seconds
+        times = counted_seconds, wall_seconds, wait_seconds
+        outcome = tasks.Computed(
+            candidates, exact_values, *times, b"", None if self.shares_cores else cpu_seconds
+        )
         if attempt.worker in self.crashing_workers:
             outcome = UnavailableError("the worker crashed")
         elif attempt.worker.replica in self.refusing_replicas:

@@ -64,6 +64,12 @@ def test_waits_for_a_core_reach_the_scheduler_only_noised(strategy):
     assert compute_accuracy(list_log_ratios(case, strategy, trial_count=20)) < 0.61
 
 
+@pytest.mark.parametrize("strategy", STRATEGIES)
+def test_contended_cores_keep_the_documented_bound(strategy):
+    case = COVERED_CASES["linear, the largest patient"]._replace(outside_wait_seconds=0.05)
+    assert compute_accuracy(list_log_ratios(case, strategy, trial_count=10)) < 0.61
+
+
 @pytest.mark.parametrize("leak", LEAKS)
 def test_replay_exposes_a_deliberate_leak(leak):
     strategy, injection = LEAKS[leak]

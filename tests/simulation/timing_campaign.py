@@ -39,6 +39,8 @@ class Case(NamedTuple):
     # The elapsed time per CPU second on every worker, and then on the first replica's alone.
     slowdown: float = 1
     replica_slowdown: float = 1
+    # As in HospitalModel. With such waits, the scheduler treats the cores as contended.
+    outside_wait_seconds: float = 0.0
 
 
 _LINEAR = "(SELECT max(age) AS m FROM visits GROUP BY patient_id)"
@@ -54,6 +56,7 @@ CASES = COVERED_CASES | {
     "mean over pairs, left out": Case(_PAIRS.format("avg"), 0.006),
     "linear, cores 2 times slower": Case(_LINEAR, 0.00015, slowdown=2),
     "linear, a replica 2 times slower": Case(_LINEAR, 0.00015, replica_slowdown=2),
+    "linear, contended cores": Case(_LINEAR, 0.00015, slowdown=4, outside_wait_seconds=0.05),
     "linear, 2.6 times p": Case(_LINEAR, 0.0006),
     "linear, 16 times p": Case(_LINEAR, 0.0036),
 }
@@ -93,6 +96,20 @@ class _RecordingPadder(Padder):
             cpu_seconds = min(compute_scan_seconds(task, has_patient), task.max_cpu_seconds)
             wall_seconds = min(cpu_seconds * self.slowdowns[attempt.worker], task.timeout_seconds)
             self.log_ratio += sign * _compute_log_likelihood(wall_seconds, seconds, noise)
+        return seconds
+
+    def _add_cpu_noise(self, attempt, cpu_seconds, noise_scale):
+        task, key = attempt.task, (round(attempt.start_time, 4), attempt.worker, "CPU")
+        if self._replayed_draws:
+            return self._replayed_draws[key]
+        seconds = self.draws[key] = super()._add_cpu_noise(attempt, cpu_seconds, noise_scale)
+        max_seconds = min(
+            task.max_cpu_seconds, task.timeout_seconds / self.slowdowns[attempt.worker]
+        )
+        for has_patient, sign in ((True, 1), (False, -1)):
+            cpu_seconds = min(compute_scan_seconds(task, has_patient), max_seconds)
+            log_hazard = math.log(NOISE_SHIFT) + (cpu_seconds - seconds) / noise_scale
+            self.log_ratio += sign * (log_hazard - math.exp(log_hazard))
         return seconds
 
 
@@ -146,6 +163,7 @@ def _run_attack(case, strategy, seed, has_patient, spent_evidence, replayed_draw
     create_padder = functools.partial(_RecordingPadder, replayed_draws=replayed_draws)
     hospital = HospitalModel(seed, worker_count, has_patient, create_padder)
     hospital.evidence.read_evidence = lambda name: spent_evidence.get(name, 0.0)
+    hospital.outside_wait_seconds = case.outside_wait_seconds
     hospital.slowdowns = hospital.padder.slowdowns = {
         worker: case.slowdown * (case.replica_slowdown if worker.replica == "a" else 1)
         for worker in hospital.workers

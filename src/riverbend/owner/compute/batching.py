@@ -8,7 +8,7 @@ from riverbend.owner.compute import deadlines, tasks
 from riverbend.owner.compute.fair_shares import FairShares
 from riverbend.owner.compute.job_limits import LONG_JOB_SECONDS, VERY_LONG_JOB_SECONDS, JobLimits
 from riverbend.owner.compute.jobs import PART_SECONDS, Batch, Work
-from riverbend.owner.compute.padding.batches import BatchPadding
+from riverbend.owner.compute.padding.batches import BatchKind, BatchPadding
 from riverbend.owner.compute.padding.estimates import PaddedStatistic
 from riverbend.owner.compute.schedule import Schedule
 
@@ -47,7 +47,7 @@ class Batcher:
         seconds, work = batch.get_single_job_seconds(), batch.works[0]
         is_very_long = seconds > VERY_LONG_JOB_SECONDS
         if statistic.needs_calibration() and not statistic.needs_measurement(work.arrival_time):
-            padding = BatchPadding(statistic, "calibration", researcher=work.researcher)
+            padding = self._create_padding(work, statistic, "calibration")
         elif is_very_long and (
             split := self._limits.split_very_long_scan(batch.works[0], idle_count)
         ):
@@ -90,24 +90,27 @@ class Batcher:
             if may_measure and remaining_seconds > max(
                 waited_seconds, statistic.get_margin_seconds(1)
             ):
-                return BatchPadding(statistic, "measurement", researcher=work.researcher)
+                # On one worker, it could miss the deadline even if the estimate is too high.
+                part_count = min(statistic.split_scan(1, PART_SECONDS, 1)[0], idle_count)
+                return self._create_padding(work, statistic, "measurement", part_count=part_count)
             self._refuse_run(work, statistic, remaining_seconds)
         part_seconds = PART_SECONDS
         if schedule.is_contended():
             part_seconds, idle_count = _CONTENDED_PART_SECONDS, 1
-        if statistic.needs_measurement(work.arrival_time) or (
-            may_measure and self._is_backlog_late(work, statistic)
+        if not schedule.counts_core_waits() and (
+            statistic.needs_measurement(work.arrival_time)
+            or (may_measure and self._is_backlog_late(work, statistic))
         ):
             # After a jump the estimate is probably too high, and each part repeats the margin.
             part_seconds = LONG_JOB_SECONDS if statistic.has_jumped else part_seconds
             part_count, _ = statistic.split_scan(1, part_seconds, 1)
-            return BatchPadding(
-                statistic, "measurement", researcher=work.researcher, part_count=part_count
-            )
+            return self._create_padding(work, statistic, "measurement", part_count=part_count)
         run_count = 1
         if batch.accepts_runs and statistic.is_measured:
             max_count = min(_BATCH_FACTOR * part_seconds, remaining_seconds) / seconds
-            max_count = min(max_count, part_seconds / statistic.get_margin_seconds(1))
+            # Each batch whose time includes waits spends evidence, so those are fewer and larger.
+            max_margin_seconds = part_seconds * (1 + schedule.counts_core_waits())
+            max_count = min(max_count, max_margin_seconds / statistic.get_margin_seconds(1))
             run_count = self._add_runs(batch, statistic, max_count)
         spare_count = (idle_count + 1) // (len(schedule.queue) + 1)
         part_count, _ = statistic.split_scan(run_count, part_seconds, spare_count)
@@ -117,8 +120,25 @@ class Batcher:
             part_count = max(
                 part_count, statistic.count_idle_parts(idle_count // len(schedule.queue))
             )
+        return self._create_padding(work, statistic, "scan", run_count, part_count, is_idle)
+
+    def _create_padding(
+        self,
+        work: Work,
+        statistic: PaddedStatistic,
+        kind: BatchKind,
+        run_count: int = 1,
+        part_count: int = 1,
+        is_idle: bool = False,
+    ) -> BatchPadding:
         return BatchPadding(
-            statistic, "scan", run_count, part_count, researcher=work.researcher, is_idle=is_idle
+            statistic,
+            kind,
+            run_count,
+            part_count,
+            researcher=work.researcher,
+            is_idle=is_idle,
+            is_contended=self._schedule.counts_core_waits(),
         )
 
     def _refuse_run(

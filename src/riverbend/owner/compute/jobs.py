@@ -145,13 +145,17 @@ class Attempt:
     is_hedge: bool
     # The padded duration of its scan, or the noised time if that is longer.
     padded_seconds: float = 0.0
+    # Its scan's noised CPU time if one was drawn, and how long the two show that the scan waited.
+    noised_cpu_seconds: float = math.inf
+    min_wait_seconds: float = 0.0
 
     def may_be_interrupted(self) -> bool:
-        """Tell whether its padded time passes a limit. Its result then never counts."""
+        """Tell whether a noised time passes a limit. Its result then never counts."""
         task, seconds = self.task, self.padded_seconds
         if not seconds or not isinstance(task, tasks.ComputePartials):
             return False
-        return seconds > task.max_cpu_seconds or seconds >= task.timeout_seconds
+        cpu_seconds = min(seconds, self.noised_cpu_seconds)
+        return cpu_seconds > task.max_cpu_seconds or seconds >= task.timeout_seconds
 
 
 class Release(NamedTuple):

@@ -49,7 +49,9 @@ class Retries:
             seconds += padding.statistic.load_seconds / padding.part_count
         if self._schedule.is_contended() or (padding and not padding.statistic.is_measured):
             # The job is likely to be late on any worker.
-            seconds += _LATE_HEDGE_SECONDS + _HEDGE_FACTOR * min(seconds, LONG_JOB_SECONDS)
+            delay_seconds = _LATE_HEDGE_SECONDS + _HEDGE_FACTOR * min(seconds, LONG_JOB_SECONDS)
+            # A noised time that includes waits is about twice as long as the waits alone.
+            seconds += delay_seconds * (2 if padding and padding.is_contended else 1)
         return self._schedule.now + seconds + len(job.attempts) * self.hedge_seconds
 
     def choose_worker(self, job: Job) -> WorkerId | None:

@@ -14,6 +14,8 @@ from riverbend.owner.compute.slow_replicas import SlowReplicaDetector
 _MAX_MEDIAN_MULTIPLE = 4
 # The partly started batches of a divided snapshot, as a share of the number of workers.
 _MAX_LEAD_SHARE = 2 / 3
+# A hospital has a backlog if its queue has been longer than this within that time.
+_BACKLOG_BATCHES_PER_WORKER, _BACKLOG_MEMORY_SECONDS = 1, 5.0
 
 
 class Schedule:
@@ -37,6 +39,7 @@ class Schedule:
         self.compiling_workers: dict[WorkerId, float] = {}
         self.contention = ContentionDetector()
         self.slowness = SlowReplicaDetector()
+        self._backlog_time = -math.inf
 
     def has_passed(self, time: float) -> bool:
         """Tell whether time has come, and otherwise lower wake_time to it."""
@@ -47,6 +50,16 @@ class Schedule:
     def is_contended(self) -> bool:
         """Tell whether recent jobs have waited for cores."""
         return self.contention.is_contended and self.now < self.contention.expiry_time
+
+    def counts_core_waits(self) -> bool:
+        """Tell whether runs are backlogged behind scans whose noised time includes waits."""
+        has_backlog = self.now < self._backlog_time + _BACKLOG_MEMORY_SECONDS
+        return has_backlog and self.is_contended() and self.contention.counts_waits
+
+    def record_backlog(self) -> None:
+        """Note whether the queue is long now."""
+        if len(self.queue) > _BACKLOG_BATCHES_PER_WORKER * len(self.workers):
+            self._backlog_time = self.now
 
     def get_queue_age_seconds(self, now: float) -> float:
         """Return how long the oldest queued work has waited."""

@@ -64,6 +64,7 @@ class Scheduler:
         """Return what has to be done now, in order, and set schedule.wake_time."""
         schedule = self.schedule
         schedule.now, schedule.wake_time = now, math.inf
+        schedule.record_backlog()
         if not self._has_pending_work:
             self._progress_time = now
         for attempt, outcome in self._padder.pop_ended_attempts(now):
@@ -206,8 +207,7 @@ class Scheduler:
             overrun_seconds = attempt.padded_seconds - batch.get_expected_seconds()
             self._shares.charge_researchers(job, overrun_seconds * (len(job.attempts) + 1))
             if not batch.is_long:
-                times = outcome.core_wait_seconds, attempt.padded_seconds, schedule.now
-                schedule.contention.record_job(attempt.worker.replica, *times)
+                schedule.contention.record_job(attempt, outcome, schedule.now)
             has_values = job.has_result and (outcome.candidates or outcome.exact_values)
             if has_values and batch.padding.kind != "calibration":
                 self._add_part(batch, outcome)

@@ -102,6 +102,8 @@ class Computed(msgspec.Struct, frozen=True, array_like=True):
     core_wait_seconds: _Seconds = 0.0
     # The software that computed exact_values.
     engine_version: bytes = b""
+    # The CPU time of the scan, or None if counted_seconds is that already.
+    cpu_seconds: _Seconds | None = None
 
 
 class ComputePartials(Call[Computed], frozen=True):

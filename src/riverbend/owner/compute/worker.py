@@ -221,14 +221,15 @@ class _Worker:
         times = wall_seconds, wall_seconds, max(wait_seconds - scan_wait_seconds, 0)
         if self._config.shares_cores:
             times = cpu_seconds, wall_seconds, wait_seconds
+        fields = *times, ENGINE_VERSION, None if self._config.shares_cores else cpu_seconds
         if not exact_values:
             # The interrupt may have left one of the statistic's lookup tables incomplete.
             plans.discard_statistic(code)
-            return tasks.Computed([], b"", *times)
+            return tasks.Computed([], b"", *fields)
         is_returned = task.part_count > 1 or task.returns_exact_values
         exact_part = np.concatenate(exact_values).tobytes() if is_returned else b""
         if task.part_count > 1:
-            return tasks.Computed([], exact_part, *times, ENGINE_VERSION)
+            return tasks.Computed([], exact_part, *fields)
         # Parts from other software may add up to other exact values, which need other noise.
         is_repeatable = set(task.part_versions) <= {ENGINE_VERSION}
         engine_version = ENGINE_VERSION if is_repeatable else os.urandom(len(ENGINE_VERSION))
@@ -243,7 +244,7 @@ class _Worker:
             candidates.append(
                 self._seal_candidate(run, noised_values, omitted_count, salt, engine_version)
             )
-        return tasks.Computed(candidates, exact_part, *times, ENGINE_VERSION)
+        return tasks.Computed(candidates, exact_part, *fields)
 
     def _check_run(self, signed: Signed, code: tasks.Code) -> _CheckedRun:
         """The node has checked the run against its request."""

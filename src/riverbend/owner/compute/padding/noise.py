@@ -20,6 +20,11 @@ _SCALE_SLOPE, _MAX_WIDENED_SECONDS = 0.125, 0.1
 _CHARGED_NOISE_SCALES, MAX_CHARGE_FACTOR = 5, 1.03
 
 
+def draw_scale_count(generator: random.Random) -> float:
+    """Return a draw of the noise, in units of its scale."""
+    return math.log(NOISE_SHIFT / generator.expovariate(1))
+
+
 class TimeNoise(NamedTuple):
     """Standard Gumbel noise on an axis whose unit is the local scale. All times are in seconds."""
 
@@ -48,20 +53,20 @@ class TimeNoise(NamedTuple):
 
     def add_noise(self, seconds: float, generator: random.Random) -> float:
         """Return the noised form of an elapsed time. It is never shorter."""
-        scale_count = math.log(NOISE_SHIFT / generator.expovariate(1))
-        return max(self._shift_seconds(seconds, scale_count), seconds)
+        return max(self.shift_seconds(seconds, draw_scale_count(generator)), seconds)
 
     def compute_charge_factor(self, padded_seconds: float) -> float:
         """Return an overrun's evidence, in units of (the patient's time / min_scale)**2."""
         if self.min_scale >= _MAX_WIDENED_SECONDS:
             return 1
-        scale = self.get_scale(self._shift_seconds(padded_seconds, -_CHARGED_NOISE_SCALES))
+        scale = self.get_scale(self.shift_seconds(padded_seconds, -_CHARGED_NOISE_SCALES))
         return MAX_CHARGE_FACTOR * (self.min_scale / scale) ** 2
 
     def estimate_excess_seconds(self, padded_seconds: float) -> float:
         """Return by about how much a scan would have overrun if the noise did not widen."""
-        seconds = self._shift_seconds(padded_seconds, -_MEAN_NOISE_SCALES)
+        seconds = self.shift_seconds(padded_seconds, -_MEAN_NOISE_SCALES)
         return seconds + _MEAN_NOISE_SCALES * self.min_scale - self.padded_duration
 
-    def _shift_seconds(self, seconds: float, scale_count: float) -> float:
+    def shift_seconds(self, seconds: float, scale_count: float) -> float:
+        """Return the time that lies scale_count local scales after seconds."""
         return self.convert_to_seconds(self.convert_to_scales(seconds) + scale_count)

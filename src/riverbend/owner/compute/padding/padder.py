@@ -6,7 +6,8 @@ from collections.abc import Iterator
 
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.jobs import Attempt, Batch, Effect, StoreEvidence, StoreOverrun
-from riverbend.owner.compute.padding.noise import TimeNoise
+from riverbend.owner.compute.padding.batches import BatchPadding, NoisedTimes
+from riverbend.owner.compute.padding.noise import TimeNoise, draw_scale_count
 
 # A hedge counts as no overrun of its statistic, so its noise is this many times wider.
 HEDGE_NOISE_FACTOR = 8
@@ -31,12 +32,10 @@ class Padder:
         """Take an attempt that is sent to a worker. A hedge's evidence is charged in advance."""
         self._end_times[attempt] = math.inf
         if attempt.is_hedge and (padding := attempt.job.batch.padding):
-            statistic = padding.statistic
             scale_ratio = HEDGE_NOISE_FACTOR * padding.get_due_level().scale_ratio
-            patient_seconds = statistic.patient_seconds * padding.run_count
+            patient_seconds = padding.statistic.patient_seconds * padding.run_count
             self._hedge_noise_scales[attempt] = scale_ratio * patient_seconds
-            statistic.dataset.charge_accounts(padding.accounts[:1], scale_ratio**-2)
-            self.effects.append(StoreEvidence(statistic, padding.accounts[:1]))
+            self._charge_hedge(padding, scale_ratio * patient_seconds)
 
     def add_reply(self, attempt: Attempt, outcome: object, now: float) -> None:
         """Take a worker's reply or error. Only that of a scan is withheld."""
@@ -120,12 +119,18 @@ class Padder:
         (outcome, _), padding = self._replies.pop(attempt), attempt.job.batch.padding
         if not padding or not isinstance(outcome, tasks.Computed):
             return outcome
+        if outcome.cpu_seconds is not None and padding.needs_cpu_time(attempt.padded_seconds):
+            self._draw_cpu_time(attempt, padding, outcome.cpu_seconds)
         statistic, may_be_interrupted = padding.statistic, attempt.may_be_interrupted()
         if may_be_interrupted and isinstance(attempt.task, tasks.ComputePartials):
             generation = attempt.task.plan_generation + 1
             statistic.plan_generation = max(statistic.plan_generation, generation)
         if attempt.is_hedge:
             return outcome
+        times = NoisedTimes(
+            attempt.padded_seconds, attempt.noised_cpu_seconds, outcome.core_wait_seconds
+        )
+        attempt.min_wait_seconds = padding.compute_min_wait_seconds(times)
         if attempt.padded_seconds > padding.padded_duration:
             if not padding.has_overrun:
                 self.effects.append(StoreOverrun(statistic, padding.kind == "calibration"))
@@ -133,5 +138,23 @@ class Padder:
                 self.effects.append(StoreEvidence(statistic, padding.accounts))
         # If a hedge has overtaken the attempt, its time describes the worker, not the statistic.
         if not attempt.job.has_result:
-            padding.record_part(attempt.padded_seconds, may_be_interrupted)
+            padding.record_part(times, may_be_interrupted)
         return outcome
+
+    def _draw_cpu_time(self, attempt: Attempt, padding: BatchPadding, cpu_seconds: float) -> None:
+        """Set attempt.noised_cpu_seconds, and charge its evidence."""
+        attempt.noised_cpu_seconds = self._add_cpu_noise(
+            attempt, cpu_seconds, padding.cpu_noise_scale
+        )
+        if attempt.is_hedge:
+            self._charge_hedge(padding, padding.cpu_noise_scale)
+        elif padding.charge_cpu_time():
+            self.effects.append(StoreEvidence(padding.statistic, padding.accounts))
+
+    def _add_cpu_noise(self, attempt: Attempt, seconds: float, noise_scale: float) -> float:
+        return seconds + noise_scale * max(draw_scale_count(self._generator), 0.0)
+
+    def _charge_hedge(self, padding: BatchPadding, noise_scale: float) -> None:
+        statistic, accounts = padding.statistic, padding.accounts[:1]
+        statistic.dataset.charge_accounts(accounts, padding.compute_evidence(noise_scale))
+        self.effects.append(StoreEvidence(statistic, accounts))

@@ -1,0 +1,66 @@
+"""Scans whose elapsed time includes waits, with shares_cores at its default."""
+
+import math
+import random
+
+import pytest
+
+from tests.simulation.hospital_model import (
+    HospitalModel,
+    create_statistic,
+    create_unmeasured_statistic,
+)
+
+
+def create_contended_hospital(seed):
+    """Return a hospital whose scans take 1 to about 20 times their CPU time, and 4 on average."""
+    hospital, generator = HospitalModel(seed), random.Random(seed)
+    hospital.draw_slowdown = lambda: 1 + generator.expovariate(1 / 3)
+    hospital.outside_wait_seconds = 0.02
+    return hospital
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_every_run_of_repeated_bursts_completes_on_contended_cores(seed):
+    hospital, generator = create_contended_hospital(seed), random.Random(seed)
+    statistics = [create_unmeasured_statistic(generator.uniform(2e-4, 1e-3)) for _ in range(40)]
+    for _ in range(4):
+        works = []
+        for index in range(300):
+            [statistic] = generator.choices(statistics, [1 / rank for rank in range(1, 41)])
+            works.append(hospital.submit_run(statistic, 0.02, f"researcher-{index}"))
+            hospital.run_for(1 / 300)
+        hospital.run_for(60)
+        assert max(map(hospital.get_wait, works)) < 30
+
+
+def test_waits_do_not_raise_an_estimate_or_discard_a_result():
+    hospital, statistic = HospitalModel(), create_unmeasured_statistic(3e-4)
+    hospital.slowdowns = dict.fromkeys(hospital.workers, 40)
+    work = hospital.submit_run(statistic, 0.02)
+    hospital.run_for(30)
+    assert hospital.get_wait(work) < math.inf
+    assert len(hospital.attempts) == 1
+    assert statistic.scan_seconds < 0.2
+
+
+def test_a_costly_scan_is_split_on_contended_cores():
+    hospital, statistic = create_contended_hospital(0), create_unmeasured_statistic(3e-4)
+    for _ in range(20):
+        hospital.submit_run(create_statistic(), 0.001)
+    hospital.run_for(1)
+    work = hospital.submit_run(statistic, 3)
+    hospital.run_for(30)
+    assert hospital.get_wait(work) < 30
+    assert 1.5 < statistic.scan_seconds < 6
+
+
+def test_a_pause_during_a_split_scan_leaves_later_runs_in_time():
+    hospital, statistic = HospitalModel(worker_count=4), create_statistic(0.03, seconds=8)
+    for pause_factor in (1, 100, 1, 1, 1):
+        hospital.slowdowns = dict.fromkeys(hospital.workers, pause_factor)
+        work = hospital.submit_run(statistic, 7.9, timeout_seconds=8)
+        hospital.run_for(0.01)
+        hospital.slowdowns = {}
+        hospital.run_for(60)
+        assert pause_factor > 1 or hospital.get_wait(work) < 8
