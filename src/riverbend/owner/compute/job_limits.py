@@ -24,6 +24,12 @@ class JobLimits:
 
     def __init__(self, schedule: Schedule) -> None:
         self._schedule = schedule
+        # The results of _list_urgent_works since start_search, by its argument.
+        self._urgent_works: dict[bool, set[Work]] = {}
+
+    def start_search(self) -> None:
+        """Call this before must_wait whenever the schedule may have changed."""
+        self._urgent_works.clear()
 
     def must_yield_cores(self) -> bool:
         """On contended cores, parallel scans only take time from hospitals with longer queues."""
@@ -176,12 +182,19 @@ class JobLimits:
         """Tell whether a very long batch may use the share of the long jobs, to meet deadlines."""
         if batch.is_parallel:
             return True
+        if (is_measured := statistic.is_measured) not in self._urgent_works:
+            self._urgent_works[is_measured] = set(self._list_urgent_works(is_measured))
+        return batch.works[0] in self._urgent_works[is_measured]
+
+    def _list_urgent_works(self, is_measured: bool) -> list[Work]:
+        """Return the very long backlog if more workers would make fewer of its runs late."""
         if not self._has_only_jobs_over(VERY_LONG_JOB_SECONDS):
-            return False
+            return []
         works, end_times = self._list_very_long_backlog()
         usual_count, max_count = map(self._count_allowed_workers, _LONG_JOB_SHARES)
-        usual_count = usual_count if statistic.is_measured else 1
-        late_count = deadlines.count_late_runs(works, end_times, usual_count, 0)
-        if not late_count or batch.works[0] not in works:
-            return False
-        return deadlines.count_late_runs(works, end_times, max_count, 1) < late_count
+        late_count = deadlines.count_late_runs(
+            works, end_times, usual_count if is_measured else 1, 0
+        )
+        if late_count and deadlines.count_late_runs(works, end_times, max_count, 1) < late_count:
+            return works
+        return []

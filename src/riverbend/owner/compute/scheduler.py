@@ -40,7 +40,7 @@ class Scheduler:
         self._release_time = math.inf
         # When a job last completed, or no work was pending.
         self._progress_time = 0.0
-        self._has_pending_work = False
+        self._has_pending_work = self._has_cancelled_work = False
 
     def add_work(self, work: Work) -> None:
         """Queue work, which ends with a Release unless it is cancelled."""
@@ -53,8 +53,8 @@ class Scheduler:
 
     def cancel_work(self, work: Work) -> None:
         """Start nothing more for work. A started job keeps its worker for its padded time."""
-        work.has_ended, queue = True, self.schedule.queue
-        queue[:] = [item for item in queue if work not in item.works or item.is_needed()]
+        # One pass over the queue then removes all the work that is cancelled together.
+        work.has_ended = self._has_cancelled_work = True
 
     def finish_attempt(self, attempt: Attempt, outcome: object, now: float) -> None:
         """Take a worker's reply or error. UnavailableError means that the attempt was lost."""
@@ -64,6 +64,9 @@ class Scheduler:
         """Return what has to be done now, in order, and set schedule.wake_time."""
         schedule = self.schedule
         schedule.now, schedule.wake_time = now, math.inf
+        if self._has_cancelled_work:
+            schedule.queue[:] = [item for item in schedule.queue if item.is_needed()]
+            self._has_cancelled_work = False
         schedule.record_backlog()
         if not self._has_pending_work:
             self._progress_time = now
@@ -108,6 +111,7 @@ class Scheduler:
         if schedule.workers.keys() <= schedule.idle_times.keys() or self._limits.must_yield_cores():
             return None
         batch, start_time, blocked_statistics = None, math.inf, set()
+        self._limits.start_search()
         for item in schedule.queue:
             if item.works[0].arrival_time >= start_time:
                 break
