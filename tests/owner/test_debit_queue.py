@@ -13,8 +13,10 @@ from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.leader.fair_queue import FairQueue
 from riverbend.owner.state.commands import OwnerCommand, RaiseSlot
+from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import decode_union, encode
-from tests.owner.state_harness import DATASET, UNIT, OwnerHarness
+from riverbend.system.errors import UnavailableError
+from tests.owner.state_harness import DATASET, UNIT, OwnerHarness, build_run
 
 
 @contextlib.asynccontextmanager
@@ -116,5 +118,25 @@ def test_a_backlog_behind_a_full_window_is_ranked_only_when_a_hold_can_proceed()
             blocked_result.cancel()
             declined_result = submit_hold(run_id="declined", epsilon=10**6 * UNIT)
             assert await asyncio.wait_for(declined_result, 10) == "invalid_run"
+
+    asyncio.run(check())
+
+
+def test_run_records_are_committed_in_bounded_entries_and_survive_a_failed_commit():
+    async def check():
+        async with submit_holds(0, 1, {}) as (_, queue, _, batches):
+            propose, failure = queue._replica.propose, asyncio.Future()
+            failure.set_exception(UnavailableError("the leader has no majority"))
+            failures = [failure]
+            queue._replica.propose = lambda command: (
+                failures.pop() if failures else propose(command)
+            )
+            record = RunRecord(replace(build_run("run"), payload=bytes(60_000)))
+            queue.add_run_records({str(index): record for index in range(600)})
+            async with asyncio.timeout(60):
+                while queue.run_records:
+                    await asyncio.sleep(0.01)
+            assert sum(len(batch.settle.run_records) for batch in batches) == 600
+            assert max(len(encode(batch)) for batch in batches) < 2**20
 
     asyncio.run(check())

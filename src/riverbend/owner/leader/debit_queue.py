@@ -16,6 +16,7 @@ from riverbend.node.store import Command
 from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.leader.escrow_window import EscrowWindow
 from riverbend.owner.leader.fair_queue import Demand, FairQueue
+from riverbend.owner.leader.hub_link import split_into_batches
 from riverbend.owner.leader.link_estimator import LinkEstimator
 from riverbend.owner.state import release
 from riverbend.owner.state.commands import DebitBatch, Hold, Resume, RunTerms, Settle
@@ -56,7 +57,7 @@ class DebitQueue:
         self.expects_holds = False
         # Set when there may be something to report.
         self.needs_report = asyncio.Event()
-        # As in Settle: the verdicts that are queued or being committed, and the queued records.
+        # As in Settle: the verdicts and the records that are queued or being committed.
         self.verdicts: dict[int, bool] = {}
         self.run_records: dict[str, RunRecord] = {}
         # The session that got them.
@@ -294,13 +295,16 @@ class DebitQueue:
         debits, session_id = self._state.debits, self._state.session_id
         # A deposed leader still answers for its envelopes.
         is_current = session_id == self._session_id
-        verdicts, records = ([*self.verdicts.items()], self.run_records) if is_current else ([], {})
+        verdicts = [*self.verdicts.items()] if is_current else []
+        if not is_current:
+            self.run_records = {}
+        records = dict(next(split_into_batches(self.run_records.items()), []))
         senders = debits.refused_senders | {
             position: debits.outbox[position].sender
             for position, is_accepted in verdicts
             if not is_accepted and position in debits.outbox
         }
-        unsent, self.run_records = self.sender.withhold_envelopes(senders), {}
+        unsent = self.sender.withhold_envelopes(senders)
         position = self._receipted_position if is_current else 0
         return Settle(get_unix_milliseconds(), session_id, verdicts, position, unsent, records)
 
@@ -319,6 +323,13 @@ class DebitQueue:
             # The runs try again, and the next report asks for the verdicts again.
             results = [release.NOT_READY] * len(holds)
             self._schedule_settlement()
+        else:
+            # Nobody asks the hub for a record again, so it stays queued until it is committed.
+            for run_id, record in settle.run_records.items():
+                if self.run_records.get(run_id) is record:
+                    del self.run_records[run_id]
+            if settle.run_records and self.run_records:
+                self._schedule_settlement(is_urgent=True)
         for position, _ in settle.verdicts:
             self.verdicts.pop(position, None)
         self.sender.forget_finished(self._state.debits)
