@@ -1,6 +1,7 @@
 """What a session concludes from the durations of its calls."""
 
 import asyncio
+import contextlib
 import math
 from types import SimpleNamespace
 
@@ -9,7 +10,9 @@ import pytest
 from riverbend.hub.gateway.pulls import _select_runs, _Stream
 from riverbend.hub.messages import OpenedRun
 from riverbend.owner.leader.hub_link import HubLink
+from riverbend.owner.leader.pulls import PullStream
 from riverbend.protocol.hub_calls import PullWork
+from riverbend.system.errors import UnavailableError
 
 
 class ScriptedLink(HubLink):
@@ -85,3 +88,32 @@ def test_only_a_backlog_makes_a_pull_skip_late_runs(
         0, 0, 0, max_byte_count=max_byte_count, min_remaining_seconds=min_remaining_seconds
     )
     assert [run.sequence for run in _select_runs(stream, call, now=0)] == expected
+
+
+def test_a_large_envelope_is_not_timely_until_the_upload_rate_is_measured(link):
+    estimator, envelope_bytes = link.estimator, 1_800_000
+    estimator.record_report(0, 0.02, 500)
+    assert estimator.estimate_delivery_seconds(500) < 0.1
+    assert estimator.estimate_delivery_seconds(envelope_bytes) > 30
+    assert estimator.may_send_padding(1)
+    estimator.record_report(1, 1.03, 2**17)
+    assert estimator.estimate_delivery_seconds(envelope_bytes) < 1
+
+
+def test_a_round_trip_above_the_first_timeout_is_measured(link):
+    async def call_hub(call, timeout_seconds, hedge_seconds):
+        link.now += min(timeout_seconds, round_trip_seconds)
+        if timeout_seconds < round_trip_seconds:
+            raise UnavailableError("the call has timed out")
+        return SimpleNamespace(waited_seconds=0, runs=[], closures=None)
+
+    async def send_pulls():
+        for _ in range(4):
+            with contextlib.suppress(UnavailableError):
+                await pulls._send_pull(0)
+
+    link.client.call, pulls = call_hub, PullStream(link, 1, 0, None)
+    for round_trip_seconds in (9, 0.01):
+        asyncio.run(send_pulls())
+        assert link.estimator.transit_seconds == pytest.approx(round_trip_seconds)
+    assert pulls._timeout_seconds == 4

@@ -14,6 +14,9 @@ _COMMIT_COUNT = 2
 _TRANSFER_FACTOR = 1.5
 # A smaller report measures only the latency.
 _MIN_MEASURED_BYTES = 2**15
+# Until a report shows more, the link is assumed to upload only this much. An envelope that would
+# then be late is preceded by padding of at most this size, which risks no epsilon.
+_UNMEASURED_BYTES_PER_SECOND, MAX_PADDING_BYTES = 8_000, 2**17
 # Padding takes at most one part in this many of the link's time.
 _PADDING_INTERVAL_FACTOR = 10
 # Queues and scheduling only ever add delay, so the best sample of these periods is the estimate.
@@ -70,7 +73,8 @@ class LinkEstimator:
         self._round_trip = _WindowedMinimum(_ROUND_TRIP_PERIOD_SECONDS)
         self._download_seconds_per_byte = _WindowedMinimum(_RATE_PERIOD_SECONDS)
         self._pulls, self._reports = _SustainedDuration(), _SustainedDuration()
-        self._commit_seconds = self._upload_seconds_per_byte = 0.0
+        self._commit_seconds = 0.0
+        self._upload_seconds_per_byte = 1 / _UNMEASURED_BYTES_PER_SECOND
         self._padding_time = -math.inf
 
     @property

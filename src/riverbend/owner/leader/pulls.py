@@ -14,9 +14,12 @@ from msgspec.structs import replace
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import PullWork, Work
+from riverbend.system.errors import UnavailableError
 from riverbend.system.retries import retry_while_unavailable
+from riverbend.system.timers import TIMER_RESOLUTION_SECONDS
 
-_TIMEOUT_SECONDS = 4.0
+# Only an answered pull measures the link, so each that times out doubles the timeout of the next.
+_TIMEOUT_SECONDS, _MAX_TIMEOUT_SECONDS = 4.0, 32.0
 # How long a pull waits at the hub for a run, and how long until another replica is asked.
 _WAIT_SECONDS, _HEDGE_SECONDS = 0.5, 0.9
 # The hub forms one batch in this time, so more calls per round trip would gain nothing.
@@ -42,6 +45,7 @@ class PullStream:
     # True if a reply was lost, so that the hub must go back to the cursor.
     _needs_rewind = True
     _last_run_time = -math.inf
+    _timeout_seconds = _TIMEOUT_SECONDS
 
     def start_pulls(self) -> None:
         """Fill the link's window with pulls. The first never stops."""
@@ -83,10 +87,18 @@ class PullStream:
             with_closures=not link.is_narrow(),
         )
         self._needs_rewind, sent_at = False, link.get_time()
-        work = await link.call_once(
-            pull, _TIMEOUT_SECONDS, estimator.transit_seconds, _HEDGE_SECONDS
-        )
+        timeout_seconds = self._timeout_seconds
+        try:
+            work = await link.call_once(
+                pull, timeout_seconds, estimator.transit_seconds, _HEDGE_SECONDS
+            )
+        except UnavailableError:
+            has_timed_out = link.get_time() + TIMER_RESOLUTION_SECONDS >= sent_at + timeout_seconds
+            if has_timed_out and link.client.has_responsive_endpoint():
+                self._timeout_seconds = min(2 * timeout_seconds, _MAX_TIMEOUT_SECONDS)
+            raise
         now = link.get_time()
+        self._timeout_seconds = max(min(timeout_seconds, 2 * (now - sent_at)), _TIMEOUT_SECONDS)
         answered_at = min(sent_at + work.waited_seconds, now)
         if work.runs or (work.closures and work.closures.items):
             estimator.record_download(len(encode(work)), answered_at, now)

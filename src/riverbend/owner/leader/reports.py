@@ -13,6 +13,7 @@ from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.fair_queue import Demand, FairQueue
 from riverbend.owner.leader.hub_link import CALL_TIMEOUT_SECONDS, HubLink
+from riverbend.owner.leader.link_estimator import MAX_PADDING_BYTES
 from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
@@ -253,14 +254,15 @@ class ReportStream:
         return self._is_deliverable(debit) and self._queue.sender.may_send(debit)
 
     def _add_padding(self, claims: dict[int, Answer]) -> None:
-        """Give one query the length of its envelope, if only the estimated time withholds that."""
+        """Add padding to one query, if only the estimated time withholds its envelope."""
         for position in claims if self._estimator.may_send_padding(self._link.get_time()) else ():
             debit = self._state.debits.outbox[position]
             is_query = not (claims[position].partial or claims[position].decline_reason)
             is_open_query = is_query and self._link.is_run_open(debit.entry.run_id)
             if is_open_query and not self._is_deliverable(debit):
-                claims[position] = replace(claims[position], padding=bytes(len(debit.partial)))
-                self._estimator.outstanding_byte_count += len(debit.partial)
+                byte_count = min(len(debit.partial), MAX_PADDING_BYTES)
+                claims[position] = replace(claims[position], padding=bytes(byte_count))
+                self._estimator.outstanding_byte_count += byte_count
                 return
 
     async def _deliver_report(
