@@ -73,7 +73,7 @@ def _plan_table(
         plan_projection(schema, index, columns, distinct_values.get(index.column, ()))
         for index in schema.indexes
     )
-    return Layout(schema, columns, tuple(item for item in projections if item.partitions))
+    return Layout(schema, columns, tuple(projections))
 
 
 def list_ranked_identifiers(schema: Schema) -> list[str]:

@@ -246,6 +246,8 @@ def _find_tabulated_access(storage: Storage, predicate: Predicate) -> Access | N
     index = storage.projections.get(source.stored_name) if source else None
     if source is None or index is None or predicate.truth_table is None:
         return None
+    if source.encoding.dictionary is None:
+        return _find_small_integer_access(index, source, predicate.truth_table)
     code_partitions, empty = index.partition_of_code[predicate.truth_table], len(index.partitions)
     partitions = np.flatnonzero(np.bincount(code_partitions)).tolist() or [empty]
     unlisted_count = 0.0
@@ -260,8 +262,7 @@ def _find_tabulated_access(storage: Storage, predicate: Predicate) -> Access | N
     else:
         ranges = [index.partitions[item] for item in partitions if item != empty]
         is_exact = sum(end - first for first, end in ranges) == len(code_partitions)
-        is_single, is_text = len(partitions) == 1, source.encoding.dictionary is not None
-        share = len(code_partitions) * (1 / len(predicate.truth_table) if is_text else _KEY_SHARE)
+        is_single, share = len(partitions) == 1, len(code_partitions) / len(predicate.truth_table)
     # NULL and the values that the index omits are in no partition.
     if empty in code_partitions or (not is_single and share > MAX_MERGED_SHARE):
         return None
@@ -278,18 +279,40 @@ def _find_tabulated_access(storage: Storage, predicate: Predicate) -> Access | N
     )
 
 
+def _find_small_integer_access(
+    index: ProjectionIndex, column: Operand, truth_table: Values
+) -> Access | None:
+    """Return the access for an integer column whose predicate is tabulated."""
+    # NULL is in no partition.
+    if truth_table[column.encoding.count :].any():
+        return None
+    values = (np.flatnonzero(truth_table) + column.encoding.base).tolist()
+    share, is_single = len(values) * _KEY_SHARE, len(values) <= 1
+    if not is_single and share > MAX_MERGED_SHARE:
+        return None
+    return _select_integers(index, column, values, share, is_single)
+
+
 def _find_integer_access(
     index: ProjectionIndex, column: Operand, predicate: Predicate
 ) -> Access | None:
     """Return the access for a column whose domain is too large to tabulate, such as concept ids."""
-    # Which values occur depends on single patients, so only the predicate decides this.
     operand, low, high = predicate.value_range or (None, 0, 0)
     is_single = operand is column and low == high
     values = [low] if is_single else predicate.options if predicate.source is column else ()
-    declared_values, share = index.declaration.values, len(values) * _VALUE_SHARE
-    if not 0 < share <= MAX_MERGED_SHARE or (
-        declared_values and set(values) - set(declared_values)
-    ):
+    if not 0 < (share := len(values) * _VALUE_SHARE) <= MAX_MERGED_SHARE:
+        return None
+    return _select_integers(index, column, values, share, is_single)
+
+
+def _select_integers(
+    index: ProjectionIndex, column: Operand, values: Collection[int], share: float, is_single: bool
+) -> Access | None:
+    """Return the access to values, unless the index is declared to omit one of them.
+
+    Which values occur depends on single patients, so one without rows is an empty partition.
+    """
+    if (declared_values := index.declaration.values) and set(values) - set(declared_values):
         return None
     partitions = index.find_partitions(value - column.encoding.base for value in values)
     return Access(
