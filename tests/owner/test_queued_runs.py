@@ -67,7 +67,7 @@ def start_run(snapshot_id, snapshot_ids, replies, slots=None):
     state, workers, commands = mock.Mock(slots=slots), mock.Mock(worker_count=1), []
     state.budgets.year, workers.memory_shares = YEAR, [2**30]
     state.governance.requests = {("request", DATASET): SimpleNamespace(block_position=0)}
-    state.governance.datasets = {DATASET: SimpleNamespace(snapshot_id="new")}
+    state.governance.datasets = {DATASET: SimpleNamespace(snapshot_id="new", publication_id="1")}
     snapshots = SimpleNamespace(
         has_snapshot=snapshot_ids.__contains__, list_snapshot_ids=lambda: frozenset(snapshot_ids)
     )
@@ -115,3 +115,19 @@ def test_new_leader_continues_from_the_evidence_that_another_statistic_has_spent
     assert first == pytest.approx(1 / 3.5**2)
     # The second overrun has wider noise.
     assert first < second < 1.7 * first
+
+
+def test_an_import_of_equal_rows_is_planned_again():
+    async def list_publication_ids():
+        driver, call, _ = start_run("new", {"new"}, [], OwnerHarness.create_empty().state.slots)
+        await asyncio.wait([call], timeout=0.05)
+        call.cancel()
+        driver.follow_state()
+        driver.needs_planning.clear()
+        driver._state.governance.datasets[DATASET].publication_id = "2"
+        driver.follow_state()
+        assert driver.needs_planning.is_set()
+        driver._workers.arrays.discard_snapshot.assert_called_once_with("new1")
+        return [item.args[1].publication_id for item in driver._workers.call_worker.call_args_list]
+
+    assert asyncio.run(list_publication_ids()) == ["1"]

@@ -226,3 +226,24 @@ def test_the_padded_time_of_repeated_loads_soon_ignores_their_real_time(seconds)
     padded_times = [padding.pad_duration(10**9, item) for item in real_times]
     assert all(padded >= real for padded, real in zip(padded_times, real_times, strict=True))
     assert np.count_nonzero(np.diff(padded_times)) <= (16 if seconds > 0.6 else 0)
+
+
+def test_an_import_of_equal_rows_loads_and_maps_them_again(tmp_path, skip_padding):
+    replica = Replica(tmp_path)
+
+    async def count_loads(arrays, publication_id):
+        skip_padding.clear()
+        fields = {"array_groups": tuple(AGE), "publication_id": publication_id}
+        task = tasks.ComputePartials("hospital/visits", replica.snapshot.id, [], b"", **fields)
+        await asyncio.gather(*arrays.request_chunks(task).values())
+        return len(skip_padding)
+
+    async def count_all_loads():
+        arrays = replica.create_cache(2**40)
+        return [await count_loads(arrays, item) for item in ("first", "first", "second")]
+
+    segment_count = len(replica.snapshot.segments)
+    assert asyncio.run(count_all_loads()) == [segment_count, 0, segment_count]
+    worker = WorkerChunks(replica.config, None)
+    first, second = (worker.open_snapshot(replica.snapshot.id + item) for item in "12")
+    assert first is not second

@@ -69,6 +69,12 @@ class _StatisticKey(NamedTuple):
     dataset: str
     code_digest: bytes
     snapshot_id: str
+    # "" for a snapshot that has been replaced.
+    publication_id: str
+
+    @property
+    def cache_id(self) -> str:
+        return self.snapshot_id + self.publication_id
 
 
 class _RunSource(NamedTuple):
@@ -108,7 +114,7 @@ class ComputeDriver:
         self._planning_locks: dict[_StatisticKey, asyncio.Lock] = {}
         self._limits: dict[_StatisticKey, tasks.PlanLimits] = {}
         self._working_set = WorkingSet(workers.arrays.get_selected_groups)
-        self._published_ids: list[str] = []
+        self._published_ids: set[str] = set()
         self._preloader = Preloader(self._working_set, self._select_arrays, self._map_on_workers)
         self._last_run_time = -math.inf
         # Set when a worker may lack a plan.
@@ -126,12 +132,17 @@ class ComputeDriver:
     def estimate_run_seconds(self, request_id: str, dataset: str) -> float:
         """Return the queue's age plus a run's least padded time, or infinity without a plan."""
         digest = self._code.get_request(request_id, dataset).code_digest
-        snapshot_id = self._state.governance.datasets[dataset].snapshot_id
-        key = _StatisticKey(self._state.budgets.year, dataset, digest, snapshot_id)
-        if not (statistic := self._statistics.get(key)):
+        if not (statistic := self._statistics.get(self._build_key(dataset, digest))):
             return math.inf
         seconds = statistic.get_padded_duration(1, max(len(self._schedule.workers), 1))
         return self.get_queue_age_seconds() + seconds
+
+    def _build_key(self, dataset: str, digest: bytes, snapshot_id: str = "") -> _StatisticKey:
+        """Return the key for snapshot_id, which by default is that of the current import."""
+        entry, year = self._state.governance.datasets[dataset], self._state.budgets.year
+        if snapshot_id in ("", entry.snapshot_id):
+            return _StatisticKey(year, dataset, digest, entry.snapshot_id, entry.publication_id)
+        return _StatisticKey(year, dataset, digest, snapshot_id, "")
 
     def has_one_engine_version(self) -> bool:
         """Tell whether every running replica computes the values that this one does."""
@@ -184,9 +195,13 @@ class ComputeDriver:
     def follow_state(self) -> None:
         """Cancel obsolete work, and plan for a newly published snapshot."""
         self.cancel_obsolete_work()
-        snapshot_ids = [entry.snapshot_id for entry in self._state.governance.datasets.values()]
-        if snapshot_ids != self._published_ids:
-            self._published_ids = snapshot_ids
+        datasets = self._state.governance.datasets
+        cache_ids = {self._build_key(dataset, b"").cache_id for dataset in datasets}
+        if cache_ids != self._published_ids:
+            # Whether or not its snapshot is published again, so that both take equally long.
+            for cache_id in self._published_ids - cache_ids:
+                self._workers.arrays.discard_snapshot(cache_id)
+            self._published_ids = cache_ids
             self.needs_planning.set()
 
     def is_snapshot_retained(self, snapshot_id: str) -> bool:
@@ -218,10 +233,11 @@ class ComputeDriver:
         """Return the candidate for a task of one run. deadline is on the event loop's clock."""
         arrival_time = self._last_run_time = self._loop.time()
         digest = self._code.get_request(run.request_id, task.dataset).code_digest
-        key = _StatisticKey(self._state.budgets.year, task.dataset, digest, task.snapshot_id)
+        key = self._build_key(task.dataset, digest, task.snapshot_id)
         statistic = self._statistics.get(key) or await self._load_statistic(key, run)
         self._check_memory(statistic)
-        task = replace(task, array_groups=tuple(self._limits[key].array_groups))
+        array_groups = tuple(self._limits[key].array_groups)
+        task = replace(task, array_groups=array_groups, publication_id=key.publication_id)
         fields = run.researcher, arrival_time, deadline, key.snapshot_id
         work = Work(task, *fields, statistic, encode(run.parameters))
         candidate: Candidate = await self._run_dataset_work(work, run.request_id, task.dataset)
@@ -261,8 +277,7 @@ class ComputeDriver:
                 for item in self._state.governance.list_recent_integrations(_PLANNED_REQUEST_COUNT)
             }
             for (request_id, dataset), digest in digests.items():
-                snapshot_id = self._state.governance.datasets[dataset].snapshot_id
-                key = _StatisticKey(self._state.budgets.year, dataset, digest, snapshot_id)
+                key = self._build_key(dataset, digest)
                 workers = self._schedule.workers.keys() & previous.get(key, ())
                 await self._plan_on_workers(key, request_id, planned.setdefault(key, workers))
             await asyncio.sleep(_PLANNING_INTERVAL_SECONDS)
@@ -291,13 +306,13 @@ class ComputeDriver:
         current = {
             key: limits
             for key, limits in self._limits.items()
-            if self._state.governance.datasets[key.dataset].snapshot_id == key.snapshot_id
+            if self._state.governance.datasets[key.dataset].publication_id == key.publication_id
         }
-        working_set.place_segments((key.snapshot_id, limits) for key, limits in current.items())
+        working_set.place_segments((key.cache_id, limits) for key, limits in current.items())
         for key, limits in current.items():
             statistic = self._statistics[key]
-            statistic.placement = working_set.placements.get(key.snapshot_id)
-            statistic.min_part_count = working_set.count_min_parts(key.snapshot_id, limits)
+            statistic.placement = working_set.placements.get(key.cache_id)
+            statistic.min_part_count = working_set.count_min_parts(key.cache_id, limits)
         if working_set.selections != previous:
             self._preloader.has_changed.set()
 
@@ -334,7 +349,9 @@ class ComputeDriver:
         self, key: _StatisticKey, request_id: str, researcher: str, worker: WorkerId | None
     ) -> None:
         """Have a worker plan a statistic, and read its padding from the log."""
-        task = tasks.PlanStatistic(request_id, key.dataset, key.snapshot_id)
+        task = tasks.PlanStatistic(
+            request_id, key.dataset, key.snapshot_id, publication_id=key.publication_id
+        )
         work = Work(task, researcher, self._loop.time(), math.inf, key.snapshot_id)
         work.required_worker = worker
         limits: tasks.PlanLimits = await self._run_dataset_work(work, request_id, key.dataset)

@@ -22,8 +22,17 @@ from riverbend.system.errors import RiverbendError
 
 MAX_BATCH_COUNT = 64
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
-# A snapshot id, the index of a segment, and the number of an array group.
+# A snapshot id followed by a publication id, under which chunks and plans are cached. A snapshot id
+# is a hash of the rows, so a hit under it alone would show that an import has changed none of them.
+CacheId = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}", max_length=512)]
+_SNAPSHOT_ID_LENGTH = 64
+# A CacheId, the index of a segment, and the number of an array group.
 ChunkKey = tuple[str, int, int]
+
+
+def get_snapshot_id(cache_id: str) -> str:
+    """Return the first part of a CacheId."""
+    return cache_id[:_SNAPSHOT_ID_LENGTH]
 
 
 class ExecutionError(RiverbendError):
@@ -83,6 +92,7 @@ class PlanStatistic(Call[PlanLimits], frozen=True):
     dataset: Name
     snapshot_id: SnapshotId
     max_compilation_seconds: _Seconds = 0.0
+    publication_id: str = ""
 
 
 class Computed(msgspec.Struct, frozen=True, array_like=True):
@@ -137,6 +147,7 @@ class ComputePartials(Call[Computed], frozen=True):
     draw_epsilons: dict[Name, Count] = {}
     # The keys of PlanLimits.array_groups, which the node loads before the scan.
     array_groups: tuple[Count, ...] = ()
+    publication_id: str = ""
 
     def __post_init__(self) -> None:
         if self.part_index >= self.part_count:
@@ -148,10 +159,20 @@ class ComputePartials(Call[Computed], frozen=True):
 class MapArrays(Call[None], frozen=True):
     """Map those of a snapshot's chunks that the node has loaded, so that no later scan has to."""
 
-    snapshot_id: SnapshotId
+    cache_id: CacheId
     segment_indexes: list[Count]
     array_groups: tuple[Count, ...]
     max_compilation_seconds: _Seconds = 0.0
+
+    @property
+    def snapshot_id(self) -> str:
+        """As in the other tasks."""
+        return get_snapshot_id(self.cache_id)
+
+
+def get_cache_id(task: ComputePartials | PlanStatistic) -> str:
+    """Return the CacheId of the import that task reads."""
+    return task.snapshot_id + task.publication_id
 
 
 Task = ComputePartials | PlanStatistic | VerifyIntegration | MapArrays
@@ -194,7 +215,7 @@ class ArraySelection(NamedTuple):
 class SelectArrays(Call[bool], frozen=True):
     """Have a replica load chunks in the background. The reply tells whether it has finished."""
 
-    selections: dict[SnapshotId, ArraySelection]
+    selections: dict[CacheId, ArraySelection]
 
 
 class PeerStatus(msgspec.Struct, frozen=True):

@@ -139,7 +139,7 @@ class _Worker:
         self._config = config
         self._credentials = credentials
         self._plan_directory = config.verification_directory
-        # By dataset, for the snapshot that was used last.
+        # By dataset, for the import that was used last.
         self._plans: dict[str, PlanCache] = {}
         self._chunks = WorkerChunks(config, sockets[0])
         self._core_wait_seconds = 0.0
@@ -184,8 +184,8 @@ class _Worker:
         if isinstance(task, tasks.MapArrays):
             return None
         plans = self._plans.get(task.dataset)
-        if plans is None or plans.snapshot.id != task.snapshot_id:
-            snapshot = self._chunks.open_snapshot(task.snapshot_id)
+        snapshot = self._chunks.open_snapshot(tasks.get_cache_id(task))
+        if plans is None or plans.snapshot is not snapshot:
             plans = self._plans[task.dataset] = PlanCache(snapshot, plan_directory)
         if isinstance(task, tasks.PlanStatistic):
             with limit_compilation(task.max_compilation_seconds):

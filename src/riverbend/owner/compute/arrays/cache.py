@@ -61,9 +61,9 @@ class ArrayCache:
         self._shares_cores = config.shares_cores
         self._padding = LoadPadding(_LOAD_SECONDS, LOAD_SECONDS_PER_BYTE)
         self._loads: dict[ChunkKey, Load] = {}
-        # By snapshot id and segment index: the groups in _loads, by number.
+        # By CacheId and segment index: the groups in _loads, by number.
         self._groups: dict[tuple[str, int], dict[int, ArrayGroup]] = {}
-        # The jobs that have read each tuple of groups, by snapshot id.
+        # The jobs that have read each tuple of groups, by CacheId.
         self._use_counts = collections.Counter[tuple[str, tuple[int, ...]]]()
         self._selections: Mapping[str, tasks.ArraySelection] = {}
         self._preloading: asyncio.Task[None] | None = None
@@ -74,12 +74,13 @@ class ArrayCache:
         """Return what the leader needs to know to place segments."""
         return tasks.ArrayCapacity(self._max_bytes, self._max_count, bool(self._selections))
 
-    def get_selected_groups(self, snapshot_id: str) -> dict[int, ArrayGroup]:
+    def get_selected_groups(self, cache_id: str) -> dict[int, ArrayGroup]:
         """Return the groups of a snapshot that the last leader selected, by number."""
-        if snapshot_id not in self._selections or not self._snapshots.has_snapshot(snapshot_id):
+        snapshot_id = tasks.get_snapshot_id(cache_id)
+        if cache_id not in self._selections or not self._snapshots.has_snapshot(snapshot_id):
             return {}
         groups = list_array_groups(self._snapshots.get_manifest(snapshot_id).schema)
-        numbers = self._selections[snapshot_id].array_groups
+        numbers = self._selections[cache_id].array_groups
         return {number: group for number, group in enumerate(groups) if number in numbers}
 
     def is_cached(self, key: ChunkKey, load: Load) -> bool:
@@ -89,20 +90,20 @@ class ArrayCache:
     def request_chunks(self, task: tasks.Task) -> dict[ChunkKey, Load]:
         """Return the chunks of task. A scan's are loaded, even if they exceed the capacity."""
         if isinstance(task, tasks.MapArrays):
-            keys = _list_keys(task.snapshot_id, task.segment_indexes, task.array_groups)
+            keys = _list_keys(task.cache_id, task.segment_indexes, task.array_groups)
             return {key: load for key in keys if (load := self._loads.get(key)) and load.done()}
         if not isinstance(task, tasks.ComputePartials) or task.exact_parts or not task.array_groups:
             return {}
-        snapshot_id, groups = task.snapshot_id, task.array_groups
-        if not self._snapshots.has_snapshot(snapshot_id):
-            raise UnavailableError(f"this replica lacks snapshot {snapshot_id}")
-        segment_count = len(self._snapshots.get_manifest(snapshot_id).segments)
+        cache_id, groups = tasks.get_cache_id(task), task.array_groups
+        if not self._snapshots.has_snapshot(task.snapshot_id):
+            raise UnavailableError(f"this replica lacks snapshot {task.snapshot_id}")
+        segment_count = len(self._snapshots.get_manifest(task.snapshot_id).segments)
         segment_indexes = list_part_segments(segment_count, task.part_index, task.part_count)
-        self._use_counts[snapshot_id, groups] += 1
-        if self._use_counts[snapshot_id, groups] >= _MAX_USE_COUNT:
+        self._use_counts[cache_id, groups] += 1
+        if self._use_counts[cache_id, groups] >= _MAX_USE_COUNT:
             halves = {key: count // 2 for key, count in self._use_counts.items()}
             self._use_counts = +collections.Counter(halves)
-        keys = _list_keys(snapshot_id, segment_indexes, groups)
+        keys = _list_keys(cache_id, segment_indexes, groups)
         if missing := [key for key in keys if key not in self._loads]:
             self._start_loads(self._add_chunks(missing))
             self._free_capacity(set(keys), may_evict_preferred=True)
@@ -120,9 +121,9 @@ class ArrayCache:
             self._preloading = None
         return is_done
 
-    def discard_snapshot(self, snapshot_id: str) -> None:
-        """Evict the chunks of a snapshot that has been deleted."""
-        for key in [key for key in self._loads if key[0] == snapshot_id]:
+    def discard_snapshot(self, id_prefix: str) -> None:
+        """Evict the chunks of a deleted snapshot's id, or of a replaced import's CacheId."""
+        for key in [key for key in self._loads if key[0].startswith(id_prefix)]:
             self._evict_chunk(key)
 
     async def rehash_chunks(self) -> NoReturn:
@@ -153,7 +154,7 @@ class ArrayCache:
     async def _preload_chunks(self, thread_count: int) -> None:
         async def preload_segments(segments: Iterator[list[ChunkKey]], may_evict: bool) -> None:
             for keys in segments:
-                if self._snapshots.has_snapshot(keys[0][0]):
+                if self._snapshots.has_snapshot(tasks.get_snapshot_id(keys[0][0])):
                     loads = self._add_chunks([key for key in keys if key not in self._loads])
                     if may_evict:
                         self._free_capacity(keys, may_evict_preferred=False)
@@ -165,8 +166,8 @@ class ArrayCache:
 
         for is_preferred in (True, False):
             segments = (
-                _list_keys(snapshot_id, [index], item.array_groups)
-                for snapshot_id, item in self._selections.items()
+                _list_keys(cache_id, [index], item.array_groups)
+                for cache_id, item in self._selections.items()
                 for index in (item.preferred_segments if is_preferred else item.other_segments)
             )
             lanes = (preload_segments(segments, is_preferred) for _ in range(thread_count))
@@ -184,12 +185,12 @@ class ArrayCache:
             return
         preferred_keys = {
             key
-            for snapshot_id, item in self._selections.items()
-            for key in _list_keys(snapshot_id, item.preferred_segments, item.array_groups)
+            for cache_id, item in self._selections.items()
+            for key in _list_keys(cache_id, item.preferred_segments, item.array_groups)
         }
         counts = collections.Counter[tuple[str, int]]()
-        for (snapshot_id, groups), count in self._use_counts.items():
-            counts.update({(snapshot_id, number): count for number in groups})
+        for (cache_id, groups), count in self._use_counts.items():
+            counts.update({(cache_id, number): count for number in groups})
         keys = [key for key in self._loads if key not in kept_keys]
         keys.sort(key=lambda key: (key in preferred_keys, counts[key[0], key[2]], -key[1]))
         for key in keys:
@@ -201,7 +202,9 @@ class ArrayCache:
         """Account for chunks of one snapshot, and return their loads, which have not started."""
         loads = {key: asyncio.get_running_loop().create_future() for key in keys}
         if keys:
-            groups = list_array_groups(self._snapshots.get_manifest(keys[0][0]).schema)
+            groups = list_array_groups(
+                self._snapshots.get_manifest(tasks.get_snapshot_id(keys[0][0])).schema
+            )
             if (number := max(key[2] for key in keys)) >= len(groups):
                 raise InvalidRequestError(f"array group {number} is not below {len(groups)}")
             for key in keys:
@@ -239,7 +242,8 @@ class ArrayCache:
         task.add_done_callback(self._load_tasks.remove)
 
     async def _load_segment(self, entries: dict[ChunkKey, tuple[Load, ArrayGroup]]) -> None:
-        (snapshot_id, index, _), groups = next(iter(entries)), [g for _, g in entries.values()]
+        (cache_id, index, _), groups = next(iter(entries)), [g for _, g in entries.values()]
+        snapshot_id = tasks.get_snapshot_id(cache_id)
 
         def read_chunks() -> tuple[list[SealedChunk], float]:
             close_unused_chunks()
@@ -269,5 +273,5 @@ class ArrayCache:
         return UnavailableError(f"cannot load snapshot {snapshot_id}: {type(cause).__name__}")
 
 
-def _list_keys(snapshot_id: str, indexes: Iterable[int], groups: tuple[int, ...]) -> list[ChunkKey]:
-    return [(snapshot_id, index, number) for index in indexes for number in groups]
+def _list_keys(cache_id: str, indexes: Iterable[int], groups: tuple[int, ...]) -> list[ChunkKey]:
+    return [(cache_id, index, number) for index in indexes for number in groups]

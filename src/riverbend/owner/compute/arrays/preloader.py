@@ -40,12 +40,12 @@ class Preloader:
                 if await self._select_arrays(replica, tasks.SelectArrays(selections)):
                     break
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-            for snapshot_id, (groups, preferred_segments, _) in selections.items():
+            for cache_id, (groups, preferred_segments, _) in selections.items():
                 # One segment at a time, so that a new run does not wait long for a worker.
                 for index in preferred_segments:
                     if self.has_changed.is_set():
                         return
-                    task = tasks.MapArrays(snapshot_id, [index], groups)
+                    task = tasks.MapArrays(cache_id, [index], groups)
                     await self._map_on_workers(replica, task)
         except (RiverbendError, TimeoutError):
             await asyncio.sleep(_RETRY_SECONDS)

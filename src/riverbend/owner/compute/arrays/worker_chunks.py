@@ -47,11 +47,11 @@ class WorkerChunks:
         # The descriptor of each chunk that has to be mapped, or None if it has to be unmapped.
         self._changes: dict[tasks.ChunkKey, int | None] = {}
 
-    def open_snapshot(self, snapshot_id: str) -> Snapshot:
+    def open_snapshot(self, cache_id: str) -> Snapshot:
         """Return a snapshot, which has only the arrays of the mapped chunks."""
-        if (snapshot := self._snapshots.get(snapshot_id)) is None:
-            path = self._config.snapshot_directory / snapshot_id
-            snapshot = self._snapshots[snapshot_id] = Snapshot(path, *read_manifest(path))
+        if (snapshot := self._snapshots.get(cache_id)) is None:
+            path = self._config.snapshot_directory / tasks.get_snapshot_id(cache_id)
+            snapshot = self._snapshots[cache_id] = Snapshot(path, *read_manifest(path))
         return snapshot
 
     def update_chunks(self, assignment: tasks.Assignment) -> None:
@@ -93,8 +93,8 @@ class WorkerChunks:
         return sum(map(count_nominal_bytes, groups.values()))
 
     def _map_chunk(self, key: tasks.ChunkKey, descriptor: int) -> _MappedChunk:
-        snapshot_id, index, number = key
-        table = snapshot = self.open_snapshot(snapshot_id)
+        cache_id, index, number = key
+        table = snapshot = self.open_snapshot(cache_id)
         group, mapping = list_array_groups(snapshot.schema)[number], map_chunk(descriptor)
         offsets = locate_group(snapshot.manifest, index, group).array_offsets
         if group.table_index is not None:

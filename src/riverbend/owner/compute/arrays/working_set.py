@@ -39,30 +39,31 @@ class WorkingSet:
         self._excess_ratios: dict[str, float] = {}
 
     def place_segments(self, plans: Iterable[tuple[str, tasks.PlanLimits]]) -> None:
-        """Update placements and selections for plans, each with the id of its snapshot."""
+        """Update placements and selections for plans, each with its CacheId."""
         snapshots: dict[str, _Arrays] = {}
-        for snapshot_id, limits in plans:
+        for cache_id, limits in plans:
             if limits.segment_count:
-                arrays = snapshots.setdefault(snapshot_id, _Arrays(limits.segment_count, {}))
+                arrays = snapshots.setdefault(cache_id, _Arrays(limits.segment_count, {}))
                 arrays.groups.update(limits.array_groups)
-        for snapshot_id, arrays in snapshots.items():
-            arrays.groups.update(self._get_selected_groups(snapshot_id))
+        for cache_id, arrays in snapshots.items():
+            arrays.groups.update(self._get_selected_groups(cache_id))
         live = {name: item for name, item in self.replicas.items() if item.worker_count}
         fits = all(_compute_ratio(snapshots.values(), item) <= 1 for item in live.values())
         self.placements, self.selections, self._excess_ratios = {}, {}, {}
-        for snapshot_id, (segment_count, numbers) in snapshots.items():
+        for cache_id, (segment_count, numbers) in snapshots.items():
+            snapshot_id = tasks.get_snapshot_id(cache_id)
             holders = tuple(name for name, item in live.items() if snapshot_id in item.snapshot_ids)
             placement = Placement(holders)
             is_divided = not fits and len(holders) > 1 and segment_count >= len(self.replicas)
             if is_divided:
-                self.placements[snapshot_id] = placement
+                self.placements[cache_id] = placement
             for name in holders:
                 preferred, others = list(range(segment_count)), []
                 if is_divided:
                     preferred = placement.list_segments(name, segment_count)
                     others = placement.list_other_segments(name, segment_count)
                 selection = tasks.ArraySelection(tuple(sorted(numbers)), preferred, others)
-                self.selections.setdefault(name, {})[snapshot_id] = selection
+                self.selections.setdefault(name, {})[cache_id] = selection
         for name, selections in self.selections.items():
             preferred_arrays = [
                 _Arrays(len(item.preferred_segments), snapshots[key].groups)
@@ -71,7 +72,7 @@ class WorkingSet:
             if (ratio := _compute_ratio(preferred_arrays, live[name])) > 1:
                 self._excess_ratios[name] = ratio
 
-    def count_min_parts(self, snapshot_id: str, limits: tasks.PlanLimits) -> int:
+    def count_min_parts(self, cache_id: str, limits: tasks.PlanLimits) -> int:
         """Return how many parts a plan's scan needs, which is 1 if its arrays stay in memory."""
         counts, scanned = [1], _Arrays(limits.segment_count, limits.array_groups)
         for name, preferred_ratio in self._excess_ratios.items():
