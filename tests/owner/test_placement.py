@@ -88,3 +88,11 @@ def test_late_parts_on_contended_cores_cause_no_load_on_another_replica():
     assert any(attempt.start_time > 2 for attempt in hedges)
     for attempt in hedges:
         assert attempt.worker.replica == attempt.job.batch.find_replica(attempt.task.part_index)
+
+
+def test_a_short_deadline_moves_the_part_of_a_paused_replica_in_time():
+    hospital, statistic = HospitalModel(), create_statistic(seconds=0.1)
+    statistic.placement, hospital.slowdowns = Placement(MEMBERS), {hospital.workers[1]: math.inf}
+    work = hospital.submit_run(statistic, 0.03, timeout_seconds=0.9)
+    hospital.run_for(2)
+    assert hospital.get_wait(work) < 0.9

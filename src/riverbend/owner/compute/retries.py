@@ -131,6 +131,8 @@ class Retries:
             seconds += padding.statistic.load_seconds / padding.part_count
             if job.attempts[0].start_time < self._schedule.contention.expiry_time:
                 seconds += _CONTENDED_LOAD_SECONDS
+            # A run with a short deadline needs the other half of its time for the load.
+            seconds = min(seconds, *((work.deadline - work.arrival_time) / 2 for work in job.works))
             if self._schedule.has_passed(job.attempts[0].start_time + seconds):
                 return None
         return replica
