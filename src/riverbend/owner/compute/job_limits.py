@@ -43,8 +43,12 @@ class JobLimits:
         durations = {item: item.get_padded_duration(1, 1) for item in set(statistics)}
         queued = map(durations.__getitem__, statistics)
         backlog_seconds = sum(seconds for seconds in queued if seconds <= LONG_JOB_SECONDS)
-        age_count = schedule.get_queue_age_seconds(schedule.now) / _AGE_SECONDS_PER_JOB
-        return scan_count > backlog_seconds / _BACKLOG_SECONDS_PER_JOB + age_count
+        age_seconds = (
+            scan_count - backlog_seconds / _BACKLOG_SECONDS_PER_JOB
+        ) * _AGE_SECONDS_PER_JOB
+        end_time = schedule.queue[0].works[0].arrival_time + age_seconds
+        # Without a wake time, the next job would start at a scan's reply, and so show its time.
+        return not schedule.has_passed(min(end_time, schedule.contention.expiry_time))
 
     def may_compile(self, work: Work) -> bool:
         """Tell whether work may take another worker for a compilation, whose duration is unknown.

@@ -64,10 +64,11 @@ class Scheduler:
         """Return what has to be done now, in order, and set schedule.wake_time."""
         schedule = self.schedule
         schedule.now, schedule.wake_time = now, math.inf
+        # This precedes every removal from the queue, so no scan's reply is the last to record one.
+        schedule.record_backlog()
         if self._has_cancelled_work:
             schedule.queue[:] = [item for item in schedule.queue if item.is_needed()]
             self._has_cancelled_work = False
-        schedule.record_backlog()
         if not self._has_pending_work:
             self._progress_time = now
         for attempt, outcome in self._padder.pop_ended_attempts(now):
