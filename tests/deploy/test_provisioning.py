@@ -93,6 +93,14 @@ def test_only_synthetic_data_gives_up_the_bound_on_answer_times(tmp_path, is_syn
     assert config.shares_cores == is_synthetic
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the setting covers every later import"
+)
+def test_a_cluster_of_synthetic_rows_keeps_the_bound_for_real_rows_that_it_imports_later(tmp_path):
+    cluster = LocalCluster.provision(tmp_path, ClusterSettings(hospital_count=1, row_counts=[10]))
+    assert not cluster.load_node_config("hospital-01-1").shares_cores
+
+
 def test_node_that_cannot_start_is_reported_with_its_cause(tmp_path):
     cluster = LocalCluster.provision(tmp_path, ClusterSettings(hospital_count=1, row_counts=[10]))
     address = cluster.load_node_config("hub-2").get_own_member().peer_address

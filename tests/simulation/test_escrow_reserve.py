@@ -206,3 +206,15 @@ def test_the_epsilon_of_a_lost_envelope_can_be_spent_again(scenario):
     assert scenario.get_budget().spent == 0
     answers = [scenario.execute_run() for _ in range(4)]
     require_outcome(answers, ["delivered"] * 4)
+
+
+@mark_known_issue("with an allowance of 0, each run takes three commits before the next is debited")
+def test_an_allowance_of_zero_keeps_up_with_twenty_runs_a_second_on_a_slow_hub(scenario):
+    set_budget(scenario, 100)
+    scenario.set_policy(escrow_allowance=0)
+    delay_reports(scenario, 0.1)
+    run_ids = []
+    for _ in range(40):
+        run_ids += start_runs(scenario, 1, deadline_seconds=4)
+        scenario.simulation.run_for(0.05)
+    require_outcome({scenario.wait_for_answer(run_id) for run_id in run_ids}, {"delivered"})
