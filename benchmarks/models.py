@@ -50,6 +50,8 @@ RESPONSES = {
     "cox": "Surv(days, readmitted) ~",
 }
 WEIBULL_FORMULA = "Surv(days, readmitted) ~ age + diabetes + female"
+# Its times can be fractional, as are those of generate_weibull_patients.
+WEIBULL_SQL = f"SELECT * REPLACE (least(days * 1.5, 1095) AS days) FROM ({COHORT_SQL})"
 # 1% of the zCDP budget of epsilon 10 is rho = 0.0109.
 COSTS = {"gaussian": round(math.sqrt(2 * 0.0109), 4), "laplace": 1}
 
@@ -95,8 +97,11 @@ def fit_pooled(design, frame):
     families = {"linear": "Gaussian", "logistic": "Binomial", "poisson": "Poisson"}
     family = getattr(sm.families, families[design.model.family])()
     exposure = frame[formula.exposure].to_numpy(float) if formula.exposure else None
-    fit = sm.GLM(outcomes, sm.add_constant(covariates), family, exposure=exposure).fit()
-    return fit.params, fit.bse
+    model = sm.GLM(outcomes, sm.add_constant(covariates), family, exposure=exposure)
+    fit = model.fit()
+    if design.model.family != "poisson":
+        return fit.params, fit.bse
+    return fit.params, np.maximum(fit.bse, model.fit(cov_type="HC0").bse)
 
 
 class ReferenceSums:
@@ -136,9 +141,9 @@ class ReferenceSums:
             residuals, weights = residuals - means, means * (1 - means)
         elif design.model.family == "poisson":
             means = risks * self._durations
-            is_limited, factors = means > limit, limit / np.maximum(means, limit)
-            omitted = (omitted + (outcomes - means) * (1 - factors)) / limit
-            residuals, weights = (residuals - means) * factors, means * factors
+            is_limited, residuals = means > limit, np.maximum(outcomes - means, -limit)
+            omitted = (omitted + outcomes - means - residuals) / limit
+            weights = np.minimum(means, limit)
         elif design.model.family == "cox":
             edges, hazards, tie_shares = (
                 np.array([values[name] for name in design.list_period_parameters(field)])
@@ -170,7 +175,7 @@ class ReferenceSums:
         tables = {
             "score": [residuals @ features],
             "information": features.T * weights @ features,
-            "squares": [[residuals @ residuals]],
+            "squares": features.T * residuals**2 @ features,
             "patients": [[len(outcomes)]],
             "fractional": [[self._fractional_count]],
             "omitted": [[np.minimum(np.abs(omitted), 1).sum()]],
@@ -226,7 +231,9 @@ def generate_time_pattern(name, size, random, **fields):
     """Return the statistic, the plan and the patients of a Cox model for one of TIME_PATTERNS."""
     shape, scale, transform_times, bound = TIME_PATTERNS[name]
     frame = generate_weibull_patients(size, shape, scale, random)
-    statistic, plan = compile_model("cox", WEIBULL_FORMULA, bounds={"days": [0, bound]}, **fields)
+    statistic, plan = compile_model(
+        "cox", WEIBULL_FORMULA, WEIBULL_SQL, bounds={"days": [0, bound]}, **fields
+    )
     return statistic, plan, frame.assign(days=transform_times(frame.days))
 
 
@@ -262,8 +269,8 @@ def measure_accuracy(
         estimate = simulate_fit(statistic, plan.release, *arguments)
         if estimate.failure:
             continue
-        margins = 1.96 * np.sqrt(np.diag(estimate.covariance))
-        coverages.append(np.abs(estimate.coefficients - expected) <= margins)
+        lows, highs = estimate.compute_limits()
+        coverages.append((lows <= expected) & (expected <= highs))
         if index < compared_count:
             pooled, standard_errors = fit_pooled(design, cohort)
             distances = (estimate.coefficients - pooled) / standard_errors

@@ -82,6 +82,8 @@ about doubles the interval of a cohort in which 87% have the event, and leaves t
 exceeded half an SE rejected up to 13 of 15 sound fits. Linear and Poisson rounds release the residual that clamping removed, and refuse
 by its worst case.
 
+The journal's files on bugs describe later changes of the Poisson model's limit and variance, and of the Cox model's priors.
+
 ## Speed
 
 The engine fuses doubles into one formula per sum, so each sum repeated the linear predictor. CPU seconds for one round on 1 million

@@ -219,6 +219,35 @@ def test_estimates_by_hospital_and_report_of_a_run(cluster, rika):
     assert "data:image/png" in report.to_html()
 
 
+def test_means_by_hospital_have_the_size_of_their_values(cluster, rika):
+    sql = f"""SELECT female, count(*) AS n, count_if(admitted) AS size,
+        avg(age) FILTER (admitted) AS m, variance(age) FILTER (admitted) AS v
+        FROM ({COHORT_SQL}) GROUP BY 1"""
+    request = approve_request(cluster, rika, sql=sql, max_rows_per_patient=1, catalog=True)
+    rika.wait_for_result(rika.submit_run(request.id).id)
+    query = "SELECT *, sqrt(v) AS s FROM cells WHERE female"
+    cells = rika.query_catalog(request.id, query, by_hospital=True)
+    sql = f"SELECT *, sqrt(v) AS s FROM ({sql})"
+    request = approve_request(cluster, rika, sql=sql, max_rows_per_patient=1)
+    result = rika.wait_for_result(rika.submit_run(request.id).id)
+    tables = [*result.rows_by_owner.values(), result.rows]
+    for table, options, inputs in (
+        (result, {"by": "female", "by_hospital": True}, [row for rows in tables for row in rows]),
+        (cells, {"by": "hospital"}, cells.rows),
+    ):
+        rows = inference.estimate_mean(table, "m", "s", "n", **options).rows
+        expected = [1.96 * row["s"] / row["size"] ** 0.5 for row in inputs]
+        assert [row["high"] - row["estimate"] for row in rows] == pytest.approx(expected, 0.01)
+
+
+def test_model_whose_patients_have_several_rows_has_no_estimate(cluster, rika):
+    model = {"family": "linear", "formula": "length_of_stay ~ age"}
+    sql = "SELECT length_of_stay, age FROM visits"
+    request = approve_request(cluster, rika, sql=sql, model=model, max_rows_per_patient=1)
+    fit = rika.fit_model(request.id)
+    assert "several rows" in fit.failure and "Raise max_rows" not in repr(fit.table)
+
+
 def test_gaussian_fit_and_audit(create_cluster, cli, tmp_path):  # noqa: F811
     cluster = create_cluster(hospital_count=1, row_counts=[20_000])
     with connect_data_owner(cluster, "hospital-01") as owner, cluster.connect("rika") as rika:

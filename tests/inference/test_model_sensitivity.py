@@ -78,7 +78,8 @@ def test_hostile_coefficients_stay_within_the_sensitivity(neighbours, family):
     schema, snapshot, others = neighbours
     formula = f"{RESPONSES[family]} size + C(level)"
     bounds = {name: ends for name, ends in BOUNDS.items() if name in formula}
-    statistic, plan = compile_model(family, formula, SQL, schema, bounds=bounds)
+    fields = {"bounds": bounds, "max_rows_per_patient": 1}
+    statistic, plan = compile_model(family, formula, SQL, schema, **fields)
     components = [
         (t.cell_count, compute_sensitivity(c)) for t in plan.release.tables for c in t.components
     ]

@@ -1,5 +1,8 @@
 """Fits in one process, on the real compiler and engine."""
 
+import contextlib
+import functools
+
 import numpy as np
 import pandas
 import pytest
@@ -11,14 +14,25 @@ from riverbend.client.estimates import check_draft, dry_run_draft
 from riverbend.client.model_checks import complete_draft
 from riverbend.client.request_text import format_revised_request
 from riverbend.engine.executor import prepare_statistic
+from riverbend.inference.coefficients import exponentiate_coefficients, tabulate_coefficients
+from riverbend.inference.regression import estimate_model
+from riverbend.inference.rounds import build_round
 from riverbend.inference.simulation import simulate_fit
-from riverbend.model.design import FIT_ROUND, TERM_UNITS, build_design, split_epsilon
+from riverbend.model.design import (
+    FIT_ROUND,
+    MAX_COEFFICIENT_COUNT,
+    TERM_UNITS,
+    build_design,
+    split_epsilon,
+)
 from riverbend.model.epsilon import parse_epsilon
+from riverbend.model.release import validate_release
 from riverbend.model.request_file import load_request_draft, parse_request_text
 from riverbend.model.scalars import parse_decimal
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
-from riverbend.system.errors import InvalidRequestError
+from riverbend.query.release_equality import compile_approved_plan
+from riverbend.system.errors import InvalidRequestError, NeedsRevisionError
 
 TERMS = "age + female + diabetes + usage"
 HUGE_EPSILON = 10**7
@@ -49,8 +63,9 @@ def assert_equals_pooled(estimate, design, frame):
     tolerance = 0.1 if design.model.family == "cox" else 0.002
     assert estimate.failure is None
     assert np.abs((estimate.coefficients - expected) / errors).max() < tolerance
-    dispersion = estimate.dispersion if design.model.family == "poisson" else 1
-    assert np.sqrt(np.diag(estimate.covariance) / dispersion) == pytest.approx(errors, rel=0.01)
+    # A sandwich has at least the Poisson variance in each direction, and `errors` in each term.
+    tolerance = 0.02 if design.has_sandwich else 0.01
+    assert np.sqrt(np.diag(estimate.covariance)) == pytest.approx(errors, rel=tolerance)
 
 
 @pytest.mark.parametrize("family", RESPONSES)
@@ -98,14 +113,14 @@ def test_missing_clamped_and_late_values(snapshot, read_frame):
 @pytest.mark.parametrize("shape", [0.5, 2.5])
 def test_cox_model_follows_a_changing_baseline(shape):
     """Strong effects and unequal censoring make the covariates drift among those at risk."""
-    statistic, plan = compile_model("cox", models.WEIBULL_FORMULA)
+    statistic, plan = compile_model("cox", models.WEIBULL_FORMULA, models.WEIBULL_SQL)
     frame = models.generate_weibull_patients(20_000, shape, 0.4, np.random.default_rng(0))
     design = build_design(statistic)
     assert_equals_pooled(run_fit(statistic, plan, ReferenceSums(design, frame)), design, frame)
 
 
 def test_cox_model_with_most_events_at_the_start():
-    statistic, plan = compile_model("cox", models.WEIBULL_FORMULA)
+    statistic, plan = compile_model("cox", models.WEIBULL_FORMULA, models.WEIBULL_SQL)
     frame = models.generate_weibull_patients(5000, 0.6, 4, np.random.default_rng(0))
     design = build_design(statistic)
     assert_equals_pooled(run_fit(statistic, plan, ReferenceSums(design, frame)), design, frame)
@@ -118,6 +133,15 @@ def test_cox_model_with_most_events_at_the_start():
 def test_cox_periods_adapt_to_the_events(pattern):
     statistic, plan, frame = models.generate_time_pattern(pattern, 20_000, np.random.default_rng(1))
     design = build_design(statistic)
+    assert_equals_pooled(run_fit(statistic, plan, ReferenceSums(design, frame)), design, frame)
+
+
+def test_cox_model_of_whole_times_with_a_fractional_lower_bound():
+    statistic, plan = compile_model(
+        "cox", models.WEIBULL_FORMULA, models.WEIBULL_SQL, bounds={"days": [-0.5, 6]}
+    )
+    frame = models.generate_weibull_patients(20_000, 1, 1, np.random.default_rng(1))
+    design, frame = build_design(statistic), frame.assign(days=frame.days // 200)
     assert_equals_pooled(run_fit(statistic, plan, ReferenceSums(design, frame)), design, frame)
 
 
@@ -143,6 +167,24 @@ def measure_coverage(statistic, plan, frame, epsilon):
     return len(coverages), np.mean(coverages or np.nan)
 
 
+def test_noise_does_not_bias_a_cox_model_with_early_events_toward_zero():
+    statistic, plan, frame = models.generate_time_pattern("early", 25_000, np.random.default_rng(1))
+    design = build_design(statistic)
+    expected, sums = fit_pooled(design, frame)[0], ReferenceSums(design, frame)
+    # Ten copies of each patient give the noise of 250,000 patients in a tenth of the time.
+    estimates = [
+        run_fit(statistic, plan, lambda values: 10 * sums(values), 1, 12, seed)
+        for seed in range(60)
+    ]
+    z_scores = [
+        (item.coefficients - expected) / np.sqrt(np.diag(item.covariance))
+        for item in estimates
+        if not item.failure
+    ]
+    assert len(z_scores) >= 50 and abs(np.mean(z_scores)) < 0.4
+    assert np.mean(np.abs(z_scores) <= 1.96) >= 0.93
+
+
 def test_mean_limit_does_not_move_a_misspecified_cox_model():
     """A tenth of the diabetics never have the event, however many are expected of them."""
     random = np.random.default_rng(0)
@@ -151,7 +193,9 @@ def test_mean_limit_does_not_move_a_misspecified_cox_model():
     frame = frame.assign(
         days=np.where(is_immune, 1095, frame.days // 1), readmitted=frame.readmitted & ~is_immune
     )
-    statistic, plan = compile_model("cox", models.WEIBULL_FORMULA, noise="gaussian")
+    statistic, plan = compile_model(
+        "cox", models.WEIBULL_FORMULA, models.WEIBULL_SQL, noise="gaussian"
+    )
     estimate_count, coverage = measure_coverage(statistic, plan, frame, 0.4)
     assert estimate_count >= 15 and coverage >= 0.93
 
@@ -171,6 +215,43 @@ def test_clamped_outcome_has_no_estimate(snapshot, family):
     for epsilon in (HUGE_EPSILON, 10):
         failure = run_fit(statistic, plan, bind_engine(plan, snapshot), epsilon).failure
         assert "widen bounds.emergencies" in failure
+
+
+@pytest.mark.parametrize(
+    ("family", "level_risk", "other_risk", "is_reference"),
+    [
+        ("logistic", 0, 0.1, False),
+        ("logistic", 0.002, 0.1, False),
+        ("logistic", 0.002, 0.1, True),
+        ("logistic", 1, 0.9, False),
+        ("poisson", 0, 0.1, False),
+    ],
+)
+@pytest.mark.parametrize("column", ["diabetes", "diabetes::INTEGER::DOUBLE"])
+def test_level_with_hidden_events_has_an_infinite_limit(
+    family, level_risk, other_risk, is_reference, column
+):
+    indexes = np.arange(25_000)
+    is_in_level = indexes < 2500
+    frame = pandas.DataFrame({"diabetes": is_in_level != is_reference})
+    frame["admitted"] = indexes % 500 < 500 * np.where(is_in_level, level_risk, other_risk)
+    sql = f"SELECT admitted, {column} AS diabetes FROM ({COHORT_SQL})"
+    statistic, plan = compile_model(family, "admitted ~ diabetes", sql)
+    with np.errstate(divide="ignore"):
+        risks = np.array([other_risk, level_risk])
+        predictors = np.log(risks / (1 - risks) if family == "logistic" else risks)
+    expected = np.exp(np.diff(predictors)[0] * (-1 if is_reference else 1))
+    sums, coverages = ReferenceSums(build_design(statistic), frame), []
+    for seed in range(60):
+        estimate = run_fit(statistic, plan, sums, 1, seed=seed)
+        if not estimate.failure:
+            table = tabulate_coefficients(statistic.model, estimate, [])
+            ratios = exponentiate_coefficients(statistic.model, table)
+            coverages.append(ratios["low"] <= expected <= ratios["high"])
+            assert ("Noise hides how few" in repr(ratios)) == bool(estimate.unbounded_ends)
+            last_ratios = ratios
+    assert len(coverages) >= 10 and np.mean(coverages) >= 0.9
+    assert last_ratios.plot().axes
 
 
 def test_rare_outcome_with_a_strong_effect_converges():
@@ -287,6 +368,8 @@ def test_rounds_spend_the_epsilon_of_one_fit(noise, power, rounds):
         ({}, {"epsilon": "0.000000001"}, "each round's epsilon"),
         ({}, {"shared": True}, "a model cannot have"),
         ({}, {"sql": "SELECT count(*) AS admitted FROM visits"}, "one row per patient"),
+        ({}, {"sql": "SELECT age > 9 AS admitted, * FROM visits"}, "one row per patient"),
+        ({}, {"sql": f"SELECT *, age - 55 AS Age FROM ({COHORT_SQL})"}, "several columns"),
         ({}, {"sql": "SELECT * FROM visits", "max_rows_per_patient": 2}, "one row per patient"),
         ({}, {"sql": f"{COHORT_SQL}), other AS (SELECT 1"}, "syntax error"),
         ({}, {"sql": f"{COHORT_SQL} AND $_fit_coefficient_0 > 0"}, "declare it under"),
@@ -296,6 +379,43 @@ def test_invalid_model_is_refused(model, fields, message):
     request = REQUEST | fields | {"model": REQUEST["model"] | model}
     with pytest.raises(InvalidRequestError, match=message):
         check_draft(load_request_draft(request), load_default_schema())
+
+
+@pytest.mark.parametrize(
+    ("family", "sql", "is_running"),
+    [
+        ("poisson", COHORT_SQL, False),
+        ("logistic", f"SELECT *, age - 55 AS age FROM ({COHORT_SQL})", False),
+        ("logistic", COHORT_SQL, True),
+    ],
+)
+def test_model_of_an_earlier_release_is_right_or_needs_revision(family, sql, is_running):
+    statistic, plan = compile_model(family, "admitted ~ age")
+    statistic = replace(statistic, version=4, sql=sql)
+    compile_plan = functools.partial(compile_statistic, statistic, load_default_schema())
+    with contextlib.nullcontext() if is_running else pytest.raises(NeedsRevisionError):
+        compile_approved_plan(statistic, plan.release, plan.columns_read, compile_plan)
+
+
+def test_stored_poisson_round_of_an_earlier_release_is_read():
+    """The totals are those of 1,000 patients in two equal groups, whose mean counts are 1."""
+    statistic, _ = compile_model("poisson", "admitted ~ female")
+    design = build_design(replace(statistic, version=4))
+    parameters = dict.fromkeys(design.list_numeric_parameters(), 1)
+    parameters |= dict.fromkeys(design.list_coefficient_parameters(), 0)
+    totals = np.multiply([0, 0, 1000, 0, 2000, 0, 0, 1000, 0, 0], TERM_UNITS)
+    estimate = estimate_model(design, [build_round(design, parameters, totals, [0] * 10, [])])
+    table = tabulate_coefficients(statistic.model, estimate, [])
+    assert table.rows[1]["standard_error"] == pytest.approx((2 * 4 / 1000) ** 0.5, 1e-3)
+    assert "assumes one dispersion" in table.notices[0] and "sandwich" not in table.method
+
+
+def test_largest_poisson_model_compiles():
+    names = [f"x{index}" for index in range(MAX_COEFFICIENT_COUNT)]
+    items = ", ".join(f"(age + days) % {index + 3} AS {name}" for index, name in enumerate(names))
+    sql = f"SELECT emergencies, {items} FROM ({COHORT_SQL})"
+    _, plan = compile_model("poisson", f"emergencies ~ {' + '.join(names)}", sql)
+    validate_release(plan.release)
 
 
 def test_only_a_model_has_rounds():

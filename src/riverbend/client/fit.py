@@ -69,6 +69,7 @@ class Fit:
         self.spent_epsilon = self.epsilon
         if len(results) < design.model.round_count:
             self.spent_epsilon = compose_epsilons(epsilons, last.request.release.is_gaussian)
+        cutoff_notices = last.cutoff_notices
         if not self.contributors:
             estimate = ModelEstimate({}, f"no hospital contributed to round {len(results)}")
         elif len(results) < design.model.round_count:
@@ -76,6 +77,9 @@ class Fit:
                 f"the fit stopped after round {len(results)}; continue it with its id {self.id}"
             )
             estimate = ModelEstimate({}, failure)
+        elif any(count.cause == "rows" and count.is_detected for count in last.cutoff_counts):
+            failure = "sql gives several rows for some patients: group its rows by patient"
+            estimate, cutoff_notices = ModelEstimate({}, failure), []
         else:
             estimate = estimate_model(design, read_rounds(results))
         self.failure, self.is_converged = estimate.failure, estimate.failure is None
@@ -84,7 +88,7 @@ class Fit:
         self.dispersion = estimate.dispersion
         self.covariance: list[list[float]] = estimate.covariance.tolist()
         notices = Caveats(len(results[0].run.datasets), self.excluded).list_exclusions()
-        self.table = tabulate_coefficients(design.model, estimate, notices + last.cutoff_notices)
+        self.table = tabulate_coefficients(design.model, estimate, notices + cutoff_notices)
         self.effects = exponentiate_coefficients(design.model, self.table)
         rows = {row["term"]: row for row in self.table.rows}
         self.coefficients = {term: row["estimate"] for term, row in rows.items()}

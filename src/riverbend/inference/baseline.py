@@ -56,6 +56,10 @@ class Profile(NamedTuple):
     information_offsets: Array
     # The error in the score that remains because the hazard is constant in each period.
     resolution_errors: Array
+    # The part of `drifts` that the coefficients imply.
+    implied_drifts: Array
+    # The number of leading periods in which noise does not hide the risk set.
+    visible_count: int
 
 
 def remap_profile(profile: Profile, old: Baseline, new: Baseline) -> Profile:
@@ -64,6 +68,7 @@ def remap_profile(profile: Profile, old: Baseline, new: Baseline) -> Profile:
     weights /= weights.sum(1, keepdims=True)
     return profile._replace(
         drifts=weights @ profile.drifts,
+        implied_drifts=weights @ profile.implied_drifts,
         error_covariance=weights @ profile.error_covariance @ weights.T,
         drift_covariances=[weights @ item @ weights.T for item in profile.drift_covariances],
     )
@@ -76,6 +81,7 @@ def profile_baseline(
     moments: Array,
     event_count: float,
     previous: Profile | None,
+    coefficients: Array,
 ) -> Profile:
     """Return the profile of a round that sent `baseline`.
 
@@ -115,8 +121,11 @@ def profile_baseline(
     factors = np.maximum(1 + errors, _MIN_HAZARD_FACTOR)
     event_counts = level * weights * np.maximum(1 + errors, 1e-4)
     event_counts = np.maximum(event_counts, events - 2 * np.sqrt(variances[0]))
+    implied_drifts, risks = _predict_risk_sets(
+        increments * factors * level, event_counts, moments, coefficients
+    )
     tie_shares, tie_excess = _estimate_tie_shares(
-        baseline, trends, variances[3], event_counts, weights
+        baseline, trends, variances[3], event_counts, weights, risks
     )
     trends, trend_errors, spikes = _estimate_trends(
         baseline, trends, variances[3], event_counts, factors
@@ -135,10 +144,14 @@ def profile_baseline(
     kernel = _build_kernel((weights.cumsum() - weights / 2) / total, _INDEPENDENT_DRIFT)
     drifts, covariances, score_variances, trend_offsets, resolution_errors = [], [], [], [], []
     noise_share = variances[2] / (variances[2] + total)
+    is_visible = at_risk > _OUTLIER_DEVIATIONS * np.sqrt(variances[2] * (shares**2).sum(1))
+    is_visible |= weights.cumsum() < total / 2
     for index, covariate_sum in enumerate(covariate_sums, 1):
         mean = np.clip(moments[0, index] / total, -1, 1)
         spread = np.clip(moments[index, index] / total - mean**2, 0.01, 1)
-        drift = previous.drifts[:, index - 1] if previous else np.zeros(size)
+        drift = implied_drifts[:, index - 1]
+        if previous:
+            drift = drift + (previous.drifts - previous.implied_drifts)[:, index - 1]
         drift = drift - drift @ weights / total
         prior = _DRIFT_GROWTH**2 * np.outer(drift, drift)
         prior = prior + (previous.drift_covariances[index - 1] if previous else 0)
@@ -187,7 +200,29 @@ def profile_baseline(
         score_variances=_VARIANCE_FACTOR * np.array(score_variances),
         information_offsets=matrix.T * weights @ matrix,
         resolution_errors=np.array(resolution_errors),
+        implied_drifts=implied_drifts,
+        visible_count=int(np.logical_and.accumulate(is_visible).sum()),
     )
+
+
+def _predict_risk_sets(
+    increments: Array, event_counts: Array, moments: Array, coefficients: Array
+) -> tuple[Array, Array]:
+    """Return the drifts that the coefficients imply, and the typical risk in each period.
+
+    Patients at a high risk have their events first. As with a gamma frailty, the covariates' mean
+    thus falls by their covariance with the linear predictor, ever more slowly.
+    """
+    means = np.clip(moments[0, 1:] / moments[0, 0], -1, 1)
+    covariance = moments[1:, 1:] / moments[0, 0] - np.outer(means, means)
+    eigenvalues, eigenvectors = np.linalg.eigh(covariance)
+    slopes = eigenvectors * eigenvalues.clip(0, 1) @ eigenvectors.T @ coefficients[1:]
+    predictor, variance = coefficients @ np.append(1, means), max(slopes @ coefficients[1:], 1e-6)
+    hazards = (increments.cumsum() - increments / 2) * np.exp(min(predictor, 20))
+    losses = np.log1p(variance * hazards) / variance
+    losses -= np.average(losses, weights=event_counts)
+    drifts = np.clip(-np.outer(losses, slopes), -1 - means, 1 - means)
+    return drifts, np.exp(np.minimum(predictor + drifts @ coefficients[1:], 20))
 
 
 def _denoise_last_means(
@@ -229,16 +264,25 @@ def _estimate_trends(
 
 
 def _estimate_tie_shares(
-    baseline: Baseline, trends: Array, variance: float, event_counts: Array, expected: Array
+    baseline: Baseline,
+    trends: Array,
+    variance: float,
+    event_counts: Array,
+    expected: Array,
+    risks: Array,
 ) -> tuple[Array, Array]:
     """Return the tie shares at which a period of a single time has the score of Efron's method.
 
-    The second array has the expected events that those shares add to the round's.
+    The second array has the expected events that those shares add to the round's. `risks` are
+    those of a typical patient, which apply where noise hides the risks of those with an event.
     """
     shares = baseline.tie_shares
     # Only patients with an event add to such a period's trend, so it gives their total risk.
-    event_risks = (trends - event_counts * (2 * shares - 1)) / (shares * (1 - shares))
-    event_risks = event_risks.clip(0) * (1 - 4 * variance / np.maximum(trends**2, 4 * variance))
+    priors = np.minimum(event_counts * baseline.increments * risks, expected)
+    errors = trends - event_counts * (2 * shares - 1) - priors * shares * (1 - shares)
+    threshold = _OUTLIER_DEVIATIONS**2 * variance
+    errors *= 1 - threshold / np.maximum(errors**2, threshold)
+    event_risks = np.maximum(priors + errors / (shares * (1 - shares)), 0)
     risk_shares = np.clip(event_risks / (expected + (1 - shares) * event_risks), 1e-4, 0.999)
     efron_shares = 1 - 1 / risk_shares - 1 / np.log1p(-risk_shares)
     is_tied = baseline.is_single_time & (baseline.time_step > 0)
@@ -261,7 +305,11 @@ def _center_kernel(kernel: Array, weights: Array) -> Array:
 def _estimate_curve(
     observed: Array, factors: Array, noise: Array, priors: list[Array]
 ) -> tuple[Array, Array]:
-    """Return the posterior mean and covariance of a curve, given factors * curve + noise."""
+    """Return an estimate of a curve and its posterior covariance, given factors * curve + noise.
+
+    A product of two posterior means is too near 0, which would bias the coefficients toward 0. So
+    the residuals of the posterior mean are smoothed again and added (Tukey's twicing).
+    """
 
     def compute_deviance(prior: Array) -> float:
         covariance = np.outer(factors, factors) * prior + noise
@@ -274,4 +322,5 @@ def _estimate_curve(
     prior = min(priors, key=compute_deviance)
     cross = prior * factors
     gain = np.linalg.solve(np.outer(factors, factors) * prior + noise, cross.T).T
-    return gain @ observed, prior - gain @ cross.T
+    mean = gain @ observed
+    return mean + gain @ (observed - factors * mean), prior - gain @ cross.T

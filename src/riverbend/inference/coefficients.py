@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import replace
 
-from riverbend.inference.estimates import INTERVAL_NOTE, Z_95, Estimates, compute_p_value
+from riverbend.inference.estimates import INTERVAL_NOTE, Estimates, compute_p_value
 from riverbend.inference.regression import ModelEstimate
 from riverbend.model.design import LAST_PERIOD
 from riverbend.model.formula import Model
@@ -13,7 +13,7 @@ RATIO_NAMES = {"logistic": "Odds ratio", "poisson": "Rate ratio", "cox": "Hazard
 _METHODS = {
     "linear": "linear model {} was fitted by least squares",
     "logistic": "logistic model {} was fitted by maximum likelihood",
-    "poisson": "Poisson model {} was fitted by maximum likelihood, with quasi-Poisson variances",
+    "poisson": "Poisson model {} was fitted by maximum likelihood, with sandwich variances",
     "cox": "Cox model {} was fitted by maximum likelihood, with a baseline hazard that is constant "
     f"in each of at most {LAST_PERIOD} adaptive periods, and Efron's method for tied whole times",
 }
@@ -28,23 +28,38 @@ def tabulate_coefficients(
     model: Model, estimate: ModelEstimate, notices: Sequence[str]
 ) -> Estimates:
     """Return a row for each term, or no rows if the fit has not converged."""
-    rows = []
+    rows, (lows, highs) = [], estimate.compute_limits().tolist()
     for index, term in enumerate(estimate.terms):
         value = float(estimate.coefficients[index])
         error = math.sqrt(estimate.covariance[index, index])
         rows.append(
-            {"term": term, "estimate": value, "low": value - Z_95 * error}
-            | {"high": value + Z_95 * error, "p_value": compute_p_value(value / error)}
+            {"term": term, "estimate": value, "low": lows[index]}
+            | {"high": highs[index], "p_value": compute_p_value(value / error)}
             | {"standard_error": error}
             | {"noise_share": float(estimate.noise_covariance[index, index]) / error**2}
         )
     failures = [f"There is no estimate, because {estimate.failure}."] if estimate.failure else []
+    if indexes := sorted({index for index, _ in estimate.unbounded_ends}):
+        terms = ", ".join(estimate.terms[index] for index in indexes)
+        failures.append(
+            f"Noise hides how few events a level has, so {terms} can "
+            "lie arbitrarily far from the estimate. Report the interval, and not the estimate or "
+            "its standard error. A larger epsilon or merged levels give two finite limits."
+        )
     counts = [
         f"About {count.value:,.0f} patients {_COUNT_NOTICES[kind]}."
         for kind, count in estimate.counts.items()
         if kind in _COUNT_NOTICES and count.value > max(4 * count.deviation, 0.5)
     ]
-    method = f"The {_METHODS[model.family].format(model.formula)}. {INTERVAL_NOTE}"
+    description = _METHODS[model.family].format(model.formula)
+    if estimate.has_one_dispersion:
+        description = description.replace("sandwich variances", "one dispersion for all patients")
+        failures.append(
+            "This fit of Riverbend 0.4 assumes one dispersion for all patients, and its intervals "
+            "are too narrow for a term whose patients vary more. It can also be biased if sql caps "
+            "the count. Fit it again after `riverbend request resubmit`."
+        )
+    method = f"The {description}. {INTERVAL_NOTE}"
     return Estimates("Coefficients", method, ["term"], rows, [*failures, *counts, *notices])
 
 
@@ -55,7 +70,10 @@ def exponentiate_coefficients(model: Model, coefficients: Estimates) -> Estimate
         return replace(coefficients, rows=rows)
     rows = [
         {"term": row["term"]}
-        | {name: math.exp(min(row[name], 700)) for name in ("estimate", "low", "high")}
+        | {
+            name: math.exp(row[name]) if row[name] < 700 else math.inf
+            for name in ("estimate", "low", "high")
+        }
         | {"p_value": row["p_value"]}
         for row in rows
     ]

@@ -12,6 +12,7 @@ from riverbend.inference.periods import (
     adapt_periods,
     build_first_baseline,
     encode_baseline,
+    extrapolate_hazards,
 )
 from riverbend.inference.rounds import PooledRounds, Round
 from riverbend.model.design import (
@@ -32,6 +33,8 @@ _NEGLIGIBLE_NOISE = 0.3
 _LIMIT_FACTORS, _LIMITED_DEVIATIONS = (1.3, 6), 3
 # The last round has less noise, so the count should fall this many times below its deviation.
 _LIMIT_MARGIN = 10
+# The margin of the count of times that are not whole numbers, in deviations of its noise.
+_FRACTION_DEVIATIONS = 3
 # The most that one step changes the linear predictor through one term.
 _MAX_TERM_STEP = 2.5
 # No step is taken whose square is within this many times the variance of its noise.
@@ -56,14 +59,16 @@ def plan_round(design: Design, rounds: Sequence[Round]) -> dict[str, str]:
             baseline = baseline._replace(
                 hazards=np.maximum(baseline.increments * factors, MIN_HAZARD).cumsum(),
                 tie_shares=profile.tie_shares,
-                time_step=_find_time_step(design, pooled),
+                time_step=_find_time_step(design, rounds),
             )
+            risk = math.exp(min(information[0] @ coefficients / information[0, 0], 20))
+            baseline = extrapolate_hazards(baseline, profile.visible_count, risk, mean_limit)
             baseline = adapt_periods(design, baseline, profile.event_counts, profile.turnovers)
     elif design.model.family in ("poisson", "cox"):
         coefficients[0] = math.log(max_outcome / 4)
         if design.period_sums:
             baseline = build_first_baseline()
-    max_variance = _compute_max_variance(design, coefficients)
+    max_variance = compute_max_variance(design, coefficients)
     values = dict(zip(design.list_coefficient_parameters(), coefficients, strict=False))
     values |= encode_baseline(design, baseline) if baseline else {}
     increments = baseline.increments if baseline else np.ones(1)
@@ -75,14 +80,21 @@ def plan_round(design: Design, rounds: Sequence[Round]) -> dict[str, str]:
     return {name: f"{np.clip(values[name], -limit, limit):.9f}" for name in names}
 
 
-def _find_time_step(design: Design, pooled: PooledRounds) -> float:
-    """Return 1 in EDGE_UNITS, or 0 if the rounds show times that are not whole numbers."""
+def _find_time_step(design: Design, rounds: Sequence[Round]) -> float:
+    """Return 1 in EDGE_UNITS if the times of the events are whole numbers, and otherwise 0.
+
+    Unless the SQL proves it, the count of other times must be within its noise, and certainly less
+    than half of the events. That count depends on no parameter, so all rounds estimate it.
+    """
     assert design.formula.time
     low, high = design.get_range(design.formula.time)
-    threshold = min(
-        4 * pooled.get_deviation(Sum("fractional")), pooled.get_sum(Sum("patients")) / 2
-    )
-    is_whole = pooled.get_sum(Sum("fractional")) < max(threshold, 0.5) and high - low >= 1
+    rounds = [item for item in rounds if item.data_version == rounds[-1].data_version]
+    index = design.sums.index(Sum("fractional"))
+    precisions = np.array([1 / item.variances[index] for item in rounds])
+    count = np.average([item.sums[index] for item in rounds], weights=precisions)
+    margin = _FRACTION_DEVIATIONS / math.sqrt(precisions.sum())
+    is_rare = count < max(margin, 0.5) and count + margin < _count_events(design, rounds[-1]) / 2
+    is_whole = bool(design.model.has_whole_times or is_rare) and high - low >= 1
     return EDGE_UNITS / (high - low) * is_whole
 
 
@@ -99,7 +111,7 @@ def compute_shrunk_step(pooled: PooledRounds, information: Array) -> Array:
     return shrunk
 
 
-def _compute_max_variance(design: Design, coefficients: Array) -> float:
+def compute_max_variance(design: Design, coefficients: Array) -> float:
     """Return the largest variance of the outcome within the bounds. No patient is then clamped."""
     spread = np.abs(coefficients[1:]).sum()
     if design.model.family != "logistic":

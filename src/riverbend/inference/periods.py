@@ -21,6 +21,8 @@ _MIN_GAIN_RATIO = 2
 _MISPLACED_EVENT_COST = 4
 # In EDGE_UNITS. Narrower periods would lose their width when a parameter is rounded.
 _MIN_WIDTH = 1e-6
+# A steeper Weibull shape is a cluster of events, which says nothing about the hazard after it.
+_MAX_SHAPE = 4
 
 
 class Baseline(NamedTuple):
@@ -64,6 +66,27 @@ def decode_baseline(design: Design, values: Mapping[str, float]) -> Baseline:
     arrays = np.array([[values[name] for name in group] for group in names])
     edges, hazards, tie_shares = arrays[:, : arrays[0].argmax() + 1]
     return Baseline(edges, hazards, tie_shares, values[TIME_STEP])
+
+
+def extrapolate_hazards(
+    baseline: Baseline, visible_count: int, risk: float, mean_limit: float
+) -> Baseline:
+    """Return baseline with a Weibull tail after visible_count periods, if events end the follow-up.
+
+    Noise hides the last patients at risk, so the tail would otherwise keep the first round's shape.
+    `risk` is that of a typical patient.
+    """
+    edges, hazards = baseline.edges, baseline.hazards.copy()
+    last = visible_count - 1
+    if last < 2 or hazards[last] * risk < 1:
+        return baseline
+    half_time = max(np.interp(hazards[last] / 2, hazards, edges), _MIN_WIDTH)
+    shape = np.log(2) / np.log(edges[last] / half_time)
+    if shape > _MAX_SHAPE:
+        return baseline
+    growth = np.exp(np.minimum(shape * np.log(edges[last:] / edges[last]), np.log(1 + mean_limit)))
+    hazards[last:] = hazards[last] * growth
+    return baseline._replace(hazards=np.maximum(np.diff(hazards, prepend=0), MIN_HAZARD).cumsum())
 
 
 def adapt_periods(design: Design, baseline: Baseline, events: Array, turnovers: Array) -> Baseline:

@@ -7,15 +7,22 @@ from typing import NamedTuple, get_args
 
 import numpy as np
 
-from riverbend.inference.newton import compute_shrunk_step, correct_step
+from riverbend.inference.estimates import Z_95
+from riverbend.inference.levels import list_levels
+from riverbend.inference.newton import compute_max_variance, compute_shrunk_step, correct_step
 from riverbend.inference.periods import Array
 from riverbend.inference.rounds import PooledRounds, Round
+from riverbend.inference.variances import (
+    MAX_INFORMATION_ERROR,
+    compute_fieller_factors,
+    estimate_dispersion,
+    estimate_sampling_covariance,
+)
 from riverbend.model.design import TERM_UNITS, CohortSize, CountKind, Design, Sum
 
 INTERCEPT = "intercept"
-# A fit has converged if noise leaves each coefficient's variance this relative error at most,
-_MAX_INFORMATION_ERROR = 0.35
-# and if the curvature that its last step met moved each by at most this many standard errors.
+# A fit has converged only if the curvature that its last step met moved each coefficient by at most
+# this many standard errors.
 _MAX_STEP_ERROR = 0.5
 # A perfect predictor has a huge standard error, but each step moves its coefficient by 0.5.
 _MAX_STEP = 0.3
@@ -26,6 +33,9 @@ _MAX_BIAS_SHARE = 0.5
 _MAX_LIMITED_SHARE = 0.9
 # The effect of a limit counts only beyond this many deviations of its noise.
 _LIMIT_DEVIATIONS = 3
+# The share of the mean limit that a Poisson model can omit of a limited patient's residual, on
+# average. It omits nothing unless her mean exceeds that limit by more than her count.
+_OMITTED_SHARE = 0.1
 # The total information must exceed this many deviations of its noise, whose tails can be heavy.
 _MIN_TOTAL_DEVIATIONS = 8
 # The variance of a feature for which a cohort is sized: that of a level that 5% have, or of values
@@ -56,6 +66,18 @@ class ModelEstimate:
     covariance: Array = field(default_factory=lambda: np.zeros((0, 0)))
     noise_covariance: Array = field(default_factory=lambda: np.zeros((0, 0)))
     dispersion: float = 1.0
+    # A term's index and the sign of its infinite confidence limit, if noise hides a level's events.
+    unbounded_ends: frozenset[tuple[int, int]] = frozenset()
+    # Set for the stored rounds of a design that is_outdated.
+    has_one_dispersion: bool = False
+
+    def compute_limits(self) -> Array:
+        """Return the lower and the upper 95% confidence limits of the terms, as two rows."""
+        margins = Z_95 * np.sqrt(np.diag(self.covariance))
+        limits = np.array([self.coefficients - margins, self.coefficients + margins])
+        for index, sign in self.unbounded_ends:
+            limits[int(sign > 0), index] = sign * math.inf
+        return limits
 
 
 def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
@@ -76,18 +98,22 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
     uncertainties = np.array([c @ pooled.compute_step_covariance(c) @ c for c in inverse]) ** 0.5
     uncertainties /= np.diag(inverse)
     pairs = zip(design.covariates, uncertainties[1:], strict=True)
-    if weak_terms := [item.name for item, error in pairs if not error <= _MAX_INFORMATION_ERROR]:
+    if weak_terms := [item.name for item, error in pairs if not error <= MAX_INFORMATION_ERROR]:
         return ModelEstimate(
             counts,
             f"noise hides the information on {', '.join(weak_terms)}: the cohort has too few "
             "patients or events for this epsilon, or those terms are rare, constant or collinear, "
             "or their bounds are much wider than their values",
         )
-    dispersion = _estimate_dispersion(pooled, step)
-    noise = inverse @ (pooled.score_covariance + pooled.compute_step_covariance(step)) @ inverse
-    # As with Student's t, an uncertain variance needs a wider interval.
-    noise *= np.outer(1 + 2 * uncertainties**2, 1 + 2 * uncertainties**2)
-    covariance = transform @ (dispersion * inverse + noise) @ transform.T
+    dispersion = estimate_dispersion(pooled, step)
+    sampling = estimate_sampling_covariance(pooled, information, dispersion)
+    score_noise = inverse @ pooled.score_covariance @ inverse
+    noise = score_noise + inverse @ pooled.compute_step_covariance(step) @ inverse
+    factors = compute_fieller_factors(
+        step, np.diag(sampling + noise), uncertainties, np.diag(score_noise)
+    )
+    noise = (sampling + noise) * np.outer(factors, factors) - sampling
+    covariance = transform @ (sampling + noise) @ transform.T
     biases = _list_biases(pooled, transform @ inverse)
     covariance += np.diag(sum((bias**2 for bias, *_ in biases), np.zeros(len(terms))))
     for bias, max_share, failure in biases:
@@ -110,7 +136,17 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
             )
     coefficients = transform @ (pooled.last.coefficients + step + correction) + offsets
     noise = transform @ noise @ transform.T
-    return ModelEstimate(counts, None, terms, coefficients, covariance, noise, dispersion)
+    ends: set[tuple[int, int]] = set()
+    for level in list_levels(pooled, information, dispersion):
+        effects = transform @ level.direction
+        added = level.added_variance * np.outer(effects, effects)
+        covariance, noise = covariance + added, noise + added
+        for index in np.flatnonzero(effects).tolist():
+            ends.update(
+                (index, sign * int(np.sign(effects[index]))) for sign in level.unbounded_signs
+            )
+    arguments = terms, coefficients, covariance, noise, dispersion, frozenset(ends)
+    return ModelEstimate(counts, None, *arguments, design.is_outdated)
 
 
 def _list_biases(pooled: PooledRounds, influence: Array) -> list[tuple[Array, float, str]]:
@@ -120,8 +156,8 @@ def _list_biases(pooled: PooledRounds, influence: Array) -> list[tuple[Array, fl
     """
     formula, biases = pooled.design.formula, []
 
-    def get_excess(item: Sum) -> float:
-        threshold = _LIMIT_DEVIATIONS * pooled.get_deviation(item)
+    def get_excess(item: Sum, deviation_count: float = _LIMIT_DEVIATIONS) -> float:
+        threshold = deviation_count * pooled.get_deviation(item)
         return math.sqrt(max(pooled.get_sum(item), threshold) ** 2 - threshold**2)
 
     if Sum("omitted") in pooled.design.sums:
@@ -132,6 +168,13 @@ def _list_biases(pooled: PooledRounds, influence: Array) -> list[tuple[Array, fl
         # Two deviations cover the omitted residuals even at the worst corner of the bounds.
         bias = np.abs(influence).sum(1) * get_excess(Sum("omitted")) / 2
         biases.append((bias, _MAX_BIAS_SHARE, failure))
+    if pooled.design.model.family == "poisson":
+        # Omitted residuals can move the estimate while noise hides their sum. The patients beyond
+        # the mean limit are far more, so their count shows first. It only widens the interval.
+        share = 0.5 if pooled.design.is_outdated else _OMITTED_SHARE
+        residual = get_excess(Sum("limited"), 1) * pooled.last.mean_limit * share
+        if pooled.last.mean_limit < compute_max_variance(pooled.design, pooled.last.coefficients):
+            biases.append((np.linalg.norm(influence, axis=1) * residual / 2, math.inf, failure))
     if profile := pooled.last.profile:
         failure = (
             "the periods of the baseline hazard are still too coarse for the events: raise "
@@ -149,19 +192,6 @@ def _list_biases(pooled: PooledRounds, influence: Array) -> list[tuple[Array, fl
         bias = np.linalg.norm(influence, axis=1) * residual / 2
         biases.append((bias, _MAX_LIMITED_SHARE, failure))
     return biases
-
-
-def _estimate_dispersion(pooled: PooledRounds, step: Array) -> float:
-    """Return the residuals' variance over the one that the information matrix assumes."""
-    family = pooled.design.model.family
-    if family not in ("linear", "poisson"):
-        return 1.0
-    squares = pooled.get_sum(Sum("squares"))
-    total = max(pooled.get_sum(Sum("information")), 1)
-    if family == "poisson":
-        return max(squares / total, 1.0)
-    squares = max(squares - float(step @ pooled.score), pooled.get_deviation(Sum("squares")))
-    return float(squares / max(total - step.size, 1))
 
 
 def _build_unit_transform(design: Design) -> tuple[list[str], Array, Array]:
@@ -192,7 +222,7 @@ def estimate_cohort_size(design: Design, noise_variances: Sequence[Sequence[floa
     indexes = [index for index, item in enumerate(design.sums) if item.kind == "information"]
     information_noise = math.sqrt(variances[indexes].max())
     information_noise *= 0.25 if family == "logistic" else scale
-    minimum = 3 * information_noise / _MAX_INFORMATION_ERROR / _ASSUMED_VARIANCE
+    minimum = 3 * information_noise / MAX_INFORMATION_ERROR / _ASSUMED_VARIANCE
     # A linear model's residuals are assumed to have that variance too.
     recommended = (
         variances[1]

@@ -17,6 +17,7 @@ from riverbend.model.design import (
     TERM_UNITS,
     Design,
     Sum,
+    SumKind,
 )
 from riverbend.model.release import ReleaseSpec
 from riverbend.privacy.sensitivity import compute_noise_variances
@@ -73,6 +74,8 @@ def build_round(
     units = np.array([scales.get(item.kind, 1) / TERM_UNITS for item in items])
     variances = (np.array(noise_variances[: len(items)], float) + _ROUNDING_VARIANCE) * units**2
     sums = np.array(totals[:count], float) * units[:count]
+    coefficients = [values[name] for name in design.list_coefficient_parameters()]
+    position = np.array(coefficients or [0.0] * design.feature_count)
     baseline = profile = None
     if design.period_sums:
         baseline = decode_baseline(design, values)
@@ -86,22 +89,20 @@ def build_round(
         if earlier_rounds and (last := earlier_rounds[-1]).profile and last.baseline:
             previous = remap_profile(last.profile, last.baseline, baseline)
         profile = profile_baseline(
-            baseline, period_sums, variances[count:], moments, event_count, previous
+            baseline, period_sums, variances[count:], moments, event_count, previous, position
         )
         sums[1 : design.feature_count] -= profile.score_offsets
         variances[1 : design.feature_count] += profile.score_variances
-    coefficients = [values[name] for name in design.list_coefficient_parameters()]
-    position = np.array(coefficients or [0.0] * design.feature_count)
     mean_limit = values.get(MEAN_LIMIT, np.inf)
     return Round(position, mean_limit, data_version, sums, variances[:count], baseline, profile)
 
 
-def build_information_basis(design: Design) -> Array:
-    """Return, for each sum, the matrix that one unit of it adds to the information matrix."""
+def build_information_basis(design: Design, matrix_kind: SumKind = "information") -> Array:
+    """Return, for each sum, what one unit of it adds to the matrix of the sums of matrix_kind."""
     size = design.feature_count
     basis = np.zeros((len(design.sums), size, size))
     for index, (kind, first, second) in enumerate(design.sums):
-        basis[index, first, second] = kind == "information"
+        basis[index, first, second] = kind == matrix_kind
     for first, second in itertools.combinations_with_replacement(range(size), 2):
         if not basis[:, first, second].any():
             # The square of a binary feature is 1. Two levels a and b have ab = -1 - a - b.
@@ -134,7 +135,12 @@ class PooledRounds:
             hazards = np.array([np.interp(baseline.edges, c.edges, c.hazards) for c in curves])
             changes = hazards - baseline.hazards
             distances += (changes**2).sum(1) / (baseline.hazards**2).sum() / 10
-        errors = [(total / 2) ** 2 * distance for distance in distances]
+        # A round that predicts far too many events has squares far above the last one's.
+        is_square = np.array([item.kind == "squares" for item in design.sums])
+        errors = []
+        for item, distance in zip(rounds, distances, strict=True):
+            sizes = np.where(is_square, item.sums[is_square].max(initial=total), total)
+            errors.append((sizes / 2) ** 2 * distance)
         weights = 1 / np.array([item.variances + e for item, e in zip(rounds, errors, strict=True)])
         self.variances = 1 / weights.sum(0)
         self.sums = (weights * [item.sums for item in rounds]).sum(0) * self.variances

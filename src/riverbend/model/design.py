@@ -38,8 +38,8 @@ FIT_ID, FIT_ROUND = f"{FIT_PREFIX}id", f"{FIT_PREFIX}round"
 RESIDUAL_SCALE, INFORMATION_SCALE = f"{FIT_PREFIX}residual_scale", f"{FIT_PREFIX}information_scale"
 # Likewise her expected events in one period.
 PERIOD_SCALE = f"{FIT_PREFIX}period_scale"
-# The most events that are expected of one patient. Past it, a Poisson model reduces her weight,
-# and a Cox model censors her. Both move the estimate unless the model holds exactly.
+# The most events that are expected of one patient. Past it, a Cox model censors her. A Poisson
+# model limits her information to it, and likewise the amount by which her count can fall short.
 MEAN_LIMIT = f"{FIT_PREFIX}mean_limit"
 MAX_COEFFICIENT_COUNT = 20
 MAX_PARAMETER_MAGNITUDE = 10**6
@@ -68,6 +68,8 @@ _SHARES: dict[tuple[SumKind, int], int] = {
     ("information", 1): 1900,
     ("information", 2): 2200,
     ("squares", 0): 300,
+    ("squares", 1): 60,
+    ("squares", 2): 210,
     ("omitted", 0): 500,
     ("events", 0): 1600,
     ("last_mean", 0): 300,
@@ -109,6 +111,8 @@ class Design:
     formula: Formula
     bounds: dict[str, Bounds]
     levels: dict[str, list[Scalar]]
+    # Whether it is a Poisson model of Riverbend 0.4, whose stored rounds have fewer sums.
+    is_outdated: bool = False
 
     @cached_property
     def covariates(self) -> list[Covariate]:
@@ -125,14 +129,25 @@ class Design:
         return len(self.covariates) + 1
 
     @cached_property
+    def _pairs(self) -> list[tuple[int, int]]:
+        pairs = itertools.combinations_with_replacement(range(self.feature_count), 2)
+        return [pair for pair in pairs if not self._is_implied(*pair)]
+
+    @property
+    def has_sandwich(self) -> bool:
+        """Whether a round releases the squared residuals times each product of two features."""
+        return self.model.family == "poisson" and not self.is_outdated
+
+    @cached_property
     def sums(self) -> list[Sum]:
         """The released totals in order, without the products that follow from other sums."""
         family = self.model.family
-        pairs = itertools.combinations_with_replacement(range(self.feature_count), 2)
+        squares = self._pairs if self.has_sandwich else [(0, 0)]
+        has_residuals = family in ("linear", "poisson")
         return [
             *(Sum("score", 0, index) for index in range(self.feature_count)),
-            *(Sum("information", *pair) for pair in pairs if not self._is_implied(*pair)),
-            *[Sum("squares"), Sum("omitted")] * (family in ("linear", "poisson")),
+            *(Sum("information", *pair) for pair in self._pairs),
+            *[*(Sum("squares", *pair) for pair in squares), Sum("omitted")] * has_residuals,
             *[Sum("limited")] * (family in ("poisson", "cox")),
             *[Sum("fractional")] * (family == "cox"),
             *(Sum("patients"), Sum("incomplete"), Sum("clamped")),
@@ -245,7 +260,8 @@ def build_design(statistic: Statistic) -> Design:
         )
     for name, values in levels.items():
         check_count(len(values), f"the number of levels of {name}", MAX_COEFFICIENT_COUNT + 1, 2)
-    design = Design(model, formula, statistic.bounds, levels)
+    is_outdated = model.family == "poisson" and statistic.version == 4
+    design = Design(model, formula, statistic.bounds, levels, is_outdated)
     check_count(len(design.covariates), "the number of coefficients", MAX_COEFFICIENT_COUNT)
     _check_response(design)
     return design

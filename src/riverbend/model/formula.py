@@ -30,6 +30,8 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     round_count: int
     # The numeric terms that take only the two ends of their bounds. The compiler infers them.
     binary_columns: tuple[str, ...] = ()
+    # Set if the compiler infers that a Cox model's times are whole numbers. Unset is not encoded.
+    has_whole_times: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class Formula(NamedTuple):

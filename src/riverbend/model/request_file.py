@@ -31,6 +31,7 @@ from riverbend.model.statistic import (
     CALENDAR_STEPS,
     MAX_DOMAIN_VALUES,
     MAX_LIST_ITEMS,
+    MAX_ROWS_PER_PATIENT,
     STATISTIC_VERSION,
     Bounds,
     KeyDomain,
@@ -228,7 +229,8 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
                     f"{key} is inside [{section}]; move it above the first [section] header"
                 )
     if "model" in table:
-        table.setdefault("max_rows_per_patient", 1)
+        # The compiler lowers this to 1, and refuses SQL that can give a patient a second row.
+        table.setdefault("max_rows_per_patient", MAX_ROWS_PER_PATIENT)
     _check_keys(table, "the request", _REQUIRED_KEYS, _OPTIONAL_KEYS)
     parameters, bounds, keys, weights = (
         sorted(_parse_table(table.get(section, {}), section).items()) for section in _SECTIONS

@@ -82,6 +82,8 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     """
     validate_statistic(statistic)
     limits.raise_recursion_limit()
+    if statistic.model:
+        regression.check_column_names(statistic, _bind_model_rows(statistic, schema)[2])
     root, compilation, query = bind_statistic(*regression.lower_statistic(statistic), schema)
     check_duckdb_grammar(statistic.sql)
     if query.level != "cells":
@@ -173,8 +175,14 @@ def complete_statistic(statistic: Statistic, schema: Schema) -> Statistic:
     if not statistic.model:
         return statistic
     limits.raise_recursion_limit()
+    return regression.declare_columns(statistic, *_bind_model_rows(statistic, schema))
+
+
+def _bind_model_rows(
+    statistic: Statistic, schema: Schema
+) -> tuple[exp.Expr, Compilation, BoundQuery]:
     rows = regression.remove_model(statistic)
-    return regression.declare_columns(statistic, *bind_statistic(rows, parse_sql(rows.sql), schema))
+    return bind_statistic(rows, parse_sql(rows.sql), schema)
 
 
 def bind_statistic(

@@ -74,9 +74,11 @@ def declare_columns(
         and compilation.cardinalities.get_cardinality(query.relation).row_count > 1
     ):
         raise RefusalError(
-            f"a model needs one row per patient; add GROUP BY {compilation.schema.privacy_unit}",
+            f"a model needs one row per patient; add GROUP BY {compilation.schema.privacy_unit}, "
+            "or set max_rows_per_patient = 1 if the data has no second row for any patient",
             root,
         )
+    check_column_names(statistic, query)
     columns = {
         item.name.lower(): _ColumnFacts(
             item.expression.type,
@@ -100,18 +102,42 @@ def declare_columns(
         elif kind not in _NUMERIC_KINDS:
             raise InvalidRequestError(f"{name} has the type {kind}; convert it to a number in sql")
         elif limits := bounds.get(name) or _infer_bounds(facts, name in durations):
+            if name == formula.time and limits.low % 1:
+                # Efron's method needs the periods of whole times to start at a whole time.
+                limits = Bounds(Decimal(math.floor(limits.low)), limits.high)
             bounds[name] = limits
             is_integral = kind in ("boolean", "integer") and limits.low % 1 == 0
             if is_integral and limits.high - limits.low == 1 and name in formula.terms:
                 binary_columns.append(name)
+    time = columns[formula.time.lower()] if formula.time else None
+    has_whole_times = time is not None and (
+        time.type.kind == "integer" or (time.type.kind == "double" and time.domain.is_integral)
+    )
     statistic = replace(
         statistic,
         bounds=dict(sorted(bounds.items())),
         keys=dict(sorted(keys.items())),
-        model=replace(statistic.model, binary_columns=tuple(binary_columns)),
+        max_rows_per_patient=1,
+        model=replace(
+            statistic.model,
+            binary_columns=tuple(binary_columns),
+            has_whole_times=has_whole_times or UNSET,
+        ),
     )
     domains = statistic.own_parameters | build_design(statistic).build_parameter_domains()
     return replace(statistic, parameters=dict(sorted(domains.items())))
+
+
+def check_column_names(statistic: Statistic, query: BoundQuery) -> None:
+    """Refuse a formula's column that `query`, the patients' rows, has more than once."""
+    assert statistic.model
+    names = [item.name.lower() for item in query.fields]
+    for name in parse_formula(statistic.model).list_columns():
+        if names.count(name.lower()) > 1:
+            raise InvalidRequestError(
+                f"model.formula has {name}, but sql has several columns of that name; rename one, "
+                f"or write SELECT * REPLACE (... AS {name})"
+            )
 
 
 def _infer_bounds(facts: _ColumnFacts, is_duration: bool) -> Bounds | None:
@@ -149,6 +175,8 @@ def lower_statistic(statistic: Statistic) -> tuple[Statistic, exp.Expr]:
     if not statistic.model:
         return statistic, parse_sql(statistic.sql)
     design = build_design(statistic)
+    if design.is_outdated:
+        raise InvalidRequestError("Poisson models of Riverbend 0.4 no longer run")
     parameters = statistic.own_parameters | design.build_parameter_domains()
     if parameters != statistic.parameters:
         raise InvalidRequestError("the model does not declare the parameters of its rounds")
@@ -286,15 +314,18 @@ def _select_residuals(design: Design) -> list[dict[str, str]]:
         steps += [{"mean": "risk / (1 + risk)"}]
         return [*steps, {"score": "outcome - mean", "information": information}]
     if family == "poisson":
-        score = f"(outcome - mean) * weight / {residual_scale}"
-        omitted = f"abs(excess + (outcome - mean) * (1 - weight)) / ${MEAN_LIMIT}"
+        limit = f"${MEAN_LIMIT}"
         return [
             *steps,
             {"mean": "risk * exposure" if design.formula.exposure else "risk"},
-            {"weight": f"${MEAN_LIMIT} / greatest(mean, ${MEAN_LIMIT})"},
-            {"score": score, "information": f"mean * weight / {information_scale}"},
-            {"squares": "score * score", "limited": f"if(mean > ${MEAN_LIMIT}, 1, 0)"},
-            {"omitted": omitted},
+            {"residual": f"greatest(outcome - mean, -{limit})"},
+            {
+                "score": f"residual / {residual_scale}",
+                "information": f"least(mean, {limit}) / {information_scale}",
+                "limited": f"if(mean > {limit}, 1, 0)",
+                "omitted": f"abs(excess + outcome - mean - residual) / {limit}",
+            },
+            {"squares": "score * score"},
         ]
     return [*steps, *_select_martingale_residuals(design)]
 

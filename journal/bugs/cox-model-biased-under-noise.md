@@ -1,0 +1,28 @@
+# A Cox model was biased with times in years, and when nearly all patients had the event
+
+Found by an independent model tester of studies. Under 60% of the intervals covered in both cases.
+
+**Cause, for years.** Times counted as whole unless a noised count disproved it, so one year became one tied step.
+**Fix.** The compiler records an integral time. For another type, the count must prove that other times are fewer than half of the events.
+A fractional lower bound is rounded down, since periods of whole times must start at one.
+
+**Cause, for common events.** Noise hides the last few percent of the risk set, and each estimate there fell back to a prior that was wrong in the same
+direction. The hazard kept the first round's falling shape, and was 5 to 30 times too low. The covariates' drift stayed at a third of its value, and
+Efron's shares stayed at a half. The correction of the score is a product of those errors.
+**Fix.** Each prior now follows from the model: a Weibull tail continues the visible hazard, and the coefficients predict the drift and the risk of
+tied events. Both factors are smoothed twice. No variance constant changed.
+
+| Coverage in 40 fits of 60,000 stays, with 12 hospitals | |
+|---|--:|
+| Smoothing twice alone | 53% |
+| The predicted drift alone | 77% |
+| That drift, with the unsmoothed excess of events (rejected: it was no better with the tail) | 91% |
+| The Weibull tail alone, which lowered a cohort with 6 distinct days to 78% | 97% |
+| All but the rejected one | 100% |
+
+**Measured.** On 11 other cohorts, with another seed and 400 fits each, the least coverage of a term rose from 46 to 100% to 95 to 100%.
+Fits without an estimate changed from 0 to 35% to 0 to 29%.
+
+**Cost.** Intervals of cohorts with common events are up to 60% wider, and cover more than they need to. A bias of up to 0.8 of their standard error remains.
+
+**Test.** `test_cox_model_of_one_year_in_years` and `test_cox_model_in_which_every_patient_has_the_event` in `tests/inference/test_model_coverage.py`.
