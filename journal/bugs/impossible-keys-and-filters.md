@@ -7,7 +7,7 @@ branches of a union, `LIKE '%I214%'`, `hba1c = NULL`, and literals in Unicode's 
 
 **Fix.** The client applies the [rule for keys](../unmatched-keys.md) and refuses a `WHERE` that leaves a number or a date no range, at submission and before a run of an earlier
 request. A letter with three digits counts as a code without its dot, wherever the pattern lets it stand. Two digits would be too few: `T50.A11A` is a real code.
-Literals, keys and parameters are converted to NFC.
+Literals, keys and parameters are converted to NFC. `request check` warns of an `expires_on` that has passed.
 
 Generating month ends from a `min` on a month's last day was rejected, since it would change the keys of approved requests.
 

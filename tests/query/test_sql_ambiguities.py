@@ -5,12 +5,15 @@ import unicodedata
 import pytest
 from msgspec.structs import replace
 
+from riverbend.client.estimates import check_draft
 from riverbend.client.run_checks import check_run_texts
+from riverbend.model.request_file import load_request_draft
 from riverbend.model.statistic import KeyDomain, encode_parameters, guess_encoding
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.impossible_filters import refuse_impossible_filters
 from riverbend.system.errors import InvalidRequestError
+from tests.privacy.test_request_file import DIABETES_TABLE
 from tests.query.harness import assert_same_rows, compile_sql, make_statistic, run_plain
 from tests.query.test_sql_cutoffs import run_statistic
 
@@ -217,6 +220,13 @@ def test_a_filter_that_a_row_can_pass_is_accepted(test):
 def test_a_run_of_an_earlier_request_that_can_match_nothing_is_refused(statistic):
     with pytest.raises(InvalidRequestError, match=r"never"):
         check_run_texts(replace(statistic, version=4), SCHEMAS, {})
+
+
+@pytest.mark.parametrize(("day", "warning_count"), [("2020-01-01", 1), ("9999-01-01", 0)])
+def test_a_check_warns_of_a_request_that_has_expired(day, warning_count):
+    draft = load_request_draft(DIABETES_TABLE | {"expires_on": day})
+    warnings = check_draft(draft, load_default_schema()).warnings
+    assert sum("can never run" in warning for warning in warnings) == warning_count
 
 
 def test_the_refusal_of_an_empty_key_names_its_values():

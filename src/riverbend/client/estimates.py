@@ -15,7 +15,7 @@ from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
 from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
 from riverbend.aggregator.description import ErrorEstimate
 from riverbend.client import model_checks
-from riverbend.client.affordability import RunCost, describe_charges
+from riverbend.client.affordability import RunCost, describe_charges, has_expired
 from riverbend.client.bound_proposals import BoundProposal, propose_bounds
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.client.models import Dataset
@@ -184,6 +184,9 @@ def check_draft(
         map_catalog_columns(plan.release)
     release, review = plan.release, review_statistic(plan, schema, draft.statistic)
     review = add_other_warnings(review, draft.statistic, schema, schemas_by_dataset or {})
+    warnings = list(review.warnings)
+    if has_expired(draft):
+        warnings.append(f"expires_on is {draft.expires_on}, which has passed, so it can never run.")
     return RequestCheck(
         title=draft.title,
         datasets=list(draft.datasets),
@@ -197,7 +200,7 @@ def check_draft(
         errors=model_checks.estimate_run_errors(draft, release),
         cohort_size=model_checks.estimate_needed_size(draft, release),
         summary=review.summary,
-        warnings=review.warnings,
+        warnings=warnings,
         executor="duckdb" if plan.duckdb_reason else "kernels",
         fallback_reason=plan.duckdb_reason,
         cost_class=plan.cost_class,
