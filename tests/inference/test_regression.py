@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+from decimal import Decimal
 
 import numpy as np
 import pandas
@@ -394,6 +395,15 @@ def test_model_of_an_earlier_release_is_right_or_needs_revision(family, sql, is_
     statistic = replace(statistic, version=4, sql=sql)
     compile_plan = functools.partial(compile_statistic, statistic, load_default_schema())
     with contextlib.nullcontext() if is_running else pytest.raises(NeedsRevisionError):
+        compile_approved_plan(statistic, plan.release, plan.columns_read, compile_plan)
+
+
+def test_cox_model_of_an_earlier_release_with_a_fractional_start_needs_revision():
+    statistic, plan = compile_model("cox", models.WEIBULL_FORMULA)
+    bounds = statistic.bounds | {"days": replace(statistic.bounds["days"], low=Decimal("-0.5"))}
+    statistic = replace(statistic, version=4, bounds=bounds)
+    compile_plan = functools.partial(compile_statistic, statistic, load_default_schema())
+    with pytest.raises(NeedsRevisionError, match="whole number"):
         compile_approved_plan(statistic, plan.release, plan.columns_read, compile_plan)
 
 

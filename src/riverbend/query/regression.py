@@ -177,6 +177,9 @@ def lower_statistic(statistic: Statistic) -> tuple[Statistic, exp.Expr]:
     design = build_design(statistic)
     if design.is_outdated:
         raise InvalidRequestError("Poisson models of Riverbend 0.4 no longer run")
+    if (time := design.formula.time) and design.bounds[time].low % 1:
+        # Only a request of 0.4 has such a bound, since declare_columns rounds it down.
+        raise InvalidRequestError(f"bounds.{time} must start at a whole number; submit its file")
     parameters = statistic.own_parameters | design.build_parameter_domains()
     if parameters != statistic.parameters:
         raise InvalidRequestError("the model does not declare the parameters of its rounds")
