@@ -1,5 +1,6 @@
 """Every disk of the hub returns to a backup, and the hub resumes without a vouch."""
 
+import asyncio
 import contextlib
 import itertools
 import os
@@ -251,6 +252,32 @@ def test_a_run_that_every_hospital_declined_is_never_charged(network, is_run_in_
     assert network.get_spent() == spent
 
 
+def test_a_restore_during_a_repeated_submission_does_not_compute_a_stored_run(network, monkeypatch):
+    request_id, backup_paths = network.integrate_request(), network.back_up_hub()
+    for name, owner in network.owners.items():
+        owner.set_policy(f"{name}/visits", request_cap=0.5)
+    with connect_with_copies(network.cluster) as holder:
+        run = holder.submit_run(request_id, idempotency_key="key")
+        assert holder.wait_for_result(run.id).state == "failed"
+        for name, owner in network.owners.items():
+            owner.set_policy(f"{name}/visits", request_cap="default")
+        return_stored_run = holder.asynchronous._return_stored_run
+
+        async def return_and_restore(run_id):
+            record = await return_stored_run(run_id)
+            await asyncio.to_thread(network.restore_hub, backup_paths)
+            return record
+
+        with monkeypatch.context() as patches:
+            patches.setattr(holder.asynchronous, "_return_stored_run", return_and_restore)
+            assert holder.submit_run(request_id, idempotency_key="key").state == "failed"
+            with pytest.raises(ConflictError, match="already names run"):
+                holder.submit_run(request_id, epsilon=0.5, idempotency_key="key")
+        assert holder.resume_run(run.id).state == "failed"
+    for name, owner in network.owners.items():
+        assert owner.list_debits(f"{name}/visits", request_id=request_id) == []
+
+
 def test_a_lost_revocation_never_reads_as_an_approval(network):
     rika, request_id = network.rika, network.integrate_request()
     backup_paths = network.back_up_hub()
@@ -327,6 +354,36 @@ def test_the_removal_of_the_only_hospital_that_knows_a_rejection_integrates_noth
             admin.set_hospital_removed(A, is_removed=False)
     request = network.rika.get_request(request.id)
     assert (request.state, request.decisions[f"{B}/visits"].state) == ("rejected", "approved")
+
+
+def test_a_removal_does_not_revive_an_approval_that_its_hospital_has_taken_back(network):
+    cluster, names = network.cluster, network.cluster.get_node_names(B)
+    request = network.rika.submit_request(build_source())
+    network.owners[A].approve_request(request.id)
+    backup_paths = network.back_up_hub()
+    # Without B, no veto can record the rejection anywhere else.
+    cluster.stop(*names)
+    with pytest.raises(UnavailableError, match="takes part in no run of the request"):
+        network.owners[A].reject_request(request.id)
+    with network.pause_hospital(A), cluster.connect("admin") as admin:
+        network.restore_hub(backup_paths)
+        for name in names:
+            cluster.start(name)
+        network.wait_until_synced(B)
+        for _ in range(2):
+            admin.set_hospital_removed(A)
+        try:
+            with (
+                connect(cluster.get_profile_path(f"{B}-owner-1"), timeout_seconds=8) as owner,
+                pytest.raises(UnavailableError),
+            ):
+                owner.approve_request(request.id)
+        finally:
+            admin.set_hospital_removed(A, is_removed=False)
+    network.wait_until_synced(A)
+    # No client has seen the rejection win, so it acts as a revocation.
+    result = network.rika.wait_for_result(network.rika.submit_run(request.id, epsilon=0.01).id)
+    assert result.excluded == {A: "revoked"}
 
 
 def test_a_removal_and_a_certificate_revocation_survive(network):

@@ -17,7 +17,9 @@ from riverbend.client import models
 from riverbend.client.affordability import RunPricing
 from riverbend.client.model_checks import complete_draft
 from riverbend.client.repetition import advise_repetition
+from riverbend.client.result_store import build_status
 from riverbend.client.revoked_signers import compute_revocation_digest
+from riverbend.client.run_reader import read_run
 from riverbend.client.run_sender import RunSender
 from riverbend.client.source_lines import locate_sql_errors
 from riverbend.model.epsilon import parse_epsilon
@@ -412,8 +414,16 @@ class ResearcherClient(RunSender):
                 raise quote.build_error()
             if not is_key_new and margin is not None:
                 document = await self._restore_quoted_epsilon(document, margin)
-        # A hub that has lost the result of this key must not compute another.
-        await self._return_stored_run(run_id)
+        # No submission follows, since the hub can lose the result again and compute another.
+        if record := await self._return_stored_run(run_id):
+            stored_document = decode(record.run.payload, RunDocument)
+            document = await self._complete_run(document, parameters or {})
+            if document.compute_fingerprint() != stored_document.compute_fingerprint():
+                raise ConflictError(
+                    f"the idempotency_key already names run {run_id}, whose stored result has "
+                    "other parameters, datasets or epsilon"
+                )
+            return read_run(run_id, build_status(record))
         argument = f"idempotency_key={document.idempotency_key!r} (run {run_id})"
         with advise_repetition(argument, is_atomic=True):
             status = await self._submit_run(
