@@ -368,6 +368,14 @@ class PolicyChange(LedgerEntry, kw_only=True):
     researcher_cap: int | None = None
 
 
+class PaceState(msgspec.Struct):
+    """The largest charge of a paced run after position. limits has it by researcher."""
+
+    position: int
+    default_limit: int
+    limits: dict[str, int] = {}
+
+
 class DebitView(msgspec.Struct):
     """One line of list_debits."""
 
@@ -400,9 +408,9 @@ class Ledger(Record, kw_only=True):
     # The UTC year on the recorder's clock.
     true_year: int | None = None
     # With reuse or pacing: the first rule of the simulator's LedgerModel that a record breaks, and
-    # the lowest limit that a paced run had.
+    # the limits after each record.
     model_error: str = ""
-    min_run_limit: int | None = None
+    pace_states: list[PaceState] = []
 
 
 Event = (

@@ -82,18 +82,23 @@ def _convert_entry(record, dataset, requests):
     return None
 
 
+def _build_pace_state(model):
+    used = sum_charges(model.list_paced_entries())
+    names = {debit.entry.researcher for debit in model.debits.values()}
+    limits = {name: model.pace.compute_limit(used, name) for name in names}
+    return history.PaceState(model.position, model.pace.compute_limit(used, ""), limits)
+
+
 def _replay_model(records, result):
     """The model takes quadratic time, so only a ledger with reuse or pacing is replayed."""
-    model, limits = LedgerModel(), []
+    model = LedgerModel()
     try:
         for encoded in records:
             model.append_record(encoded)
             if model.pace.share.fraction:
-                used = sum_charges(model.list_paced_entries())
-                limits.append(model.pace.compute_least_limit(used))
+                result.pace_states.append(_build_pace_state(model))
     except AssertionError as error:
         result.model_error = f"position {model.position}: {error}"
-    result.min_run_limit = min(limits, default=None)
 
 
 async def _read_head(client):

@@ -75,11 +75,10 @@ class PaceModel:
         amount = Fraction(share.total - share.base, self._count_days() - share.first_day)
         return max(amount, self.compute_balance(used)) // 5
 
-    def compute_least_limit(self, used):
-        """Return the largest charge that every researcher may have now."""
-        today = (self._year_start.year, self._get_day())
-        totals = [total for key, total in self._daily_charges.items() if key[:2] == today]
-        daily_limit = self.compute_daily_cap(used) - max(totals, default=0)
+    def compute_limit(self, used, researcher):
+        """Return the largest charge that researcher may have now."""
+        total = self._daily_charges[self._year_start.year, self._get_day(), researcher]
+        daily_limit = self.compute_daily_cap(used) - total
         return min(self.compute_balance(used) // 300, daily_limit)
 
     def compute_balance(self, used):

@@ -127,6 +127,9 @@ def check_budget_bounds(index):
     """Unlike check_budget_reads, this also covers the reads before and during a recovery."""
     for dataset in index.budget_operations.keys() & index.ledgers.keys():
         log, operations = index.ledgers[dataset], index.budget_operations[dataset]
+        # Only a later double loss can undo what a read has shown as confirmed.
+        losses = index.get_sync_log(log.owner).double_losses if log.losses else ()
+        last_lost_at = max((loss.ended_at for loss in losses), default=-math.inf)
         late_charges = [
             (_find_unsettled_time(index, index.runs[run_id]), log.holds[run_id].charge)
             for run_id in log.holds.keys() & index.runs.keys()
@@ -144,11 +147,11 @@ def check_budget_bounds(index):
                 if read.view.spent > read.view.limit:
                     yield Violation("budget_reads_stay_within_budget", dataset, read)
                 is_undone = (read.view.limit, read.view.spent) not in amounts
-                if read.is_confirmed and is_undone and not index.has_double_loss(log.owner):
+                if read.is_confirmed and is_undone and last_lost_at < read.invoked_at:
                     yield Violation("confirmed_budgets_are_never_undone", dataset, read)
 
 
-def _list_known_positions(index, log):
+def list_known_positions(index, log):
     """Return (time, position) for each entry that is known to have been committed by time."""
     known = []
     for run_id, hold in log.holds.items():
@@ -168,10 +171,10 @@ def _list_known_positions(index, log):
     )
 
 
-def _list_earliest_times(index, log):
+def list_earliest_times(index, log):
     """Return, by position, a time before which the entry cannot have been committed."""
     change_times = collections.defaultdict(list)
-    for item in index.budget_operations[log.dataset]:
+    for item in index.budget_operations.get(log.dataset, ()):
         if isinstance(item, history.BudgetChange):
             change_times[item.limit].append(item.invoked_at)
 
@@ -213,8 +216,8 @@ def check_budget_reads(index):
         for year in {read.view.year for read in reads}:
             for entry, budget, _ in log.replay_budget(year):
                 positions_by_state[budget].append(entry.position)
-        known = _list_known_positions(index, log)
-        earliest_times = _list_earliest_times(index, log)
+        known = list_known_positions(index, log)
+        earliest_times = list_earliest_times(index, log)
         minimum_position = 0
         for read in sorted(reads, key=lambda item: item.invoked_at):
             if read.invoked_at < recovered_at:

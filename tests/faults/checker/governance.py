@@ -47,6 +47,16 @@ def _list_ordered_reads(index, request):
         yield earlier, functools.partial(_is_at_most, _LATER_HIDDEN_DECISIONS, datasets)
 
 
+def _split_at_restores(index, reads):
+    """Return reads, and those between each two restores of the hub, for which none is an excuse."""
+    groups = collections.defaultdict(list)
+    for read in reads if index.restores[HUB_GROUP] else ():
+        count = index.count_restores(HUB_GROUP, read.invoked_at)
+        if count == index.count_restores(HUB_GROUP, read.completed_at):
+            groups[count].append(read)
+    return [reads, *groups.values()]
+
+
 def _has_at_most_runs(first, second):
     return first.run_count <= second.run_count
 
@@ -124,8 +134,9 @@ def check_request_reads(index):
         for reads, is_at_most in _list_ordered_reads(index, request):
             if regression := find_regression(reads, is_at_most):
                 yield Violation("request_reads_are_monotonic", request_id, regression)
-        if regression := find_regression(request.observations, _has_at_most_runs):
-            yield Violation("run_counts_are_monotonic", request_id, regression)
+        for reads in _split_at_restores(index, request.observations):
+            if regression := find_regression(reads, _has_at_most_runs):
+                yield Violation("run_counts_are_monotonic", request_id, regression)
         acknowledged = _list_acknowledged(request)
         for operation in request.observations:
             if not _follows_from_decisions(request, operation):

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
-from tests.faults.checker.recoveries import build_group_logs
+from tests.faults.checker.recoveries import SyncLog, build_group_logs
 
 FINAL_RUN_STATES = ("complete", "incomplete", "failed")
 _HUB_RECOVERY_SECONDS = 5.0
@@ -247,14 +247,13 @@ class HistoryIndex:
             for event in events
             if isinstance(event, history.ExactCounts)
         }
-        faults = sorted(self.list_events(history.Fault), key=lambda item: item.injected_at)
         # By group.
         self.groups = build_group_logs(events)
         self._has_faults = bool(self.groups)
-        self.restores = collections.defaultdict(list)
-        for fault in faults:
-            if fault.action == "restore_group":
-                self.restores[fault.targets[0]].append(fault)
+        self.restores = collections.defaultdict(
+            list, {name: group.restores for name, group in self.groups.items()}
+        )
+        self.get_sync_log = functools.cache(self._build_sync_log)
         self.other_closures = _group_events(events, history.OtherClosure, lambda item: item.run_id)
         self.verdicts = _group_events(
             events, history.HubVerdict, lambda item: (item.owner, item.run_id)
@@ -264,6 +263,13 @@ class HistoryIndex:
             history.OwnerAnswer,
             lambda item: (item.owner, item.run_id),
         )
+
+    def _build_sync_log(self, owner):
+        """A change of policy returns once the hub has its receipt, and so all earlier ones."""
+        syncs = [item for item in self.list_events(history.OwnerSync) if item.owner == owner]
+        changes = (item for item in self.list_events(history.BudgetChange) if item.view)
+        syncs += [item for item in changes if get_owner(item.dataset) == owner]
+        return SyncLog(self.groups[HUB_GROUP], self.groups[owner], syncs)
 
     @functools.cached_property
     def _hub_fault_times(self):
@@ -283,6 +289,13 @@ class HistoryIndex:
 
     def list_events(self, event_type):
         return [event for event in self.events if isinstance(event, event_type)]
+
+    def was_removed(self, owner, time):
+        return any(
+            (fault.action, fault.targets) == ("remove_hospital", [owner])
+            and fault.injected_at < time
+            for fault in self.list_events(history.Fault)
+        )
 
     def count_epochs(self, group, time):
         """Return a number that differs for two times between which group may have had an epoch."""
@@ -307,13 +320,24 @@ class HistoryIndex:
     def find_run_loss(self, run):
         return self.find_loss(HUB_GROUP, *run.get_span())
 
-    def has_double_loss(self, owner, start_time=-math.inf, end_time=math.inf):
-        """Tell whether both copies can have lost a record of a span, and owner's ledger says so."""
-        lost_at = max(self.find_loss(group, start_time, end_time) for group in (HUB_GROUP, owner))
+    def find_double_loss(self, owner, start_time=-math.inf, end_time=math.inf):
+        """Return when both copies can first have lost a record of a span, or infinity.
+
+        Such a loss counts only if owner's ledger says so.
+        """
         logs = (log for log in self.ledgers.values() if log.owner == owner)
-        return lost_at < math.inf and any(
-            lost_at < loss.recorded_at for log in logs for loss in log.losses
+        logged_at = max(
+            (item.recorded_at for log in logs for item in log.losses), default=-math.inf
         )
+        times = (
+            loss.ended_at
+            for loss in self.get_sync_log(owner).double_losses
+            if start_time < loss.started_at and loss.backup_at < end_time
+        )
+        return min((time for time in times if time < logged_at), default=math.inf)
+
+    def has_double_loss(self, owner, start_time=-math.inf, end_time=math.inf):
+        return self.find_double_loss(owner, start_time, end_time) < math.inf
 
     def _is_lost_answer(self, event):
         """Unlike an envelope, a query can precede its debit's receipt, and so outlive the debit."""

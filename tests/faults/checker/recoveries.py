@@ -2,7 +2,10 @@
 
 import bisect
 import collections
+import itertools
+import math
 import re
+from typing import NamedTuple
 
 from tests.faults import history
 
@@ -28,6 +31,7 @@ class GroupLog:
     def __init__(self):
         # The times of the disk losses that left no active majority, and of the next recoveries.
         self.loss_times, self.recovery_times = [], []
+        self.restores = []
         self._replica_count = _DEFAULT_REPLICA_COUNT
         # The replicas that may be inactive, and those that will be at their next start.
         self._inactive_names, self._unstarted_names = set(), set()
@@ -42,6 +46,7 @@ class GroupLog:
         elif fault.is_disk_loss():
             if fault.action == "restore_group":
                 self._is_restored = True
+                self.restores.append(fault)
             else:
                 self._inactive_names |= names
                 self._unstarted_names |= names
@@ -73,3 +78,65 @@ def build_group_logs(events):
                 names = {name for name in event.targets if name.startswith(f"{group}-")}
                 logs[group].add_fault(event, names)
     return logs
+
+
+class DoubleLoss(NamedTuple):
+    """Both copies of a ledger were restored, from started_at until ended_at, without a sync."""
+
+    started_at: float
+    ended_at: float
+    # One of the two backups has every record that was complete before this time.
+    backup_at: float
+
+
+class SyncLog:
+    """The losses of a hospital and of the hub. A sync ends the effect of all earlier ones.
+
+    syncs are events whose success shows that the hub had the hospital's whole ledger.
+    """
+
+    def __init__(self, hub, owner, syncs):
+        self._hub, self._owner, self._syncs = hub, owner, syncs
+        self.double_losses = []
+        for pair in itertools.product(hub.restores, owner.restores):
+            times = sorted(fault.injected_at for fault in pair)
+            if not self.has_sync(*times):
+                backup_at = max(map(self._find_backup_time, (hub, owner), pair))
+                self.double_losses.append(DoubleLoss(*times, backup_at))
+        # The times of the faults after which the hospital may log a loss, and so stop.
+        self.stop_times = []
+        for time in sorted(hub.loss_times + owner.loss_times):
+            if self.may_stop(time):
+                self.stop_times.append(time)
+
+    def has_sync(self, start_time, end_time):
+        return any(start_time < s.invoked_at and s.completed_at < end_time for s in self._syncs)
+
+    def _is_unsynced(self, loss_time, time):
+        return loss_time <= time and not self.has_sync(loss_time, time)
+
+    def _find_backup_time(self, group, restore):
+        """A backup from between a restore and the next sync lacks what that restore has lost."""
+        time = restore.backup_at or -math.inf
+        earlier = (
+            item
+            for item in group.restores
+            if item.injected_at < restore.injected_at and self._is_unsynced(item.injected_at, time)
+        )
+        return min([time, *(self._find_backup_time(group, item) for item in earlier)])
+
+    def may_stop(self, time):
+        """Tell whether the hospital can find at time that both copies may have lost records."""
+        groups = (self._hub, self._owner)
+        hub_restores, own_restores = (
+            [item for item in group.restores if self._is_unsynced(item.injected_at, time)]
+            for group in groups
+        )
+        has_epochs = all(any(self._is_unsynced(t, time) for t in g.loss_times) for g in groups)
+        # A backup from before an earlier stop can have receipts that the hub has given up since.
+        is_forked = any(
+            (restore.backup_at or -math.inf) < stop_time < restore.injected_at
+            for restore in own_restores
+            for stop_time in self.stop_times
+        )
+        return is_forked or (has_epochs and bool(hub_restores or own_restores))

@@ -101,6 +101,16 @@ def check_provisional_results(index):
                 yield Violation("provisional_partials_are_final", read.run_id, (read, final))
 
 
+def _belongs_to_lost_debit(index, log, envelope):
+    """A run that both copies have lost can be submitted again, and get a debit after the loss."""
+    submitted_at, hold = index.runs[envelope.run_id].submitted_at, log.holds[envelope.run_id]
+    return index.has_double_loss(log.owner, submitted_at, envelope.sent_at) and any(
+        envelope.sent_at < loss.recorded_at and loss.position < hold.position
+        for loss in log.losses
+        if not hold.is_recovered
+    )
+
+
 def check_owner_answers(index):
     logs = {get_owner(dataset): log for dataset, log in index.ledgers.items()}
     for (owner, run_id), answers in index.answers.items():
@@ -114,7 +124,9 @@ def check_owner_answers(index):
             yield Violation("one_envelope_per_run", run_id, envelopes)
         if run_id not in index.runs or owner not in logs:
             continue
-        if envelopes and "refunded" in logs[owner].states.get(run_id, ()):
+        if "refunded" in logs[owner].states.get(run_id, ()) and any(
+            not _belongs_to_lost_debit(index, logs[owner], item) for item in envelopes
+        ):
             yield Violation("refunded_envelopes_never_left", run_id, answers)
         hold = logs[owner].holds.get(run_id)
         for answer in answers:

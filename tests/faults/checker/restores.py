@@ -7,10 +7,10 @@ Only a restore of both the hub and a hospital can lose that hospital's records.
 import functools
 import math
 
-from riverbend.protocol.hub_calls import MAX_RUNS_MESSAGE
+from riverbend.protocol.hub_calls import LOST_RESULT_MESSAGE, MAX_RUNS_MESSAGE
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
-from tests.faults.checker.index import Violation, get_owner
+from tests.faults.checker.index import FINAL_RUN_STATES, Violation, get_owner
 
 # These need the debit of the run that is their subject.
 _DEBIT_RULES = {"claims_have_a_saved_debit", "released_partials_are_charged"}
@@ -32,15 +32,13 @@ _DECISION_RULES = {
 
 
 def check_losses(index):
-    """A hospital stops only after it and the hub have both lost power, and one of them records."""
+    """A hospital stops only if, since its last sync, both had an epoch and one lost records."""
     for log in index.ledgers.values():
         is_confirmed, approved_ids = True, None
         for entry in log.ledger.entries:
             if isinstance(entry, history.Loss):
                 is_confirmed, approved_ids = False, set()
-                groups, span = (HUB_GROUP, log.owner), (-math.inf, entry.recorded_at)
-                has_epochs = all(index.may_have_epoch(group, *span) for group in groups)
-                if not has_epochs or min(index.find_loss(g, *span) for g in groups) > span[1]:
+                if not index.get_sync_log(log.owner).may_stop(entry.recorded_at):
                     yield Violation("losses_have_a_cause", log.dataset, entry)
             elif isinstance(entry, history.BudgetConfirmation):
                 is_confirmed = True
@@ -54,6 +52,46 @@ def check_losses(index):
                 yield Violation("no_hold_follows_an_unconfirmed_loss", log.dataset, entry)
 
 
+def _find_continuation_time(index, log, loss, request_id):
+    """Return when the hospital first claimed a new debit after loss, of request_id if given."""
+    times = (
+        answer.sent_at
+        for run_id, hold in log.holds.items()
+        if hold.position > loss.position and not hold.is_recovered
+        if request_id in (None, hold.request_id)
+        for answer in index.answers.get((log.owner, run_id), ())
+        if not (answer.decline_reason or answer.is_returned)
+    )
+    return min((time for time in times if time > loss.recorded_at), default=math.inf)
+
+
+@functools.lru_cache(maxsize=1024)
+def list_stops(index, log, request_id=None):
+    """Return the spans in which a loss can have stopped a hospital's runs, or those of request_id.
+
+    A later double loss can erase the entry of an earlier one, with those that ended its stop.
+    """
+    stop_times = index.get_sync_log(log.owner).stop_times
+    spans = [
+        (loss.recorded_at, _find_continuation_time(index, log, loss, request_id))
+        for loss in log.losses
+    ]
+    erasure_times = [loss.ended_at for loss in index.get_sync_log(log.owner).double_losses]
+    if spans and erasure_times:
+        spans.append((stop_times[0], max(erasure_times)))
+    return spans
+
+
+def may_close_again(index, run):
+    """A client that has stored a result returns it to the hub, instead of resuming its run."""
+    lost_at = index.find_run_loss(run)
+    return lost_at < run.ended_at or any(
+        item.invoked_at < run.ended_at and lost_at < item.completed_at
+        for item in run.operations
+        if isinstance(item, history.RunSubmission | history.RunResumption)
+    )
+
+
 def _is_request_lost(index, request, time):
     """Tell whether a restore before time may have lost a request that nobody had decided."""
     lost_at = index.find_loss(HUB_GROUP, request.submitted_at, request.first_seen_at)
@@ -65,13 +103,15 @@ def _is_request_lost(index, request, time):
 def _may_lack_signed_run(index, log, run):
     """No ledger has the signed run, so a restored hospital fetches it while the hub has it.
 
-    A soak that waits for that fetch then changes the budget.
+    A soak that waits for that fetch then changes the budget. A sync includes it for an ended run.
     """
     changes = index.budget_operations.get(log.dataset, ())
     times = [item.invoked_at for item in changes if isinstance(item, history.BudgetChange)]
+    has_sync = index.get_sync_log(log.owner).has_sync
     return index.has_double_loss(log.owner, *run.get_span()) or any(
         index.find_loss(log.owner, *run.get_span()) <= own.injected_at < hub.injected_at
         and not any(own.injected_at < time < hub.injected_at for time in times)
+        and not (run.ended_at < own.injected_at and has_sync(own.injected_at, hub.injected_at))
         for own in index.restores[log.owner]
         for hub in index.restores[HUB_GROUP]
     )
@@ -107,13 +147,14 @@ def _is_lost_by_hub(index, rule, subject, evidence):
             )
         case "acknowledged_writes_are_found":
             run = index.runs[evidence.run_id]
-            return (
-                index.find_run_loss(run) < evidence.completed_at
-                and evidence.invoked_at < run.ended_at
+            # The client of a provisional read has no copy, so it finds only what a hospital has.
+            is_hub_read = isinstance(evidence, history.ProvisionalRead)
+            return index.find_run_loss(run) < evidence.completed_at and (
+                evidence.invoked_at < run.ended_at or (is_hub_read and not _is_debited(index, run))
             )
         case "admitted_runs_end" | "run_refusals_have_a_cause":
             # Other runs have taken the share of max_runs that a lost run had.
-            is_refused = any(item.message.startswith(MAX_RUNS_MESSAGE) for item in run.submissions)
+            is_refused = any(item.message.startswith(MAX_RUNS_MESSAGE) for item in run.operations)
             return (
                 is_refused and index.find_run_loss(run) < math.inf and not _is_debited(index, run)
             )
@@ -122,22 +163,59 @@ def _is_lost_by_hub(index, rule, subject, evidence):
             return index.find_run_loss(run) < max(item.completed_at for item in evidence[1:])
         case "max_runs_is_enforced":
             admitted_count, max_runs = evidence
-            return admitted_count - _count_lost_runs(index, request, True) <= max_runs
+            # The hub goes on without the runs of a hospital that is removed while it is absent.
+            owners = map(get_owner, request.submission.datasets)
+            has_removal = any(index.was_removed(owner, math.inf) for owner in owners)
+            return admitted_count - _count_lost_runs(index, request, has_removal) <= max_runs
         case "run_count_is_current":
             minimum, maximum, read = evidence
             lost_count = _count_lost_runs(index, request, _is_recovering(read.view))
             return minimum - lost_count <= read.view.run_count <= maximum
         case "run_counts_are_monotonic":
-            first, second = (read.view for read in evidence)
-            lost_count = _count_lost_runs(index, request, _is_recovering(second))
-            return first.run_count - second.run_count <= lost_count
+            first, second = evidence
+            lost_at = index.find_loss(HUB_GROUP, first.invoked_at, math.inf)
+            lost_count = _count_lost_runs(index, request, _is_recovering(second.view))
+            difference = first.view.run_count - second.view.run_count
+            return lost_at < second.completed_at and difference <= lost_count
     return False
 
 
+def _is_result_lost(index, run, read):
+    """Tell whether read reports an unread result as lost, and a contributor can have lost it."""
+    owners = {
+        owner
+        for item in run.observations
+        for owner, answer in item.view.owners.items()
+        if answer == "delivered"
+    }
+    # Without a view of its answers, any hospital of the run can be the contributor.
+    if not any(item.view.state in FINAL_RUN_STATES for item in run.observations):
+        owners = set(map(get_owner, run.submission.datasets))
+    return (
+        read.message.startswith(LOST_RESULT_MESSAGE)
+        and index.find_run_loss(run) < read.completed_at
+        and read.invoked_at < run.ended_at
+        and any(
+            _may_lack_signed_run(index, log, run)
+            for log in index.ledgers.values()
+            if log.owner in owners
+        )
+    )
+
+
 def _is_lost_by_both(index, rule, subject, evidence):
+    if rule in ("results_stay_readable", "admitted_runs_end"):
+        run = index.runs[subject]
+        reads = run.operations if rule == "admitted_runs_end" else [evidence]
+        if any(_is_result_lost(index, run, read) for read in reads):
+            return True
     if rule == "errors_are_documented":
         log = index.ledgers.get(getattr(evidence, "dataset", ""))
-        return bool(log and log.losses) and "must first repeat" in evidence.message
+        return (
+            bool(log and log.losses)
+            and "must first repeat" in evidence.message
+            and any(t < evidence.completed_at for t in index.get_sync_log(log.owner).stop_times)
+        )
     if rule in _DEBIT_RULES:
         owner = evidence[0].owner if rule.startswith("claims") else get_owner(evidence[0])
         return index.has_double_loss(owner, *index.runs[subject].get_span())
@@ -178,11 +256,16 @@ def _find_decision_loss(index, owner, decision):
     """Return when both copies of owner's ledger can first have lost decision, or infinity."""
     is_open = decision.error in history.INDEFINITE_ERRORS
     span = (decision.invoked_at, math.inf if is_open else decision.completed_at)
-    if not index.has_double_loss(owner, *span):
-        return math.inf
-    return max(index.find_loss(group, *span) for group in (HUB_GROUP, owner))
+    return index.find_double_loss(owner, *span)
 
 
 def is_excused(index, violation):
     """Tell whether the restores in index explain violation."""
-    return _is_lost_by_hub(index, *violation) or _is_lost_by_both(index, *violation)
+    rule, subject, evidence = violation
+    # A client that resumes a lost run without a result submits it again.
+    is_resumption = rule == "results_stay_readable" and isinstance(evidence, history.RunResumption)
+    if is_resumption and index.find_run_loss(run := index.runs[subject]) < evidence.completed_at:
+        rule = "run_refusals_have_a_cause" if evidence.invoked_at < run.ended_at else rule
+    return any(
+        is_lost(index, rule, subject, evidence) for is_lost in (_is_lost_by_hub, _is_lost_by_both)
+    )

@@ -4,11 +4,11 @@ import collections
 import functools
 import math
 
-import msgspec
-
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.index import FINAL_RUN_STATES, Violation, find_regression, get_owner
+from tests.faults.checker.pacing import has_low_pace_limit
+from tests.faults.checker.restores import list_stops, may_close_again
 
 _OPEN_STATES = ("pending", "running", "interrupted")
 _PROGRESS_STATES = ("pending", "delivered")
@@ -68,9 +68,6 @@ def check_errors(index):
         is_unknown_run = isinstance(operation, history.RunRead | history.RunResumption) and (
             operation.invoked_at < index.runs[operation.run_id].first_seen_at
         )
-        if isinstance(operation, history.ProvisionalRead):
-            # Its errors have the rules and the excuses of any other read.
-            operation = history.RunRead(**msgspec.structs.asdict(operation))
         if operation.error != "NotFoundError":
             yield Violation("errors_are_documented", operation.client, operation)
         elif not is_unknown_run:
@@ -110,7 +107,7 @@ def check_run_reads(index):
                 yield Violation("results_stay_readable", run.id, operation)
         for other in index.other_closures.get(run.id, ()):
             shared_owners = other.result.partials.keys() & run.result.partials.keys()
-            if index.find_run_loss(run) == math.inf or any(
+            if not may_close_again(index, run) or any(
                 other.result.partials[name] != run.result.partials[name] for name in shared_owners
             ):
                 yield Violation("second_closures_follow_a_loss", run.id, (run.result, other))
@@ -149,6 +146,15 @@ def _has_veto_after_loss(index, dataset, request_id):
         isinstance(entry, history.LoggedDecision)
         and (entry.request_id, entry.kind) == (request_id, "veto")
         for entry in index.ledgers[dataset].ledger.entries
+    )
+
+
+def _was_open_at_loss(index, log, run, seen_at):
+    """A later double loss can erase the entry that declared a loss."""
+    syncs = index.get_sync_log(log.owner)
+    return any(run.submitted_at < loss.recorded_at < seen_at for loss in log.losses) or (
+        index.has_double_loss(log.owner, run.submitted_at)
+        and any(t < seen_at and not syncs.has_sync(t, run.submitted_at) for t in syncs.stop_times)
     )
 
 
@@ -205,21 +211,16 @@ def check_exclusions(index):
             )
             return is_blocked or _has_veto_after_loss(index, dataset, run.submission.request_id)
         if reason == "removed":
-            return any(
-                (fault.action, fault.targets) == ("remove_hospital", [get_owner(dataset)])
-                and fault.injected_at < seen_at
-                for fault in index.list_events(history.Fault)
-            )
+            return index.was_removed(get_owner(dataset), seen_at)
         log = index.ledgers.get(dataset)
         if reason == "restored":
             # After a double loss, an open run without a debit may have had a partial.
-            return index.find_loss(get_owner(dataset), run.submitted_at, seen_at) < seen_at or any(
-                run.submitted_at < loss.recorded_at < seen_at
-                for loss in (log.losses if log else ())
-            )
+            is_restored = index.find_loss(get_owner(dataset), run.submitted_at, seen_at) < seen_at
+            return is_restored or (log and _was_open_at_loss(index, log, run, seen_at))
         if reason in ("budget_unconfirmed", "needs_approval") and log:
-            groups = (HUB_GROUP, log.owner)
-            return log.losses and all(index.count_epochs(group, seen_at) for group in groups)
+            request_id = run.submission.request_id if reason == "needs_approval" else None
+            stops = list_stops(index, log, request_id)
+            return any(start < seen_at and run.submitted_at < end for start, end in stops)
         if reason == "already_answered" and log:
             # The debit of an interrupted run was refunded before its resumption.
             is_refunded = "refunded" in log.states.get(run.id, ())
@@ -233,9 +234,9 @@ def check_exclusions(index):
             return debit_count >= request.submission.max_runs and is_any_lost
         if reason == "budget_exhausted" and dataset in index.ledgers:
             return get_minimum_remaining(dataset) < get_max_charge(dataset, run.submission.epsilon)
-        if reason == "pace_limit" and log and (limit := log.ledger.min_run_limit) is not None:
-            is_paced = index.requests[run.submission.request_id].submission.is_paced
-            return is_paced and limit < get_max_charge(dataset, run.submission.epsilon)
+        if reason == "pace_limit" and log:
+            charge = get_max_charge(dataset, run.submission.epsilon)
+            return has_low_pace_limit(index, log, run, charge, seen_at)
         if reason in ("request_cap", "researcher_cap") and dataset in index.ledgers:
             kind, margins = reason.removesuffix("_cap"), get_minimum_cap_margins(dataset)
             key = run.submission.request_id if kind == "request" else run.submission.client

@@ -1,0 +1,33 @@
+# The history checker excused too much
+
+**Found by** an independent model audit of the test suite.
+
+**How it showed.** Seven kinds of invalid history passed without a violation. Each contained a fault that served as an excuse for the rest of the history.
+
+**Cause.** The history had no record of when a fault's effect ends, so the rules asked only whether one had happened earlier.
+
+**Fix.** The runner now [records each recovery and each sync](checker-dates-an-epoch-at-its-fault.md), and `checker/recoveries.py` derives the excuses from them.
+
+| Excuse | It used to need | It now needs |
+|---|---|---|
+| An interruption | The loss of any one disk | The loss of a majority, until the group's recovery |
+| A hospital's stop | Any earlier disk loss in both groups, and any earlier restore | An epoch in both and a restore since the last sync, or a backup from before an earlier stop |
+| `budget_unconfirmed`, `needs_approval` | A stop at any time | A stop before the exclusion, which no new debit had ended before the submission |
+| A lost debit or decision | A restore of each group, at any two times | Two restores without a sync between them, from backups that both lack the record |
+| An undone confirmed budget | Any double loss | One after the read |
+| A run past `max_runs` | Any lost run | A lost run without a debit, or the removal of a hospital |
+| A falling run count | Any lost run | A restore between the two reads |
+| A second closure | Any restore of the hub | One before the client had stored the first result |
+| `pace_limit` | Any researcher at her limit, at any time | The run's own researcher, while the run was open |
+
+A backup that is taken between a restore and the next sync lacks what that restore has lost, so it counts as the older backup.
+
+**What it found.** The rule on second closures at once showed [a real bug](stored-result-computed-again.md). Repeated soaks on a loaded machine also showed four
+false alarms, each an effect of a double loss that the guarantees allow. The client of a provisional read keeps no copies, so it misses a result that only the
+researcher's other client has. A resumption submits a lost run again, and is refused if its request's votes are lost too. A result that nobody has read can be
+lost with its contributor. And a lost run that is submitted again can get a new debit, whose refund says nothing about the lost one's envelope.
+
+**What remains broad.** The overlapping soak returns to old backups on purpose, so many of its debits are really lost and still exempt. A listing may
+lack a closure at any time after a restore, since a client may hold the only copy. After a double loss, a request's reads have no required order.
+
+**Tests.** `tests/faults/test_restore_excuses.py` has, for each row, a history that passes and one that fails.
