@@ -10,6 +10,7 @@ LONGEST_TESTS = (
     "tests/deploy/test_upgrade_from_",
     "tests/engine/test_engine_sanitizer.py",
     "tests/fuzz/",
+    "tests/privacy/test_answer_time_without_row_limit.py",
     "tests/privacy/test_large_patients.py",
     "tests/simulation/",
 )

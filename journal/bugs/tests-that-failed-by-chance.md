@@ -11,6 +11,7 @@
 | `test_accuracy_first.py::test_commands` | Noise raised a probe's count by a third in 4 of 150,000 plans, which ends the plan as `no_progress`. | A request whose probe has an eighth of the noise, and a target that still needs a refinement |
 | Overlapping syncs | A sleep ordered two threads. | The fault library counts the syncs that have started. |
 | Overlapping restores | A run had to arrive before a poll confirmed the budget. | The first confirmation waits for a declined run. |
+| A shown partial after a restore | The test cut a link at the first claim, which on a loaded machine was a query that the envelope had not yet followed. | It waits for the envelope. |
 | The short soak | Unknown, since the failed run kept no history. | See below. |
 
 The short soak has two false alarms that can explain its failure. One is [the date of an epoch](checker-dates-an-epoch-at-its-fault.md). The other

@@ -292,6 +292,9 @@ class Recorder:
 
         async def invoke(client):
             result = await client.wait_for_result(run.id, generation=generation)
+            if not result.other_generations:
+                # A client without a copy names no generation.
+                return await client.wait_for_result(run.id)
             for other in result.other_generations:
                 view = _convert_result(await client.wait_for_result(run.id, generation=other))
                 self.reclosed_run_ids.add(run.id)

@@ -1,10 +1,10 @@
 """A silent hospital delays only the final result."""
 
-import asyncio
 import time
 
 import pytest
 
+from tests.faults.injector import wait_until
 from tests.faults.scenario import run_scenario
 
 ANSWERING, PAUSED = "hospital-01", "hospital-02"
@@ -49,9 +49,12 @@ async def test_a_partial_that_was_shown_is_not_refunded_after_a_restore_of_the_h
         run = workload.plan_run(request_id)
         # The envelope reaches the hub, and its verdict never reaches the hospital.
         with faults.delay_next_envelope(ANSWERING):
-            claim = asyncio.create_task(scenario.wait_for_claims(ANSWERING))
             await workload.submit_run(run)
-            await claim
+            # An earlier claim can be a query, after which the cut would hold back the envelope.
+            await wait_until(
+                lambda: any(getattr(item, "commitment", "") for item in scenario.load_tap_events()),
+                f"envelope of {ANSWERING}",
+            )
             faults.cut_links(hub_names, faults.list_nodes(ANSWERING), is_one_way=True)
         shown = (await scenario.recorder.read_provisional_result(run)).view.result
         assert shown.contributors == [ANSWERING]

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
@@ -9,6 +10,7 @@ from riverbend.hub import messages
 from riverbend.hub.blobs.archives import write_archive
 from riverbend.hub.blobs.format import BlobBuilder, Extent, unpack_item
 from riverbend.hub.gateway.reports import move_items, split_report
+from riverbend.hub.gateway.returns import verify_record
 from riverbend.hub.listings import Listings
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
@@ -20,6 +22,7 @@ from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol import hub_calls
 from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.catalogs import CatalogDocument
+from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits, compute_request_id
 from riverbend.protocol.encoding import Name, Signed, decode, decode_union, encode
 from riverbend.protocol.network_records import MembershipDocument
@@ -50,6 +53,20 @@ class Submission(Command, frozen=True):
 class OwnerReport(Command, frozen=True):
     owner: Name
     report: hub_calls.Report
+
+
+class ResultReturn(Command, frozen=True):
+    holder: str
+    record: RunRecord
+    lost_run_ids: list[Name]
+
+
+INPUT_TYPES = commands.HubCommand | Submission | OwnerReport | ResultReturn
+# Accepts every signature, as that of the researcher of RUNS.
+CREDENTIALS = SimpleNamespace(
+    verifier=SimpleNamespace(verify=lambda *_: SimpleNamespace(name=RUNS[0].researcher)),
+    revocations=SimpleNamespace(is_revoked=lambda _: False),
+)
 
 
 class BlobFuzzer:
@@ -183,6 +200,16 @@ def generate_return(rng, holder):
     return commands.LoggedReturn(holder, [returned], rng.sample(RUN_IDS, 1))
 
 
+def generate_result_return(rng, holder):
+    """Return a gateway's input. Unlike its output, that can be mutated without becoming invalid."""
+    run = generate_return(rng, holder).runs[0].run
+    document = next(item for item in RUNS if item.compute_id() == run.id)
+    document = replace(document, datasets=DATASETS[-len(run.owners) :])
+    closure = Unsigned("closure", run.build_closure()) if run.closure else None
+    record = RunRecord(Unsigned("run", document), closure)
+    return ResultReturn(holder, record, rng.sample(RUN_IDS, 1))
+
+
 def generate_input(rng, state):
     owner = rng.choice(OWNERS)
     record = state.owners.records[owner]
@@ -205,6 +232,7 @@ def generate_input(rng, state):
         (build_confirmation(state), 4),
         (commands.ReopenRun(STORE, rng.choice(run_ids), is_set), 2),
         (generate_return(rng, owner), 3),
+        (generate_result_return(rng, owner), 2),
         (commands.MergeNetworkRecords(owner, record.session, rng.random() < 0.1, *records), 1),
         (commands.DrawChangeNumber(rng.randrange(3)), 1),
         (commands.StoreMembership(membership), 1),
@@ -217,7 +245,16 @@ def generate_input(rng, state):
 def build_command(value, pair, blobs, due_run_ids=()):
     """Return the command for an input, or raise RiverbendError where a gateway would."""
     if not isinstance(value, commands.LoggedReturn):
-        value = decode_union(encode(value), commands.HubCommand | Submission | OwnerReport)
+        value = decode_union(encode(value), INPUT_TYPES)
+    if isinstance(value, commands.RefuseRunAttempts) and len(value.run_id.encode()) != 32:
+        # The API computes this id from the caller's request and key.
+        raise NotFoundError(value.run_id)
+    if isinstance(value, ResultReturn):
+        returned = verify_record(CREDENTIALS, value.record)
+        value = commands.LoggedReturn(value.holder, [returned], value.lost_run_ids)
+    if isinstance(value, commands.MergeNetworkRecords):
+        for signed in (*value.memberships, *value.unverified_memberships):
+            decode(signed.payload, MembershipDocument)
     batch = commands.ApplyBatch(STORE, pair.index + 1, list(due_run_ids))
     if isinstance(value, OwnerReport):
         value = split_report(value.owner, value.report)
@@ -248,8 +285,8 @@ def apply_random_commands(pair, blobs, rng, command_count):
             pair.begin_epoch(is_history_lost=choice < 0.025)
             pair.apply_command(commands.OpenStore(STORE, 0, 1))
         value = generate_input(rng, pair.state)
-        # A gateway verifies these before it proposes them; tests/fuzz/cluster.py mutates its input.
-        if not isinstance(value, commands.LoggedReturn | commands.MergeNetworkRecords):
+        # Only verify_record builds this command, so a ResultReturn takes its mutations.
+        if not isinstance(value, commands.LoggedReturn):
             value = sign_documents(mutate_repeatedly(value, rng, KNOWN_TEXTS, (0, 0, 1, 1, 2)))
         due_run_ids = rng.sample(RUN_IDS, rng.choice([0, 0, 0, 2]))
         try:

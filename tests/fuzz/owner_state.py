@@ -64,6 +64,12 @@ def build_start_nonce(state, position):
     return build_nonce(position, state.ledger.find_record_hash(position), bytes(16))
 
 
+def list_random_records(rng, state):
+    """Return any part of the chain. A mutated record would not match its signed receipt."""
+    start = rng.choice([max(state.ledger.position - 3, 0), rng.randrange(state.ledger.position)])
+    return state.ledger.list_records(start, rng.choice([1, 2, 5, 1000]), 2**20)
+
+
 def generate_command(rng, state):
     # One nonce in ten starts at an earlier record, and so is mostly stale.
     position, request = state.ledger.position, rng.choice(REQUESTS)
@@ -96,7 +102,7 @@ def generate_command(rng, state):
     settle = commands.Settle(NOW, session_id, verdicts, position, unsent_envelopes, records)
     caller = replace(CALLER, serial_number=rng.choice("1112"))
     loss = rng.choice([None, None, None, ledger.LossEntry(2027)])
-    year, chain = state.budgets.year + 1, state.ledger.list_records(max(position - 3, 0), 2, 2**20)
+    year, chain = state.budgets.year + 1, list_random_records(rng, state)
     changes = generate_policy_changes(rng)
     weights_by_command = [
         (commands.StartSession(NOW, rng.randbytes(16), rng.randbytes(32), loss), 2),

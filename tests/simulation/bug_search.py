@@ -19,13 +19,14 @@ def count_paths(run_seed, seeds):
         return sum(path_counts, Counter())
 
 
-def assert_paths_are_reached(run_seed, min_seed_count, rare_paths):
+def assert_paths_are_reached(run_seed, min_seed_count, rare_paths, seeds=SEARCH_SEEDS):
     """Require no violation in min_seed_count seeds, or in the more that reach each rare path.
 
     Any change of the product changes every seed's history, and so which seeds reach a path.
+    SEARCH_SEEDS suit a path that 1% of seeds reach. A campaign without one should give fewer seeds.
     """
     missing_paths = set(rare_paths)
-    with map_seeds(run_seed, SEARCH_SEEDS, PROCESS_COUNT) as results:
+    with map_seeds(run_seed, seeds, PROCESS_COUNT) as results:
         for seed_count, path_counts in enumerate(results, 1):
             missing_paths -= (+path_counts).keys()
             if seed_count >= min_seed_count and not missing_paths:

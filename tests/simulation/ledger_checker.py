@@ -31,8 +31,8 @@ class LedgerChecker:
     def __init__(self, deployment, checker):
         self.models = {owner: LedgerModel() for owner in deployment.owners}
         self.receipted_session_ids = set()
-        # Whether any history of any ledger has had a LossEntry.
-        self.has_loss_entry = False
+        # The owners whose ledger has had a LossEntry in any history.
+        self.stopped_owners = set()
         # The (owner, run id) pairs that a LostRunsEntry of any history has listed.
         self.lost_runs = set()
         self._deployment, self._checker, self._losses = deployment, checker, checker.losses
@@ -184,8 +184,13 @@ class LedgerChecker:
                 verb = "repeated" if is_new else "recovered"
                 self._path_counts[f"{verb} {type(record.get_content()).__name__}"] += 1
                 self._checker.on_transition(owner)
-        self.has_loss_entry |= bool(model.loss_hash)
+        if model.loss_hash:
+            self.stopped_owners.add(owner)
         self._votes.update((owner, *vote) for vote in model.votes.items())
+
+    def _has_had_epoch(self, group):
+        """The first epoch founds the group, and does not count."""
+        return bool(self._epoch_counts[group] > 1 or self._losses.counts[group])
 
     def _check_new_record(self, owner, record):
         if isinstance(record.entry, ledger.ChangeEntry):
@@ -204,9 +209,7 @@ class LedgerChecker:
                 self._path_counts["LossEntry"] += 1
                 assert self._losses.count_losses(owner), "a power loss has stopped a hospital"
                 for group in (owner, HUB_GROUP):
-                    # The first epoch founds the group.
-                    has_fault = self._epoch_counts[group] > 1 or self._losses.counts[group]
-                    assert has_fault, "the loss of one copy has stopped a hospital"
+                    assert self._has_had_epoch(group), "the loss of one copy has stopped a hospital"
             case ledger.LostRunsEntry():
                 assert self.models[owner].loss_hash, "runs are given up without a double loss"
                 self.lost_runs.update((owner, run_id) for run_id in entry.run_ids)
@@ -332,7 +335,7 @@ class LedgerChecker:
         entries = [entry for entry in entries if entry and entry.year == budget.year]
         released = sum_charges({self._get_own_value(e): e for e in entries if e.charge}.values())
         # A debit is reserved while its run is interrupted.
-        total = budget.spent + budget.reserved * (not self._checker.is_hub_healthy)
+        total = budget.spent + budget.reserved * self._has_had_epoch(HUB_GROUP)
         assert total >= released, "a budget omits a released partial"
         # A double loss adds the debits of two histories.
         is_merged = budget.needs_confirmation and self._losses.has_double_loss([owner])
@@ -382,8 +385,9 @@ class LedgerChecker:
             for run_id in model.list_run_ids("settled"):
                 commitments = results.released_commitments.get((run_id, owner), ())
                 # A double loss can leave an accepted run without any closure, so none excludes it.
-                has_closure = self._checker.hub.closures.get(run_id)
-                if not has_closure and results.may_have_lost_debit(run_id, owner):
+                is_accepted = (run_id, owner) in self._checker.hub.accepted_commitments
+                is_unclosed = is_accepted and not self._checker.hub.closures.get(run_id)
+                if is_unclosed and results.may_have_lost_debit(run_id, owner):
                     continue
                 if model.debits[run_id].entry.commitment not in commitments:
                     return f"an excluded owner was charged: {owner} in run {run_id}"

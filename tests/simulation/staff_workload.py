@@ -75,7 +75,10 @@ class StaffWorkload:
                 if not (is_lost and losses.counts["hub"]):
                     raise
             except PermissionDeniedError as error:
-                is_lapsed = "data-owner add" in str(error) and self._checker.ledgers.has_loss_entry
+                is_lapsed = "data-owner add" in str(error) and any(
+                    f"removal of {owner}-" in str(error)
+                    for owner in self._checker.ledgers.stopped_owners
+                )
                 if not (is_lapsed or losses.has_double_loss(losses.erased_groups)):
                     raise
 
