@@ -15,6 +15,7 @@ Found by independent model testers of clients, import and earlier leads.
 | 160 rows for 100 beside `_spark_metadata` or `_committed_111` | Neither log was known | The first is refused. The second is read, since every ordinary Databricks export has it. |
 | Booleans `1.0` and `0.0` were refused | Only `1` and `0` were known | A fraction of zeros is removed. |
 
-The commit files follow the tester's handwritten imitation, and no Databricks export was available.
+The first fix refused every file that no commit listed. A further model tester found in the published source of the commit protocol that a vacuum deletes the markers of old jobs,
+and that a file without one counts as committed. The check now follows the job id in a file's name. No real Databricks export was available.
 
 **Tests.** `tests/data/test_import_spellings.py`.

@@ -158,16 +158,16 @@ def test_a_directory_that_names_no_column_does_not_tell_equal_files_apart(tmp_pa
     "logs",
     [
         {"_spark_metadata/0": "v1"},
-        {"_committed_1": json.dumps({"added": ["part-1"], "removed": []}), "_started_2": ""},
+        {"_committed_1": json.dumps({"added": ["part-tid-1-a"], "removed": []}), "_started_2": ""},
         {
-            "_committed_1": json.dumps({"added": ["part-1"], "removed": []}),
-            "_committed_2": json.dumps({"added": ["part-2"], "removed": ["part-1"]}),
+            "_committed_1": json.dumps({"added": ["part-tid-1-a"], "removed": []}),
+            "_committed_2": json.dumps({"added": ["part-tid-2-a"], "removed": ["part-tid-1-a"]}),
         },
         {"_started_1": ""},
     ],
 )
 def test_files_that_spark_has_not_committed_are_refused(tmp_path, logs):
-    files = {"part-1": create_csv("a"), "part-2": create_csv("b")}
+    files = {"part-tid-1-a": create_csv("a"), "part-tid-2-a": create_csv("b")}
     with pytest.raises(InvalidRequestError, match="committed"):
         import_values(tmp_path, TEXT, files | logs)
     log = json.dumps({"added": list(files), "removed": []})
@@ -212,3 +212,11 @@ def test_a_local_cluster_takes_every_kind_of_file_that_import_reads(tmp_path):
 def test_dataset_names_may_be_an_array():
     names = parse_dataset_names(np.array(["a/visits"]))
     assert msgspec.json.encode(names) == b'["a/visits"]'
+
+
+def test_a_file_is_committed_once_a_vacuum_has_deleted_the_markers_of_its_job(tmp_path):
+    files = {"part-tid-1-a": create_csv("a"), "part-tid-2-a": create_csv("b")}
+    log = json.dumps({"added": ["part-tid-2-a"], "removed": []})
+    assert import_values(tmp_path, TEXT, files | {"_committed_2": log}) == ["a", "b"]
+    with pytest.raises(InvalidRequestError, match="never committed"):
+        import_values(tmp_path, TEXT, files | {"_committed_2": log, "_committed_1": log})
