@@ -92,6 +92,15 @@ def _skip_check_at_commit(name):
     return limit_to_caller(ReleaseRule, "hold_debit", replace_result(ReleaseRule, name))
 
 
+def _choose_current_publication(_, server, debit):
+    return server._state.governance.datasets[debit.entry.dataset]
+
+
+# The commitment or the pinned inputs must stop a second value even if a leader scans other rows.
+SCAN_CURRENT_ROWS = (
+    replace_result(ReleaseRule, "has_lost_rows", False),
+    Injection(RunServer, "_choose_publication", _choose_current_publication),
+)
 ACCEPT_ANY_VALUE = replace_result(ReleaseRule, "is_debited_value", True)
 
 # For each bug: a pattern of the violation that it must cause, and then its injections.

@@ -19,7 +19,7 @@ from tests.simulation.fakes import SNAPSHOT_IDS, FakeSnapshotStore
 from tests.simulation.injection import Injection, inject_bug, limit_to_caller, replace_result
 from tests.simulation.network_campaign import wait_until
 from tests.simulation.network_scenario import DATASET, OWNER, has_envelope, open_scenario
-from tests.simulation.release_bugs import ACCEPT_ANY_VALUE
+from tests.simulation.release_bugs import ACCEPT_ANY_VALUE, SCAN_CURRENT_ROWS
 
 SEEDS = range(2)
 
@@ -197,15 +197,6 @@ def _require_a_sender(is_only_sender, rule, position, sender):
     return sender != NO_SENDER and is_only_sender(rule, position, sender)
 
 
-def _choose_current_publication(_, server, debit):
-    return server._state.governance.datasets[debit.entry.dataset]
-
-
-# The pinned inputs must stop a second value even if a leader scans other rows.
-SCAN_CURRENT_ROWS = (
-    replace_result(ReleaseRule, "has_lost_rows", False),
-    Injection(runs.RunServer, "_choose_publication", _choose_current_publication),
-)
 # For each bug: its scenario, a pattern of the violation that it must cause, and its injections.
 BUGS = {
     "ignoring the pinned inputs": (

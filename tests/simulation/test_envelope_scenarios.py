@@ -23,7 +23,7 @@ from tests.simulation.network_scenario import (
     opens_session,
 )
 from tests.simulation.recovery_bugs import RECOVERY_BUGS
-from tests.simulation.release_bugs import ACCEPT_ANY_VALUE, RELEASE_BUGS
+from tests.simulation.release_bugs import ACCEPT_ANY_VALUE, RELEASE_BUGS, SCAN_CURRENT_ROWS
 
 SEEDS = range(4)
 is_pull = functools.partial(is_call, "PullWork")
@@ -199,6 +199,7 @@ BUGS = {
         "undelivered claim and import",
         "a second value of one run",
         ACCEPT_ANY_VALUE,
+        *SCAN_CURRENT_ROWS,
     ),
     "sending an envelope without evidence": (
         "pause after the receipt",
