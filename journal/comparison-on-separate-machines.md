@@ -48,7 +48,7 @@ the slowest 5% of each burst, at the hospital that answered last, with `benchmar
 ## The unseen statistics
 
 A model wrote `benchmarks/unseen` from the SQL reference, without reading the engine. Before commit 903692f the files were only compiled, by both releases, and none
-was changed. [Performance](../docs/performance.md#one-machine-per-node) has the figures.
+was changed. [Performance](earlier-figures.md#one-machine-per-node) has the figures.
 
 - The holdout had given 0.57 to 0.69 s at 8f6d1b3, and predicted a clear gain. On the unseen set the median improved by a quarter, but the tail did not reliably.
 - One of the 40, a self-controlled risk interval study, takes 3 to 13 s where 0.1 took under 0.9 s. It takes 6 to 8 s alone, and a burst on 200,000 rows also took 8 s, so the

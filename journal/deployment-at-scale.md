@@ -145,7 +145,7 @@ claims, of which 1,113 were repeats.
 
 The engine had changed again, and the dispatcher's limit under contention, the batching of admissions and the hub followers'
 commit subscriptions had never run with real delays. There were 20 core-hours, and 10.5 were used, 0.15 of them in a
-rehearsal. [Performance](../docs/performance.md#one-machine-per-node) has the figures.
+rehearsal. [Performance](earlier-figures.md#one-machine-per-node) has the figures.
 
 | Option | Rows per hospital core in a burst | Chosen |
 |---|---|---|

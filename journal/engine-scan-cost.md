@@ -42,7 +42,7 @@ The table gives the time relative to bdc28d6, including what the runs of a batch
 | AVX2 | 1 | 0.90 | 0.75 | 0.78 |
 | AVX-512 | 4 | 0.80 | 0.62 | 0.69 |
 
-[Against 0.1](../docs/performance.md#one-partial), single runs of its examples are still 8 to 12% slower. `data_completeness` takes twice as long,
+[Against 0.1](earlier-figures.md#one-partial), single runs of its examples are still 8 to 12% slower. `data_completeness` takes twice as long,
 because it bounds four samples where 0.1 bounded one. A test such as `BETWEEN 'I10' AND 'I15.9'` reads its index's entries, since the dictionary may
 no longer show that whole partitions match. The interpreter takes about a tenth longer.
 
