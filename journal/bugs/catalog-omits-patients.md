@@ -17,7 +17,7 @@ exclusions such as `NOT LIKE 'V%'`. The check now follows each branch and the fi
 and leave the published ones wrong. An author gets closed intervals by filtering to her keys, which the compiler then proves.
 
 **The limit of conditions.** The first design chose the SQL's limit because a detected cut-off opens every interval above. But a sum that the overlap check accepts counts a patient
-at most once, so it is short by at most the cut-off count. `bound_patient_totals` ends the interval there. Ratios stay open.
+at most once, so it is short by at most the cut-off count. `bound_patient_totals` ends the interval there. Ratios stay open, and so do sums under a limit of one row, which the overlap check does not examine.
 
 **Cost.** `python -m benchmarks.catalog`, one run each on a busy machine:
 

@@ -13,7 +13,7 @@ One patient's `1.234,5` likewise turned everybody's `4.500` into 4,500. By readi
 |---|---|
 | `470.0` | A dotted code proves that it is as written, and a long float that it is an integer. Both together refuse it. |
 | `4.500` | Where the schema's default would read decimals, a decimal comma refuses it. |
-| A final delimiter | A row of the other form stops the import, also with `skip`. A row with an evident unquoted delimiter, as in `Smith, Ann`, is still only invalid. |
+| A final delimiter | A row of the other form stops the import, also with `skip`. A row with an evident unquoted delimiter, as in `Smith, Ann`, is still only invalid, unless its file has no valid row: a further model tester switched 1,000 such rows in the second of two files. |
 
 The tester suggested refusing `470.0` always. That would need an option for every float column that pandas writes, although such a file has only one reading.
 Counting the rows of each form, and taking the majority, was rejected because a threshold is again something that one patient can cross.

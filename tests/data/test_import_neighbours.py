@@ -80,3 +80,11 @@ def test_a_final_delimiter_of_one_patient_makes_no_other_row_invalid(
     content = f"{header}\n" + (her_rows + rows if is_first else rows + her_rows)
     with pytest.raises(InvalidRequestError, match="only some rows end with a delimiter"):
         import_export(tmp_path, schema, content)
+
+
+def test_a_file_in_which_no_row_has_the_fields_of_its_header_stops_the_import(tmp_path):
+    """One patient without the leading space would make all of these rows valid."""
+    rows = "".join(f"{person}, North,\n" for person in range(2, 9))
+    files = {"a.csv": "person,value\n1,a\n", "b.csv": f"person,value\n{rows}"}
+    with pytest.raises(InvalidRequestError, match=r"b\.csv: no row is valid"):
+        import_export(tmp_path, create_value_schema(tmp_path, '"text"'), files)

@@ -39,9 +39,9 @@ NO_NOISE = 10**18
 
 
 @functools.cache
-def compile_catalog(sql, noise="laplace"):
+def compile_catalog(sql, noise="laplace", max_rows=4):
     source = {"title": "t", "purpose": "p", "datasets": ["a/visits"], "epsilon": 1, "max_runs": 1}
-    source |= {"max_rows_per_patient": 4, "sql": sql, "keys": KEYS, "noise": noise}
+    source |= {"max_rows_per_patient": max_rows, "sql": sql, "keys": KEYS, "noise": noise}
     draft, schema = load_request_draft(source), load_default_schema()
     release = compile_statistic(draft.statistic, schema).release
     request = RequestDocument(author="rika", draft=draft, release=release, columns_read=())
@@ -52,9 +52,16 @@ class RandomCatalog:
     """Two hospitals with fixed random cells, and noise that depends on seed."""
 
     def __init__(
-        self, sql, epsilon=NO_NOISE, seed=0, noise="laplace", cutoff_count=0, is_open=False
+        self,
+        sql,
+        epsilon=NO_NOISE,
+        seed=0,
+        noise="laplace",
+        cutoff_count=0,
+        is_open=False,
+        max_rows=4,
     ):
-        request, keys = compile_catalog(sql, noise)
+        request, keys = compile_catalog(sql, noise, max_rows)
         keys = keys if is_open else keys._replace(open_keys=())
         release, table = request.release, request.release.tables[0]
         fields = {"parameters": {}, "datasets": [], "epsilon": Decimal(1), "deadline_seconds": 1}
@@ -242,6 +249,7 @@ def test_a_catalog_has_plain_cells(suffix):
         "SELECT sum(n) FROM (SELECT left(code, 1) AS chapter, n FROM cells) WHERE chapter = 'W'",
         "SELECT sum(n) FROM cells JOIN (VALUES ('E11'), ('W19')) v(c) ON code = c",
         "SELECT sum(n) FROM cells WHERE NOT band < 90",
+        "SELECT sum(n) FROM cells WHERE code IN (SELECT upper(c) FROM (VALUES ('e11.9')) v(c))",
         "SELECT sum(n) FROM cells WHERE sex <> 'male'",
         "SELECT sum(n) FROM cells JOIN (SELECT 'E11.9' AS c UNION ALL SELECT 'I10') ON code = c",
         """SELECT (SELECT sum(n) FROM cells WHERE code = c)
@@ -272,6 +280,11 @@ def test_a_subtraction_does_not_hide_overlapping_patients():
         ("SELECT sum(n) AS x FROM cells GROUP BY left(code, 1), band", "code"),
         ("SELECT n / sum(n) OVER (PARTITION BY band) AS x FROM cells", "code"),
         ("SELECT (SELECT sum(n) FROM cells WHERE code = c.code) AS x FROM cells c", "band"),
+        (
+            """SELECT sum(a.n) AS x FROM cells a JOIN (FROM cells WHERE band IN (0, 80)) b
+            ON a.code = b.code AND a.band = b.band + 20 GROUP BY a.code""",
+            "band",
+        ),
         ("SELECT sum(n) AS x FROM cells GROUP BY code, band", ""),
         ("SELECT sum(n) AS x FROM cells WHERE code IN ('E10', 'E11') GROUP BY band", ""),
         ("SELECT sum(n) FILTER (code = 'E10' OR code = 'E11') AS x FROM cells GROUP BY band", ""),
@@ -328,3 +341,8 @@ def test_the_limit_on_rows_applies_to_the_selected_cells(sql):
     assert compile_cell_query(sql, release, keys).release.columns
     with pytest.raises(InvalidRequestError, match="more than 250000 rows"):
         compile_cell_query("SELECT n FROM cells UNION ALL SELECT n FROM cells", release, keys)
+
+
+def test_a_sum_stays_open_if_only_the_row_limit_keeps_a_patient_in_one_cell():
+    catalog = RandomCatalog(OVERLAPPING, cutoff_count=100, max_rows=1)
+    assert catalog.query("SELECT sum(n) AS x FROM cells").intervals[0]["x"][1] == np.inf

@@ -76,9 +76,15 @@ def _find_patient_totals(release: ReleaseSpec) -> set[Expression | None]:
         is_plain &= isinstance(node, Scan | Project | Group)
         if isinstance(node, Scan):
             table = release.tables[node.table_index]
-            kinds = {m.name: table.components[m.component_indexes[0]].kind for m in table.measures}
+            components = {m.name: table.components[m.component_indexes[0]] for m in table.measures}
+            # With one contribution, the limit alone keeps a patient from counting twice.
+            names = {
+                name
+                for name, item in components.items()
+                if item.kind == "patient_count" and item.max_contributions > 1
+            }
             pairs = zip(node.sources, node.columns, strict=True)
-            totals.update(item for name, item in pairs if kinds.get(name) == "patient_count")
+            totals.update(item for name, item in pairs if name in names)
         elif isinstance(node, Project | UnionAll):
             totals.update(
                 [item for item, sources in list_column_sources(node) if totals >= {*sources}]

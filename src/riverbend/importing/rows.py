@@ -64,6 +64,7 @@ class _ConvertedChunk:
     end_position: int = 0
     rows: pa.RecordBatch = None
     skipped_row_count: int = 0
+    has_malformed_records: bool = False
     problems: list[_Problem] = field(default_factory=list)
     # These stop the import even if rows may be skipped.
     fatal_problems: list[_Problem] = field(default_factory=list)
@@ -105,11 +106,12 @@ class TableReader:
         positions = {file: file.source.first_position for file in self._files}
         byte_counts, row_counts = dict.fromkeys(self._files, 0), dict.fromkeys(self._files, 0)
         tasks = (task for file in self._files for task in file.list_tasks(self._has_na_marker))
-        chunks = pool.run_tasks(tasks)
+        chunks, malformed_files = pool.run_tasks(tasks), set[_FileReader]()
         with contextlib.closing(tasks), contextlib.closing(chunks):
             for chunk in chunks:
                 self._add_problems(chunk, positions[chunk.file])
                 positions[chunk.file] += chunk.end_position
+                malformed_files.update([chunk.file] * chunk.has_malformed_records)
                 self.row_count += chunk.rows.num_rows
                 row_counts[chunk.file] += chunk.rows.num_rows
                 for name, texts in self._texts.items():
@@ -120,6 +122,13 @@ class TableReader:
         on_bytes(self.byte_count - sum(byte_counts.values()))
         if self.skipped_row_count and not self.row_count:
             raise InvalidRequestError(f"every row is invalid. The first: {self.problems[0]}")
+        # Otherwise one patient's row could make all of such a file's rows valid.
+        for file in (file for file in self._files if file in malformed_files):
+            if not row_counts[file]:
+                raise InvalidRequestError(
+                    f"{file.source.path}: no row is valid, and some lack the header's number of "
+                    "fields; export the file again, or remove it"
+                )
         # Parts without rows are often equal, and so can be two parts of one row.
         check_equal_files(
             [(file.data_file, count) for file, count in row_counts.items() if count > 1]
@@ -310,6 +319,7 @@ class _FileReader:
             result.texts[name] = (
                 texts.dictionary if is_whole else texts.unique().dictionary_decode().drop_null()
             )
+        result.has_malformed_records = bool(batch.malformed_record_count)
         result.end_position = batch.end_position
         result.problems = list(problems.items())
         result.skipped_row_count = len(rows) - len(result.rows) + batch.malformed_record_count

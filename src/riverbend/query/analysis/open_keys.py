@@ -39,6 +39,9 @@ class OpenKeyAnalysis:
     def __init__(self, relation: Relation, open_keys: Collection[str]) -> None:
         self._open_keys = open_keys
         self._keys_by_column: dict[str, set[str]] = {}
+        # The columns that hold a key's value, and the names of those that derive from any cell.
+        self._copied_keys: dict[Expression, str] = {}
+        self._scanned_names: set[str] = set()
         # The keys whose missing cells could change which rows pass a filter.
         self.selecting_keys: set[str] = set()
         self._list_axes(relation)
@@ -53,7 +56,9 @@ class OpenKeyAnalysis:
         axes = [axis for items in inputs for axis in items]
         match node:
             case Scan():
-                columns = zip(node.sources, node.columns, strict=True)
+                columns = list(zip(node.sources, node.columns, strict=True))
+                self._copied_keys.update((item, name) for name, item in columns)
+                self._scanned_names |= get_output_names(node)
                 return [_Axis(k, frozenset([item])) for k, item in columns if k in self._open_keys]
             case Filter():
                 self.selecting_keys |= self.find_keys(node.condition)
@@ -92,7 +97,9 @@ class OpenKeyAnalysis:
 
         def is_matched(axis: _Axis, own_names: set[str]) -> bool:
             return _is_listed(axis, join.condition) or any(
-                own in axis.columns and own_names.isdisjoint(get_column_names(other))
+                own in axis.columns
+                and own_names.isdisjoint(get_column_names(other))
+                and self._has_cells(other, axis.key)
                 for own, other in matches
             )
 
@@ -109,8 +116,17 @@ class OpenKeyAnalysis:
             self.selecting_keys.update(axis.key for axis in unmatched)
         return left
 
+    def _has_cells(self, value: Expression, key: str) -> bool:
+        """Tell whether value is that of key in a cell, or a constant, which has been checked."""
+        is_constant = self._scanned_names.isdisjoint(get_column_names(value))
+        return is_constant or self._copied_keys.get(value) == key
+
     def _define_columns(self, pairs: Iterable[tuple[Expression, Expression]]) -> None:
         for source, output in pairs:
+            if source in self._copied_keys:
+                self._copied_keys[output] = self._copied_keys[source]
+            if not self._scanned_names.isdisjoint(get_column_names(source)):
+                self._scanned_names |= get_column_names(output)
             for name in get_column_names(output):
                 self._keys_by_column.setdefault(name, set()).update(self.find_keys(source))
 
@@ -123,6 +139,7 @@ class OpenKeyAnalysis:
     ) -> None:
         crossed = [axis for axis in axes if axis.columns.isdisjoint(partition)]
         for item in items:
+            self._scanned_names.add(item.output.name)
             keys = {axis.key for axis in crossed if not _reads_listed_values(axis, item)}
             expressions = [*list_expressions((item, order)), *partition]
             self._keys_by_column[item.output.name] = keys | self.find_keys(*expressions)
