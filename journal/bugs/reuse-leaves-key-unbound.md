@@ -6,11 +6,7 @@
 
 **Cause.** The command showed an earlier run, and never submitted the key.
 
-**Fix.** With a key, it submits a run that reuses the earlier values, which is free and binds the key at the hub. It
-shows the earlier run itself only if `max_runs` leaves no run, so that no repetition can pay.
-
-**Cost.** That run counts toward `max_runs`, and a hospital that the earlier run excluded is charged once.
-
-**Rejected.** A local record of the key would not hold on another machine.
+**Fix.** The result directory records that the key names the earlier run. The first fix submitted a run with reuse instead, since a local record
+does not hold on another machine. [That could charge a hospital](keyed-reuse-charges.md), and was undone.
 
 **Test.** `test_key_is_bound_although_an_earlier_run_is_reused` in `tests/cli/test_interrupted_spending.py`.

@@ -10,6 +10,7 @@ import pytest
 import riverbend
 from riverbend.cli import model as model_command
 from riverbend.cli.main import run_command
+from riverbend.client import accuracy
 from riverbend.client.base import BaseClient
 from riverbend.client.result_store import ResultStore
 from riverbend.engine.synthetic import create_synthetic_snapshot
@@ -60,6 +61,13 @@ def wait_for_runs(rika, request):
 def get_charge(cluster, request):
     with cluster.connect("hospital-01-owner-1") as owner:
         return owner.get_spending(DATASET).by_request.get(request.id, 0)
+
+
+def import_rows(cluster, row_count, directory):
+    snapshot_id = create_synthetic_snapshot(load_default_schema(), row_count, 1, directory)
+    with cluster.connect("hospital-01-operator") as operator:
+        operator.upload_snapshot(directory / snapshot_id)
+        operator.publish_dataset(DATASET, snapshot_id)
 
 
 def fail_calls(patch, is_failed, error):
@@ -176,10 +184,7 @@ def test_undelivered_fit_of_replaced_rows_is_not_returned(cluster, rika, tmp_pat
     with cluster.connect("rika") as client:
         old_fit = client.fit_model(request.id, _is_delivered=False)
     assert rika.choose_fit_id(request.id) == (old_fit.id, False)
-    snapshot_id = create_synthetic_snapshot(load_default_schema(), 9000, 1, tmp_path)
-    with cluster.connect("hospital-01-operator") as operator:
-        operator.upload_snapshot(tmp_path / snapshot_id)
-        operator.publish_dataset(DATASET, snapshot_id)
+    import_rows(cluster, 9000, tmp_path)
     wait_until(lambda: rika.choose_fit_id(request.id)[1])
 
 
@@ -204,6 +209,78 @@ def test_key_is_bound_although_an_earlier_run_is_reused(cli, cluster):
     assert keyed["rows"] == earlier["rows"] and get_charge(cluster, request) == request.epsilon
     cli.run(*arguments, "--no-reuse")
     assert cli.read_json(*arguments, "--reuse", "--idempotency-key=table-1") == keyed
+
+
+def test_bound_key_outlasts_an_import_and_serves_no_other_question(cli, cluster, rika, tmp_path):
+    request = approve_request(cluster)
+    earlier = rika.execute_run(request.id).run
+    arguments = "run", "submit", request.id, "--profile", cluster.get_profile_path("rika")
+    arguments += "--reuse", "--idempotency-key=table-1"
+    assert cli.read_json(*arguments)["id"] == earlier.id
+    import_rows(cluster, 9100, tmp_path)
+    wait_until(lambda: not rika.find_earlier_run(request.id))
+    assert cli.read_json(*arguments)["id"] == earlier.id
+    assert rika.submit_run(request.id, idempotency_key="table-1").id == earlier.id
+    with pytest.raises(riverbend.ConflictError, match=f"already names run {earlier.id}"):
+        rika.submit_run(request.id, epsilon=1, idempotency_key="table-1")
+    assert rika.get_request(request.id).run_count == 1
+
+
+def test_key_that_cannot_be_bound_is_refused(cli, cluster, rika, monkeypatch):
+    request = approve_request(cluster)
+    rika.execute_run(request.id)
+    monkeypatch.setattr(ResultStore, "_save_file", lambda *_, **__: None)
+    options = "--reuse", "--idempotency-key=table-1", "--profile", cluster.get_profile_path("rika")
+    assert "omit the key" in cli.read_error(6, "run", "submit", request.id, *options)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hub stores no binding")
+def test_bound_key_holds_without_the_result_directory(cli, cluster, rika, monkeypatch):
+    request = approve_request(cluster)
+    earlier = rika.execute_run(request.id).run
+    options = "--reuse", "--idempotency-key=table-1", "--profile", cluster.get_profile_path("rika")
+    cli.run("run", "submit", request.id, *options)
+    monkeypatch.setattr(ResultStore, "_load_file", lambda *_: None)
+    assert rika.submit_run(request.id, idempotency_key="table-1").id == earlier.id
+
+
+def test_relative_margin_of_release_0_4_is_repeated_and_reported(cluster, rika, monkeypatch):
+    request = approve_request(cluster, epsilon=2)
+    options = {"relative_margin": 0.004, "idempotency_key": "study", "reuse": False}
+    with monkeypatch.context() as patch:
+        patch.setattr(accuracy, "format_step_key", lambda _, index: f"study/{index}")
+        run_ids = rika.execute_run(request.id, **options).accuracy.run_ids
+    charge = get_charge(cluster, request)
+    assert rika.execute_run(request.id, **options).accuracy.run_ids == run_ids
+    assert len(run_ids) > 1 and get_charge(cluster, request) == charge
+    assert rika.build_report(run_ids[-1]).hospitals[0]["charge"] == charge
+
+
+def test_relative_margin_states_the_charge_of_all_steps(cli, cluster, rika):
+    request, profile = approve_request(cluster, epsilon=2), cluster.get_profile_path("rika")
+    options = "--relative-margin=0.004", "--profile", profile
+    outputs = [cli.run("run", "submit", request.id, *options).stdout]
+    run_id = rika.list_runs(request_id=request.id)[0].id
+    outputs.append(cli.run("run", "show", run_id, "--profile", profile).stdout)
+    notice = f"runs together took {get_charge(cluster, request).normalize():f} of each"
+    assert [notice in " ".join(output.split()) for output in outputs] == [True, True]
+
+
+def test_resumed_round_is_shown_as_a_fit_and_paid_once(cli, cluster, rika, monkeypatch):
+    request, profile = approve_request(cluster, **LINEAR), cluster.get_profile_path("rika")
+    with monkeypatch.context() as patch, pytest.raises(riverbend.ConflictError):
+        error = riverbend.ConflictError("the run was interrupted")
+        fail_calls(patch, lambda call: isinstance(call, hub_calls.GetRunStatus), error)
+        rika.fit_model(request.id)
+    [run] = rika.list_runs(request_id=request.id)
+    resumed = cli.read_json("run", "resume", run.id, "--profile", profile)
+    assert cli.read_json("model", "fit", request.id, "--profile", profile) == resumed
+    assert get_charge(cluster, request) == request.epsilon
+
+
+def test_fit_without_datasets_is_refused(cluster, rika):
+    with pytest.raises(riverbend.InvalidRequestError, match="at least one dataset"):
+        rika.fit_model(approve_request(cluster, **LINEAR).id, datasets=[])
 
 
 def test_overloaded_wait_names_the_key_of_the_paid_run(cluster, rika, monkeypatch):

@@ -125,6 +125,27 @@ def test_started_fit_is_previewed_and_continued(cluster, owner, owner_page, rika
     check_page(owner_page, "preview-finished-fit", "It can cost nothing more")
 
 
+def test_fit_that_no_page_has_shown_is_paid_once(cluster, owner, rika_page, check_page):
+    request = approve_study(cluster, submit_study(cluster, max_rows_per_patient=1, **LOGISTIC))
+
+    def send_form():
+        """Fit the model as a tab does that is closed before the redirect."""
+        rika_page.goto(f"requests/{request.id}")
+        form = rika_page.locator("form", has=rika_page.get_by_role("button", name="Fit the model"))
+        form.evaluate(
+            "form => fetch(form.action, {method: 'POST', redirect: 'manual', "
+            "body: new URLSearchParams(new FormData(form))}).then(() => null)"
+        )
+        return get_charge(owner, request)
+
+    charge = send_form()
+    assert charge > 0 and send_form() == charge
+    click_button(rika_page, "Fit the model")
+    check_page(rika_page, "fit-delivered", "Its rounds took")
+    assert get_charge(owner, request) == charge
+    assert send_form() > charge
+
+
 def test_advice_to_leave_out_a_hospital_can_be_followed(cluster, owner, rika_page, check_page):
     request = approve_study(cluster, submit_study(cluster, **COUNT))
     owner.set_policy(DATASET, request_cap=0)

@@ -3,15 +3,19 @@
 import asyncio
 import contextlib
 from decimal import Decimal
+from unittest import mock
 
 import pytest
 
 from riverbend import ConflictError, InvalidRequestError
+from riverbend.client.run_sender import RunSender
 from riverbend.owner.state.cap_usage import MAX_LISTED_KEY_COUNT
+from tests.cli import conftest as cli_fixtures
 from tests.cli.test_interrupted_spending import LOGISTIC
 from tests.console.studies import approve_study, interrupt_fit, stop_groups, submit_study
 from tests.deploy.waiting import wait_until
 
+cli = cli_fixtures.cli
 DATASETS = ["hospital-01/visits", "hospital-02/visits"]
 COUNT_SQL = "SELECT COUNT(DISTINCT patient_id) AS n FROM visits"
 
@@ -131,6 +135,37 @@ def test_concurrent_margins_of_one_client_fill_a_cap_exactly(cluster, rika, owne
 
     outcomes = rika.run_coroutine(execute_runs())
     assert [item.state for item in outcomes if not isinstance(item, Exception)] == ["complete"] * 3
+
+
+def test_concurrent_fits_of_one_client_pay_only_for_whole_fits(cluster, rika, owner):
+    request = approve_request(cluster, rika, **LOGISTIC)
+    set_request_cap(owner, rika, "2.5")
+
+    async def fit_models():
+        calls = [rika.asynchronous.fit_model(request.id) for _ in range(3)]
+        return await asyncio.gather(*calls, return_exceptions=True)
+
+    outcomes = rika.run_coroutine(fit_models())
+    assert [item.excluded for item in outcomes if not isinstance(item, ConflictError)] == [{}, {}]
+    assert get_charge(owner, request) == 2
+
+
+def test_open_run_uses_no_cap_of_another_request(cluster, rika, owner, monkeypatch):
+    requests = [approve_request(cluster, rika) for _ in range(2)]
+    set_request_cap(owner, rika, rika.quote_margin(requests[0].id, 50).epsilon)
+    monkeypatch.setattr(RunSender, "_wait_for_answers", mock.AsyncMock(side_effect=AssertionError))
+    with stop_groups(cluster, "hospital-01"):
+        runs = [rika.submit_run(item.id, margin=50, deadline_seconds=300) for item in requests]
+    assert [rika.wait_for_result(run.id).state for run in runs] == ["complete"] * 2
+
+
+def test_keyed_reuse_of_an_incomplete_run_charges_nobody(cli, cluster, rika, owner):
+    request = approve_request(cluster, rika)
+    with stop_groups(cluster, "hospital-01"):
+        earlier = rika.execute_run(request.id, deadline_seconds=5)
+    options = "--reuse", "--idempotency-key=table-1", "--profile", cluster.get_profile_path("rika")
+    assert cli.read_json("run", "submit", request.id, *options)["id"] == earlier.run.id
+    assert get_charge(owner, request) == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client knows only its open runs")

@@ -142,7 +142,7 @@ def submit_run(
                 if client.is_key_used(request_id, idempotency_key):
                     run = None
                 elif reuse:
-                    run = _prepare_keyed_reuse(client, run)
+                    client.bind_key(idempotency_key, run, parameters, names)
         is_keyed = reuse is None and idempotency_key is not None
         if run is None or is_keyed or not _offer_earlier_run(run, reuse):
             if run and is_keyed:
@@ -172,17 +172,6 @@ def submit_run(
             with show_progress("Resuming the run"):
                 run = client.resume_run(run.id)
         _print_started_run(client, run, wait, output_format)
-
-
-def _prepare_keyed_reuse(client: "Client", earlier: "Run") -> "Run | None":
-    """Return earlier only if no run is left. Otherwise a run that reuses it binds the key."""
-    request = client.get_request(earlier.request_id)
-    if request.run_count >= request.max_runs:
-        return earlier
-    # Hospitals reuse only the values of a run that has ended.
-    if earlier.state not in FINAL_RUN_STATES:
-        client.wait_for_result(client.resume_run(earlier.id).id)
-    return None
 
 
 def _print_started_run(
@@ -286,7 +275,11 @@ def resume_run(run_id: str, profile: Path, wait: bool, output_format: OutputForm
     with _connect_for_result(profile) if wait else connect(profile) as client:
         with show_progress("Resuming the run"):
             run = client.resume_run(run_id)
-        _print_started_run(client, run, wait, output_format)
+        if wait and FIT_ID in run.parameters:
+            wait_for_result(client, run.id)
+            print_fit(client.get_fit(run.id), output_format)
+        else:
+            _print_started_run(client, run, wait, output_format)
 
 
 @command.command("show")

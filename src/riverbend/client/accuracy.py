@@ -1,16 +1,16 @@
 """Runs that reach a stated margin. client/accuracy_plans.py decides what each one costs."""
 
 import asyncio
-import contextlib
+import functools
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from riverbend.client import models
 from riverbend.client.affordability import RunPricing
-from riverbend.client.margin_steps import format_step_key, iterate_step_ids
+from riverbend.client.margin_steps import format_legacy_step_key, format_step_key, is_refinement
 from riverbend.client.repetition import advise_repetition
 from riverbend.client.researcher import Epsilon, ResearcherClient
-from riverbend.client.result import Result
+from riverbend.client.result import Result, sum_charges
 from riverbend.model.epsilon import parse_epsilon, to_decimal
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import (
@@ -22,7 +22,6 @@ from riverbend.protocol.documents import (
 from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
-    NotFoundError,
     OverloadedError,
 )
 from riverbend.views.results import format_exclusions
@@ -107,11 +106,17 @@ class AccuracyClient(ResearcherClient):
         pricing = await self._load_pricing(request.id)
         budgets = await self._list_budgets(await self._list_active_datasets(request.id, datasets))
         limit = find_epsilon_limit(pricing, budgets)
-        probe_id = compute_run_id(self.name, request.id, key)
+        format_key = functools.partial(format_step_key, compute_run_id(self.name, request.id, key))
         # A repeated call must resubmit the same runs, although the budgets have changed since.
-        earlier_epsilons = (
-            [] if is_key_new else await self._list_step_epsilons(request.id, probe_id)
-        )
+        earlier_runs = []
+        if not is_key_new and (probe := await self._find_keyed_run(request.id, key)):
+            earlier_runs = [probe, *await self._list_refinements(probe, format_key)]
+            format_legacy_key = functools.partial(format_legacy_step_key, key)
+            if not earlier_runs[1:]:
+                legacy_runs = await self._list_refinements(probe, format_legacy_key)
+                if legacy_runs and is_refinement(legacy_runs[0], probe):
+                    earlier_runs, format_key = [probe, *legacy_runs], format_legacy_key
+        earlier_epsilons = [parse_epsilon(run.epsilon) for run in earlier_runs]
         affordable_epsilon = limit.epsilon
         if reuse and not limit.epsilon:
             # Such a hospital may have stored values. The check of the probe asks it.
@@ -121,15 +126,15 @@ class AccuracyClient(ResearcherClient):
             _check_first_step(request, affordable_epsilon, limit.source)
         affordable_epsilon = max([affordable_epsilon, *earlier_epsilons])
         plan = RefinementPlan(targets, affordable_epsilon, reuse and release.is_gaussian)
-        run_ids: list[str] = []
+        steps: list[Result] = []
 
         async def execute_next_step() -> Result:
             is_new = not earlier_epsilons
             plan.epsilon = plan.epsilon if is_new else earlier_epsilons.pop(0)
             # The probe has the call's own key, so that the key cannot serve another question.
-            step_key = format_step_key(probe_id, len(run_ids)) if run_ids else key
+            step_key = format_key(len(steps)) if steps else key
             result = await execute_step(to_decimal(plan.epsilon), step_key)
-            run_ids.append(result.run.id)
+            steps.append(result)
             if is_new:
                 budgets[:] = [_add_new_draw(pricing, budget, result) for budget in budgets]
             return result
@@ -141,7 +146,7 @@ class AccuracyClient(ResearcherClient):
         while result.contributors and not failure:
             epsilons = list(map(parse_epsilon, result.epsilons.values()))
             margins = await asyncio.to_thread(_measure_result, result, epsilons)
-            if len(run_ids) == 1:
+            if len(steps) == 1:
                 plan.add_stored_draws(epsilons, list_limits(limit), request.document.draft.epsilon)
             limit = find_epsilon_limit(pricing, budgets)
             plan.lower_limit(epsilons, list_limits(limit))
@@ -161,7 +166,8 @@ class AccuracyClient(ResearcherClient):
             result.accuracy = AccuracyReport(
                 targets=targets,
                 relative_margins=margins,
-                run_ids=run_ids,
+                run_ids=[step.run.id for step in steps],
+                charges=sum_charges(steps),
                 stop_reason=(not failure and plan.stop_reason) or "interrupted",
                 best_margin=plan.best_margin,
                 cause=failure or limit.source,
@@ -169,13 +175,14 @@ class AccuracyClient(ResearcherClient):
             self._store.save_accuracy(result.run.id, result.accuracy)
         return result
 
-    async def _list_step_epsilons(self, request_id: str, probe_id: str) -> list[int]:
-        """Return the epsilon of each run that an earlier call with the same key has submitted."""
-        epsilons: list[int] = []
-        with contextlib.suppress(NotFoundError):
-            for run_id in iterate_step_ids(self.name, request_id, probe_id):
-                epsilons.append(parse_epsilon((await self.get_run(run_id)).epsilon))
-        return epsilons
+    async def _list_refinements(
+        self, probe: models.Run, format_key: Callable[[int], str]
+    ) -> list[models.Run]:
+        """Return the runs whose keys are format_key(1), format_key(2) and so on."""
+        runs: list[models.Run] = []
+        while run := await self._find_keyed_run(probe.request_id, format_key(len(runs) + 1)):
+            runs.append(run)
+        return runs
 
 
 def _add_new_draw(pricing: RunPricing, budget: BudgetStatus, result: Result) -> BudgetStatus:

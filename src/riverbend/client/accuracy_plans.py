@@ -247,6 +247,8 @@ class AccuracyReport(msgspec.Struct, frozen=True, kw_only=True):
     best_margin: float
     # What limits the cost, or why a refinement did not finish.
     cause: str
+    # What all of run_ids took of each hospital's budget.
+    charges: dict[str, Decimal] = {}
 
     @property
     def is_met(self) -> bool:

@@ -82,7 +82,7 @@ class RunPricing:
 
     def __init__(self, request_id: str, request: RequestDocument, researcher: str) -> None:
         self.request = request
-        self._request_id = request_id
+        self.request_id = request_id
         self._researcher = researcher
         self._squared_shares = accountant.sum_squared_shares(request.release)
 
@@ -120,7 +120,7 @@ class RunPricing:
         return [ChargeLimit(cap, reason, scope) for cap, reason, scope in caps if cap is not None]
 
     def _get_usage_key(self, scope: str) -> str:
-        return self._request_id if scope == "request" else self._researcher
+        return self.request_id if scope == "request" else self._researcher
 
     def _get_usage(self, budget: BudgetStatus, scope: str, is_worst_case: bool) -> int:
         """A cap whose use is not listed is unused, or with is_worst_case at its bound."""
@@ -151,15 +151,26 @@ class RunPricing:
         return min(limits, key=lambda item: item.charge)
 
     def add_debit(
-        self, budget: BudgetStatus, debit: charges.Charge, *, is_worst_case: bool = False
+        self,
+        budget: BudgetStatus,
+        debit: charges.Charge,
+        *,
+        is_worst_case: bool = False,
+        source: "RunPricing | None" = None,
     ) -> BudgetStatus:
-        """Return budget after debit, with the use of each cap as list_cap_limits assumes it."""
-        usage = {}
+        """Return budget after debit, with the use of each cap as list_cap_limits assumes it.
+
+        source is the pricing of the debited run, if that is of another request of the researcher.
+        """
+        source, usage = source or self, {}
+        source_keys = {
+            (cap.scope, source._get_usage_key(cap.scope)) for cap in source._list_caps(budget)
+        }
         for _, _, scope in self._list_caps(budget):
-            used = self._get_usage(budget, scope, is_worst_case)
-            usage[scope] = {self._get_usage_key(scope): used + debit.epsilon}
+            key, used = self._get_usage_key(scope), self._get_usage(budget, scope, is_worst_case)
+            usage[scope] = {key: used + (debit.epsilon if (scope, key) in source_keys else 0)}
         budget = replace(charges.add_charge(budget, debit, spent=1), cap_usage=usage)
-        return pacing.add_paced_charge(budget, debit.epsilon) if self.is_paced(budget) else budget
+        return pacing.add_paced_charge(budget, debit.epsilon) if source.is_paced(budget) else budget
 
     def find_decline(
         self, budget: BudgetStatus, epsilons: Sequence[int], *, is_worst_case: bool = False

@@ -96,6 +96,12 @@ class Fit:
         self.standard_errors = {term: row["standard_error"] for term, row in rows.items()}
         self.p_values = {term: row["p_value"] for term, row in rows.items()}
 
+    @property
+    def is_finished(self) -> bool:
+        """Whether no further round can follow."""
+        round_count = build_design(self.request.draft.statistic).model.round_count
+        return not self.contributors or len(self.run_ids) == round_count
+
     def to_dict(self) -> dict[str, object]:
         """Return the attributes that are plain values, and the notices."""
         fields = {name: value for name, value in vars(self).items() if name not in _OBJECT_NAMES}

@@ -12,7 +12,12 @@ from typing import TYPE_CHECKING, NamedTuple
 from msgspec.structs import replace
 
 from riverbend.client import models
-from riverbend.client.margin_steps import get_probe_id, iterate_step_ids
+from riverbend.client.margin_steps import (
+    get_probe_id,
+    is_refinement,
+    iterate_step_ids,
+    list_earlier_legacy_keys,
+)
 from riverbend.client.repetition import advise_repetition
 from riverbend.client.researcher import ResearcherClient, list_publication_ids
 from riverbend.client.result import Result
@@ -20,6 +25,7 @@ from riverbend.model.design import FIT_ID, FIT_ROUND, build_design, split_epsilo
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.request_file import parse_dataset_names
 from riverbend.model.statistic import EncodedParameters, encode_parameters
+from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import (
     DEFAULT_DEADLINE_SECONDS,
     RunDocument,
@@ -61,7 +67,7 @@ class FittingClient(ResearcherClient):
 
     @functools.cached_property
     def _taken_fit_ids(self) -> set[tuple[str, str]]:
-        """The (request id, fit id) of each fit that this client is running or has delivered."""
+        """The (request id, fit id) of each fit that a call will deliver or has delivered."""
         return set()
 
     async def fit_model(
@@ -83,7 +89,7 @@ class FittingClient(ResearcherClient):
         total round count.
 
         _is_id_new is the second value of choose_fit_id. Without _is_delivered, the caller calls
-        mark_fit_delivered after its output.
+        mark_fit_delivered after its output, and until then a call with equal arguments joins it.
         """
         from riverbend.client.fit import Fit
 
@@ -92,11 +98,14 @@ class FittingClient(ResearcherClient):
             fit_id, _is_id_new = await self._choose_fit_id(question)
         format_round_key(fit_id, 1)
         results: list[Result] = []
-        self._taken_fit_ids.add((question.request_id, fit_id))
+        if _is_delivered:
+            self._taken_fit_ids.add((question.request_id, fit_id))
         self._store.save_open_fit(question.compute_id(), fit_id)
+        run: models.Run | None = None
         try:
-            with advise_repetition(f"fit_id={fit_id!r}"):
-                names = question.datasets
+            async with contextlib.AsyncExitStack() as stack:
+                stack.enter_context(advise_repetition(f"fit_id={fit_id!r}"))
+                names, is_reserved = question.datasets, False
                 while names and len(results) < question.round_count:
                     if on_progress:
                         on_progress(len(results), question.round_count)
@@ -104,13 +113,18 @@ class FittingClient(ResearcherClient):
                     step = question._replace(
                         parameters=question.parameters | values, datasets=names
                     )
-                    run = await self._start_round(step, deadline_seconds, results, _is_id_new)
+                    if not (found := None if _is_id_new else await self._resume_round(step)):
+                        arguments = step, deadline_seconds, results, _is_id_new
+                        found = await self._start_round(*arguments, None if is_reserved else stack)
+                        is_reserved = True
+                    run = found
                     results.append(result := await self.wait_for_result(run.id))
                     names = [name for name in names if get_owner(name) in result.contributors]
             fit = await asyncio.to_thread(Fit, results)
         except BaseException as error:
             self._taken_fit_ids.discard((question.request_id, fit_id))
-            if not results and isinstance(error, ConflictError | InvalidRequestError):
+            # Only the refusal of the first round shows that nothing was charged.
+            if not run and isinstance(error, ConflictError | InvalidRequestError):
                 self._store.delete_open_fit(question.compute_id(), fit_id)
             raise
         if _is_delivered:
@@ -137,6 +151,7 @@ class FittingClient(ResearcherClient):
     async def mark_fit_delivered(self, fit: "Fit") -> None:
         """Record that the user has fit, so that a call with the same arguments starts a new one."""
         question = _Question(fit.request_id, fit.parameters, fit.datasets, 0)
+        self._taken_fit_ids.add((fit.request_id, fit.id))
         self._store.delete_open_fit(question.compute_id(), fit.id)
 
     async def _build_question(
@@ -153,6 +168,8 @@ class FittingClient(ResearcherClient):
             raise InvalidRequestError(f"parameters must be a dict, got {quote_value(parameters)}")
         encoded = encode_parameters(draft.statistic.own_parameters, parameters or {})
         names = sorted(draft.datasets if datasets is None else parse_dataset_names(datasets))
+        if not names:
+            raise InvalidRequestError("datasets must name at least one dataset")
         return _Question(request_id, encoded, names, round_count)
 
     async def get_fit(self, run_id: str) -> "Fit":
@@ -164,7 +181,7 @@ class FittingClient(ResearcherClient):
         results: list[Result] = []
         for number in range(1, build_design(request.draft.statistic).model.round_count + 1):
             key = format_round_key(run.parameters[FIT_ID], number)
-            if not (item := await self._find_round(run.request_id, key)):
+            if not (item := await self._find_keyed_run(run.request_id, key)):
                 break
             results.append(await self.wait_for_result(item.id))
         if not results:
@@ -182,24 +199,37 @@ class FittingClient(ResearcherClient):
 
     async def list_step_results(self, result: Result) -> list[Result]:
         """Return the result of each run of result's relative margin, or else only result."""
-        probe_id = get_probe_id(decode(result.signed_run.payload, RunDocument))
-        steps: list[Result] = []
+        run = decode(result.signed_run.payload, RunDocument)
+        if steps := await self._list_earlier_legacy_steps(result.run, run.idempotency_key):
+            return [*steps, result]
+        probe_id = get_probe_id(run)
         for run_id in iterate_step_ids(self.name, result.run.request_id, probe_id):
             if run_id == result.run.id:
                 steps.append(result)
                 continue
-            # Most runs have no later step, and a stored result is read without the hub.
-            if result in steps and not self._store.load_record(run_id):
-                status = await self._find_hub_status(run_id, None)
-                if not status or status.state not in FINAL_RUN_STATES:
-                    break
+            if result in steps and not await self._is_run_final(run_id):
+                break
             steps.append(await self.wait_for_result(run_id))
         return steps
 
-    async def _find_round(self, request_id: str, key: str) -> models.Run | None:
-        with contextlib.suppress(NotFoundError):
-            return await self.get_run(compute_run_id(self.name, request_id, key))
-        return None
+    async def _list_earlier_legacy_steps(self, last: models.Run, key: str) -> list[Result]:
+        """Return the steps before last, if release 0.4 gave it key as a refinement."""
+        runs: list[models.Run] = []
+        for earlier_key in list_earlier_legacy_keys(key):
+            run_id = compute_run_id(self.name, last.request_id, earlier_key)
+            if not await self._is_run_final(run_id):
+                return []
+            runs.append(run := await self.get_run(run_id))
+            if not is_refinement(last, run):
+                return []
+        return [await self.wait_for_result(run.id) for run in runs]
+
+    async def _is_run_final(self, run_id: str) -> bool:
+        """Most runs have no other step, and a stored result is read without the hub."""
+        if self._store.load_record(run_id):
+            return True
+        status = await self._find_hub_status(run_id, None)
+        return bool(status and status.state in FINAL_RUN_STATES)
 
     async def _choose_fit_id(self, question: _Question) -> tuple[str, bool]:
         """The order of the hub's list decides nothing, since a restore of the hub changes it."""
@@ -242,36 +272,54 @@ class FittingClient(ResearcherClient):
         record = self._store.load_record(run_id)
         return bool(record and record.partials)
 
+    async def _resume_round(self, question: _Question) -> models.Run | None:
+        """Return the round that question names, if it exists. It keeps its signed coefficients."""
+        request_id, parameters = question.request_id, question.parameters
+        key = format_round_key(parameters[FIT_ID], get_round_number(parameters))
+        # A read of an unknown id would wait for absent hospitals that the request does not name.
+        if not await self.is_key_used(request_id, key):
+            return None
+        run = await self.get_run(compute_run_id(self.name, request_id, key))
+        if not question.is_asked_by(run):
+            raise ConflictError(f"fit {parameters[FIT_ID]} has other parameters or datasets")
+        return await self.resume_run(run.id) if run.state == "interrupted" else run
+
     async def _start_round(
-        self, question: _Question, deadline_seconds: float, results: list[Result], is_id_new: bool
+        self,
+        question: _Question,
+        deadline_seconds: float,
+        results: list[Result],
+        is_id_new: bool,
+        stack: contextlib.AsyncExitStack | None,
     ) -> models.Run:
-        """Return the round after results. One that exists keeps its signed coefficients."""
+        """Submit the round after results. stack gets the reservation of the unpaid rounds."""
         from riverbend.client.fit import read_rounds
         from riverbend.inference.newton import plan_round
 
-        request_id, parameters, datasets, _ = question
+        request_id, parameters, datasets, round_count = question
         key = format_round_key(parameters[FIT_ID], len(results) + 1)
-        # A read of an unknown id would wait for absent hospitals that the request does not name.
-        if not is_id_new and await self.is_key_used(request_id, key):
-            run = await self.get_run(compute_run_id(self.name, request_id, key))
-            if not question.is_asked_by(run):
-                raise ConflictError(f"fit {parameters[FIT_ID]} has other parameters or datasets")
-            return await self.resume_run(run.id) if run.state == "interrupted" else run
         request = await self.get_request_document(request_id)
         design = build_design(request.draft.statistic)
-        epsilons = split_epsilon(request.draft.statistic, request.draft.epsilon)
+        epsilons = split_epsilon(request.draft.statistic, request.draft.epsilon)[len(results) :]
         values = await asyncio.to_thread(lambda: plan_round(design, read_rounds(results)))
-        epsilon = to_decimal(epsilons[len(results)])
+        epsilon = to_decimal(epsilons[0])
         arguments = {**parameters, **values}, datasets, epsilon, deadline_seconds, key
-        if not results:
-            run_document = self._build_run(request_id, *arguments)
-            run_document = await self._complete_run(run_document, arguments[0])
-            await self._check_fit(replace(run_document, reuse="never"), epsilons, is_id_new)
+        if stack:
+            run = await self._complete_run(self._build_run(request_id, *arguments), arguments[0])
+            last_key = format_round_key(parameters[FIT_ID], round_count)
+            last_id = compute_run_id(self.name, request_id, last_key)
+            reservation = self._reserve_debits(run, epsilons, last_id)
+            budgets, _ = await stack.enter_async_context(reservation)
+            # A fit that ends early never has its last round.
+            stack.callback(self._open_runs.record_answers, last_id, datasets)
+            if not results:
+                await self._check_fit(replace(run, reuse="never"), epsilons, budgets, is_id_new)
         return await self.submit_run(request_id, *arguments, reuse=False, _is_key_new=is_id_new)
 
-    async def _check_fit(self, run: RunDocument, epsilons: list[int], is_id_new: bool) -> None:
+    async def _check_fit(
+        self, run: RunDocument, epsilons: list[int], budgets: list[BudgetStatus], is_id_new: bool
+    ) -> None:
         """A hospital that cannot pay for the last round would pay for the others in vain."""
-        budgets = await self._list_budgets(run.datasets)
         if declines := await self._list_declines(run, epsilons, budgets, is_id_new):
             pricing = await self._load_pricing(run.request_id)
             raise pricing.build_refusal(declines, len(run.datasets))

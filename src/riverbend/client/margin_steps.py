@@ -4,14 +4,33 @@ import itertools
 import re
 from collections.abc import Iterator
 
+from riverbend.client.models import Run
 from riverbend.protocol.documents import RunDocument, compute_run_id
 
 _STEP_KEY_PATTERN = re.compile(r"step-[0-9]+-([0-9a-f]{32})")
+_LEGACY_KEY_PATTERN = re.compile(r"(.+)/([1-9][0-9]{0,2})")
 
 
 def format_step_key(probe_id: str, index: int) -> str:
     """Return the idempotency key of a refinement. No researcher chooses such a key."""
     return f"step-{index}-{probe_id}"
+
+
+def format_legacy_step_key(probe_key: str, index: int) -> str:
+    """Return the key that release 0.4 gave a step. A researcher can choose such a key too."""
+    return f"{probe_key}/{index}" if index else probe_key
+
+
+def list_earlier_legacy_keys(key: str) -> list[str]:
+    """Return the keys of the steps before key, if release 0.4 could have given it to a step."""
+    match = _LEGACY_KEY_PATTERN.fullmatch(key)
+    return [format_legacy_step_key(match[1], n) for n in range(int(match[2]))] if match else []
+
+
+def is_refinement(run: Run, probe: Run) -> bool:
+    """Tell whether run asks the question of probe at a greater epsilon."""
+    has_question = (run.parameters, run.datasets) == (probe.parameters, probe.datasets)
+    return has_question and run.epsilon > probe.epsilon
 
 
 def get_probe_id(run: RunDocument) -> str:

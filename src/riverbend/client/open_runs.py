@@ -1,13 +1,16 @@
 """The checked runs of one client whose debits a hospital's report may not show yet."""
 
 import asyncio
+import collections
 import contextlib
 import math
 import time
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 
+from riverbend.client.affordability import RunPricing
 from riverbend.privacy.charges import Charge
+from riverbend.protocol.budgets import BudgetStatus
 from riverbend.system.errors import ConflictError, InvalidRequestError, OverloadedError
 
 
@@ -15,6 +18,7 @@ from riverbend.system.errors import ConflictError, InvalidRequestError, Overload
 class OpenRun:
     """The mappings are by dataset. Times are monotonic."""
 
+    pricing: RunPricing
     debits: Mapping[str, Charge]
     # After it, each hospital has reported its debit or has been excluded.
     expiry_time: float
@@ -33,7 +37,7 @@ class OpenRun:
 
 
 class OpenRuns:
-    """By run id."""
+    """By run id. The rounds of a fit count as one run, under the id of the last."""
 
     def __init__(self) -> None:
         self._runs: dict[str, OpenRun] = {}
@@ -47,10 +51,14 @@ class OpenRuns:
 
     @contextlib.contextmanager
     def add_run(
-        self, run_id: str, debits: Mapping[str, Charge], lifetime_seconds: float
+        self,
+        run_id: str,
+        pricing: RunPricing,
+        debits: Mapping[str, Charge],
+        lifetime_seconds: float,
     ) -> Iterator[None]:
         """Count a run that the block submits, unless that is refused."""
-        run = self._runs[run_id] = OpenRun(debits, time.monotonic() + lifetime_seconds)
+        run = self._runs[run_id] = OpenRun(pricing, debits, time.monotonic() + lifetime_seconds)
         try:
             yield
         except (ConflictError, InvalidRequestError, OverloadedError):
@@ -65,7 +73,23 @@ class OpenRuns:
             run.record_answers(datasets)
 
 
-def sum_debits(runs: Mapping[str, OpenRun], dataset: str, read_time: float) -> Charge:
-    """Return the most that runs can take from dataset beyond a report read from read_time on."""
-    debits = [run.debits[dataset] for run in runs.values() if run.is_unreported(dataset, read_time)]
+def add_open_debits(
+    pricing: RunPricing, budget: BudgetStatus, runs: Mapping[str, OpenRun], read_time: float
+) -> BudgetStatus:
+    """Return budget less the most that runs can take beyond a report read from read_time on.
+
+    The result is budget itself if they can take nothing.
+    """
+    runs_by_request = collections.defaultdict(list)
+    for run in runs.values():
+        if run.is_unreported(budget.dataset, read_time):
+            runs_by_request[run.pricing.request_id].append(run)
+    for group in runs_by_request.values():
+        total = sum_debits([run.debits[budget.dataset] for run in group])
+        budget = pricing.add_debit(budget, total, is_worst_case=True, source=group[0].pricing)
+    return budget
+
+
+def sum_debits(debits: Collection[Charge]) -> Charge:
+    """Return the total of debits."""
     return Charge(sum(item.epsilon for item in debits), sum(item.rho for item in debits))

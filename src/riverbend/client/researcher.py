@@ -17,7 +17,7 @@ from riverbend.client import models
 from riverbend.client.affordability import RunPricing
 from riverbend.client.model_checks import complete_draft
 from riverbend.client.repetition import advise_repetition
-from riverbend.client.result_store import build_status
+from riverbend.client.result_store import KeyBinding, build_status
 from riverbend.client.revoked_signers import compute_revocation_digest
 from riverbend.client.run_reader import read_run
 from riverbend.client.run_sender import RunSender
@@ -409,6 +409,9 @@ class ResearcherClient(RunSender):
                 raise InvalidRequestError(f"reuse must be True or False, got {quote_value(reuse)}")
             document = replace(document, reuse="allowed" if reuse else "never")
         run_id, is_key_new = document.compute_id(), _is_key_new or idempotency_key is None
+        if not is_key_new and (binding := self._store.load_binding(run_id)):
+            await self._check_question(document, parameters, binding)
+            return await self.resume_run(binding.run_id)
         if quote:
             if document.epsilon > (await self.get_request_document(request_id)).draft.epsilon:
                 raise quote.build_error()
@@ -416,13 +419,8 @@ class ResearcherClient(RunSender):
                 document = await self._restore_quoted_epsilon(document, margin)
         # No submission follows, since the hub can lose the result again and compute another.
         if record := await self._return_stored_run(run_id):
-            stored_document = decode(record.run.payload, RunDocument)
-            document = await self._complete_run(document, parameters or {})
-            if document.compute_fingerprint() != stored_document.compute_fingerprint():
-                raise ConflictError(
-                    f"the idempotency_key already names run {run_id}, whose stored result has "
-                    "other parameters, datasets or epsilon"
-                )
+            fingerprint = decode(record.run.payload, RunDocument).compute_fingerprint()
+            await self._check_question(document, parameters, KeyBinding(run_id, fingerprint))
             return read_run(run_id, build_status(record))
         argument = f"idempotency_key={document.idempotency_key!r} (run {run_id})"
         with advise_repetition(argument, is_atomic=True):
@@ -440,6 +438,39 @@ class ResearcherClient(RunSender):
         self._has_submitted_run = True
         with advise_repetition(argument):
             return await self._show_run(run_id, status)
+
+    async def _check_question(
+        self, run: RunDocument, parameters: Mapping[str, object] | None, binding: KeyBinding
+    ) -> None:
+        run = await self._complete_run(run, parameters or {})
+        if run.compute_fingerprint() != binding.fingerprint:
+            raise ConflictError(
+                f"the idempotency_key already names run {binding.run_id}, whose stored result has "
+                "other parameters, datasets or epsilon"
+            )
+
+    async def bind_key(
+        self,
+        idempotency_key: str,
+        run: models.Run,
+        parameters: Mapping[str, object] | None = None,
+        datasets: Sequence[str] | None = None,
+    ) -> None:
+        """Make an unused key name run, which find_earlier_run gave for parameters and datasets.
+
+        Only the result directory has the binding, since a run of its own could be charged.
+        """
+        question = self._build_run(
+            run.request_id, parameters, datasets, run.epsilon, idempotency_key=idempotency_key
+        )
+        question = await self._complete_run(question, parameters or {})
+        key_run_id = question.compute_id()
+        self._store.save_binding(key_run_id, KeyBinding(run.id, question.compute_fingerprint()))
+        if not self._store.load_binding(key_run_id):
+            raise ConflictError(
+                f"cannot bind the idempotency key to run {run.id}, since the profile's "
+                "result_directory is not writable; omit the key. Nothing was charged"
+            )
 
     async def quote_margin(
         self, request_id: str, margin: "Margin", datasets: Sequence[str] | None = None
@@ -492,7 +523,7 @@ class ResearcherClient(RunSender):
         """Tell whether one has a run of the request with idempotency_key."""
         request_id = await self.resolve_id("request", request_id)
         run = self._build_run(request_id, None, None, None, idempotency_key=idempotency_key)
-        if self._store.load_record(run_id := run.compute_id()):
+        if self._store.load_record(run_id := run.compute_id()) or self._store.load_binding(run_id):
             return True
         async for row in self._iterate_runs(request_id, None, sys.maxsize, allows_omissions=True):
             if row.id == run_id:

@@ -68,9 +68,13 @@ def sum_charges(results: Sequence["Result"]) -> dict[str, Decimal]:
 
 def list_charge_notices(results: Sequence["Result"], subject: str = "") -> list[str]:
     """Return what results took from the budgets. By default they are a margin's steps."""
-    if not (charges := sum_charges(results)):
+    return _describe_charges(sum_charges(results), len(results), subject)
+
+
+def _describe_charges(charges: dict[str, Decimal], run_count: int, subject: str = "") -> list[str]:
+    if not charges:
         return []
-    subject = subject or (f"Its {len(results)} runs together" if results[1:] else "The run")
+    subject = subject or (f"Its {run_count} runs together" if run_count > 1 else "The run")
     return [f"{subject} took {format_range(charges.values())} of each contributor's budget."]
 
 
@@ -262,12 +266,17 @@ class Result(ResultTable):
             f"{len(run.datasets)} hospitals contributed, each at epsilon {epsilon}.",
             f"Contributors: {', '.join(self.contributors) or 'none'}",
             *self.caveats.list_exclusions(),
-            *(list_charge_notices([self]) if self.charges != self.epsilons else ()),
+            *self._list_charge_remarks(),
             *self.list_reuse_notices(),
             *self.list_resumption_notices(),
             *([self.accuracy.describe_outcome()] if self.accuracy else ()),
             *self.list_catalog_notices(),
         ]
+
+    def _list_charge_remarks(self) -> list[str]:
+        if self.accuracy and self.accuracy.run_ids[1:]:
+            return _describe_charges(self.accuracy.charges, len(self.accuracy.run_ids))
+        return list_charge_notices([self]) if self.charges != self.epsilons else []
 
     def list_catalog_notices(self) -> list[str]:
         """Return whether the other researchers can query the result of a catalog."""

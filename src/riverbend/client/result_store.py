@@ -6,7 +6,7 @@ import logging
 import os
 import tempfile
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal, TypeVar
+from typing import TYPE_CHECKING, Literal, NamedTuple, TypeVar
 
 from riverbend.protocol.closures import RunRecord, decode_closure, derive_final_state
 from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
@@ -21,6 +21,13 @@ _Value = TypeVar("_Value")
 # A file is this header with the format version, the SHA-256 of the rest, and the encoded value.
 _HEADER = b"RBRESULT" + (1).to_bytes(4)
 _CONTENT_OFFSET = len(_HEADER) + hashlib.sha256().digest_size
+
+
+class KeyBinding(NamedTuple):
+    """The earlier run that an idempotency key names, and the fingerprint of the key's question."""
+
+    run_id: str
+    fingerprint: bytes
 
 
 def index_partials(record: RunRecord) -> dict[str, bytes]:
@@ -54,7 +61,7 @@ def _get_fit_file_name(question_id: str, fit_id: str) -> str:
 
 
 class ResultStore:
-    """One file for each run, request, relative margin and open fit. Partials stay sealed.
+    """One file for each run, request, relative margin, open fit and binding. Partials stay sealed.
 
     These are copies, so a file that cannot be written or read counts as absent, and none is synced.
     """
@@ -96,6 +103,14 @@ class ResultStore:
         """Store a signed RequestDocument, unless it has a file."""
         if not os.path.exists(self._directory / (file_name := f"{request_id}.request")):
             self._save_file(file_name, request)
+
+    def load_binding(self, key_run_id: str) -> KeyBinding | None:
+        """Return the binding of the key whose own run would have key_run_id."""
+        return self._load_file(f"{key_run_id}.binding", KeyBinding)
+
+    def save_binding(self, key_run_id: str, binding: KeyBinding) -> None:
+        """Store what load_binding returns, unless the key has a binding."""
+        self._save_file(f"{key_run_id}.binding", binding, may_replace=False)
 
     def list_open_fits(self, question_id: str) -> list[str]:
         """Return the ids that save_open_fit has stored for question_id, or for a prefix of it."""

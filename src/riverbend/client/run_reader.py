@@ -32,7 +32,7 @@ from riverbend.model.relations import Join, walk_relation
 from riverbend.protocol import hub_calls
 from riverbend.protocol.calls import Call
 from riverbend.protocol.closures import DELIVERED, RunRecord, decode_closure
-from riverbend.protocol.documents import RunDocument, extract_signed_part
+from riverbend.protocol.documents import RunDocument, compute_run_id, extract_signed_part
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES, GetRunStatus, RunStatus
 from riverbend.system.configuration import HUB_GROUP
@@ -152,6 +152,11 @@ class RunReader(BaseClient):
             return read_run(run_id, stored)
         status = await self.call_hub(GetRunStatus(run_id, omits_partials=True))
         return await self._show_run(run_id, status)
+
+    async def _find_keyed_run(self, request_id: str, key: str) -> models.Run | None:
+        with contextlib.suppress(NotFoundError):
+            return await self.get_run(compute_run_id(self.name, request_id, key))
+        return None
 
     async def resume_run(self, run_id: str) -> models.Run:
         """Continue an interrupted run with a new deadline. No hospital is charged for it twice.

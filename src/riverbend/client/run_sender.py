@@ -4,14 +4,14 @@ import collections
 import contextlib
 import itertools
 import time
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from riverbend.client.affordability import Decline
 from riverbend.client.base import WAIT_HEDGE_SECONDS
-from riverbend.client.open_runs import OpenRun, sum_debits
+from riverbend.client.open_runs import OpenRun, add_open_debits, sum_debits
 from riverbend.client.run_reader import RunReader, read_run
 from riverbend.model.request_file import (
     parse_dataset_names,
@@ -72,21 +72,38 @@ class RunSender(RunReader):
         self, run: RunDocument, started_at: float, is_key_new: bool, quote: "MarginQuote | None"
     ) -> hub_calls.RunStatus:
         """Raise an error if a hospital would decline a run that the others would pay for."""
-        pricing, run_id = await self._load_pricing(run.request_id), run.compute_id()
+        reservation = self._reserve_debits(run, [run.epsilon], run.compute_id())
+        async with reservation as (budgets, wait_end_time):
+            if declines := await self._list_declines(run, [run.epsilon], budgets, is_key_new):
+                if quote and not quote.is_affordable:
+                    raise quote.build_error()
+                pricing = await self._load_pricing(run.request_id)
+                raise pricing.build_refusal(declines, len(run.datasets))
+            return await self._send_run(run, wait_end_time or started_at, is_key_new)
+
+    @contextlib.asynccontextmanager
+    async def _reserve_debits(
+        self, run: RunDocument, epsilons: Sequence[int], last_run_id: str
+    ) -> AsyncIterator[tuple[list[BudgetStatus], float | None]]:
+        """Count the debits of epsilons as open: those of run and of any later rounds.
+
+        First wait for each open run that could leave too little for them. Yield the budgets, and
+        the monotonic time at which such a wait ended.
+        """
+        pricing, wait_end_time = await self._load_pricing(run.request_id), None
         async with contextlib.AsyncExitStack() as stack:
             for attempt_index in itertools.count():
                 read_time = time.monotonic()
                 budgets = await self._list_budgets(run.datasets)
-                payers = [item for item in budgets if not pricing.find_decline(item, [run.epsilon])]
+                payers = [item for item in budgets if not pricing.find_decline(item, epsilons)]
                 open_runs = self._open_runs.list_runs(read_time)
-                open_runs.pop(run_id, None)
+                open_runs.pop(last_run_id, None)
                 contested = [
                     budget.dataset
                     for budget in payers
-                    if (total := sum_debits(open_runs, budget.dataset, read_time)).epsilon
-                    and pricing.find_decline(
-                        pricing.add_debit(budget, total, is_worst_case=True), [run.epsilon]
-                    )
+                    if (rest := add_open_debits(pricing, budget, open_runs, read_time))
+                    is not budget
+                    and pricing.find_decline(rest, epsilons)
                 ]
                 if not contested:
                     break
@@ -95,15 +112,14 @@ class RunSender(RunReader):
                 # Only the reports after those runs tell whether this one fits too.
                 for other_id, other in open_runs.items():
                     await self._wait_for_answers(other_id, other, contested)
-                started_at = time.monotonic()
-        debits = {item.dataset: pricing.compute_debit(item, run.epsilon) for item in payers}
-        lifetime_seconds = run.deadline_milliseconds / 1000 + self._timeout_seconds
-        with self._open_runs.add_run(run_id, debits, lifetime_seconds):
-            if declines := await self._list_declines(run, [run.epsilon], budgets, is_key_new):
-                if quote and not quote.is_affordable:
-                    raise quote.build_error()
-                raise pricing.build_refusal(declines, len(run.datasets))
-            return await self._send_run(run, started_at, is_key_new)
+                wait_end_time = time.monotonic()
+        debits = {
+            budget.dataset: sum_debits([pricing.compute_debit(budget, item) for item in epsilons])
+            for budget in payers
+        }
+        run_seconds = run.deadline_milliseconds / 1000 + self._timeout_seconds
+        with self._open_runs.add_run(last_run_id, pricing, debits, len(epsilons) * run_seconds):
+            yield budgets, wait_end_time
 
     async def _wait_for_answers(self, run_id: str, run: OpenRun, datasets: list[str]) -> None:
         await run.is_sent.wait()

@@ -104,6 +104,7 @@ class Client:
     quote_margin = _wrap_method(AsyncClient.quote_margin)
     find_earlier_run = _wrap_method(AsyncClient.find_earlier_run)
     is_key_used = _wrap_method(AsyncClient.is_key_used)
+    bind_key = _wrap_method(AsyncClient.bind_key)
     list_runs = _wrap_method(AsyncClient.list_runs)
     resume_run = _wrap_method(AsyncClient.resume_run)
     get_run = _wrap_method(AsyncClient.get_run)

@@ -128,7 +128,10 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
         # Two copies of a form can arrive together.
         if fit_ids.setdefault(key, fit_id) != fit_id:
             fit_id, is_id_new = fit_ids[key], False
-        fit = await page.client.fit_model(*question, float(deadline), fit_id, _is_id_new=is_id_new)
+        # The tab may be closed before the redirect, so only show_run delivers the fit.
+        fit = await page.client.fit_model(
+            *question, float(deadline), fit_id, _is_id_new=is_id_new, _is_delivered=False
+        )
         return page.build_redirect(f"runs/{fit.run_ids[-1]}")
     # Only this process accepts its forms, so a key that it has not sent can have no result.
     is_key_new = key not in page.console.sent_run_keys
@@ -184,7 +187,11 @@ async def show_run(request: web.Request) -> web.Response:
     page = Page(request)
     run = await page.client.get_run(request.match_info["id"])
     if run.state in FINAL_RUN_STATES and FIT_ID in run.parameters:
-        return page.render_template("fit", fit=await page.client.get_fit(run.id))
+        fit = await page.client.get_fit(run.id)
+        response = page.render_template("fit", fit=fit)
+        if fit.is_finished:
+            await page.client.mark_fit_delivered(fit)
+        return response
     view, costs = None, []
     if run.state in FINAL_RUN_STATES:
         result = await page.client.wait_for_result(run.id)
