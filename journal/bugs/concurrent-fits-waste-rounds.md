@@ -10,4 +10,6 @@
 
 **Cost.** Near a limit, a run or a fit waits for the end of the same client's other fit.
 
+**What remains.** A run without a check, which is one with a plain epsilon of a request that is not paced, does not count as open. Its submission loads neither the request nor the budgets.
+
 **Test.** `test_concurrent_fits_of_one_client_pay_only_for_whole_fits` in `tests/promises/test_wasted_charges.py`.

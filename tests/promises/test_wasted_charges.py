@@ -123,6 +123,7 @@ def test_revoked_hospital_counts_in_no_quote(cluster, rika, owner):
     for options in ({"margin": 50}, {"relative_margin": 0.1}):
         assert rika.execute_run(request.id, **options).excluded == {"hospital-01": "revoked"}
     assert rika.execute_run(request.id, margin=50, idempotency_key="before").rows == earlier.rows
+    assert rika.find_earlier_run(request.id, margin=50).id == earlier.run.id
 
 
 def test_concurrent_margins_of_one_client_fill_a_cap_exactly(cluster, rika, owner):
@@ -179,6 +180,19 @@ def test_concurrent_margins_of_two_clients_stay_within_a_cap(cluster, rika, owne
             # A refusal, or a wait for the first run, is right.
             with contextlib.suppress(ConflictError, InvalidRequestError, TimeoutError):
                 run_ids.append(client.run_coroutine(asyncio.wait_for(call, 60)).id)
+    assert "incomplete" not in [rika.wait_for_result(run_id).state for run_id in run_ids]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unchecked run is not counted")
+def test_margin_is_checked_against_an_open_plain_run(cluster, rika, owner):
+    request = approve_request(cluster, rika)
+    set_request_cap(owner, rika, "1")
+    with stop_groups(cluster, "hospital-01"):
+        run_ids = [rika.submit_run(request.id, deadline_seconds=120).id]
+        call = rika.asynchronous.submit_run(request.id, margin=50, deadline_seconds=120)
+        # A refusal, or a wait for the first run, is right.
+        with contextlib.suppress(ConflictError, InvalidRequestError, TimeoutError):
+            run_ids.append(rika.run_coroutine(asyncio.wait_for(call, 60)).id)
     assert "incomplete" not in [rika.wait_for_result(run_id).state for run_id in run_ids]
 
 

@@ -409,14 +409,14 @@ class ResearcherClient(RunSender):
                 raise InvalidRequestError(f"reuse must be True or False, got {quote_value(reuse)}")
             document = replace(document, reuse="allowed" if reuse else "never")
         run_id, is_key_new = document.compute_id(), _is_key_new or idempotency_key is None
-        if not is_key_new and (binding := self._store.load_binding(run_id)):
-            await self._check_question(document, parameters, binding)
-            return await self.resume_run(binding.run_id)
         if quote:
             if document.epsilon > (await self.get_request_document(request_id)).draft.epsilon:
                 raise quote.build_error()
             if not is_key_new and margin is not None:
                 document = await self._restore_quoted_epsilon(document, margin)
+        if not is_key_new and (binding := self._store.load_binding(run_id)):
+            await self._check_question(document, parameters, binding)
+            return await self.resume_run(binding.run_id)
         # No submission follows, since the hub can lose the result again and compute another.
         if record := await self._return_stored_run(run_id):
             fingerprint = decode(record.run.payload, RunDocument).compute_fingerprint()
@@ -487,23 +487,28 @@ class ResearcherClient(RunSender):
         limit = await self.find_epsilon_limit(request_id, datasets)
         return quote_margin(request.release, limit.owner_count, margin, limit)
 
-    async def _restore_quoted_epsilon(self, run: RunDocument, margin: "Margin") -> RunDocument:
-        """Return run with the epsilon that its key got for margin before a hospital revoked."""
+    async def _list_earlier_quotes(
+        self, request_id: str, margin: "Margin", datasets: Sequence[str] | None
+    ) -> list[Decimal]:
+        """Return each epsilon that margin had before one of the datasets' hospitals revoked."""
         from riverbend.client.accuracy_plans import EpsilonLimit, quote_margin
 
-        request = await self.get_request_document(run.request_id)
-        names = run.datasets or request.draft.datasets
-        active_count = len(await self._list_active_datasets(run.request_id, names))
-        if active_count < len(names) and await self.is_key_used(
-            run.request_id, run.idempotency_key
-        ):
-            epsilon = (await self.get_run(run.compute_id())).epsilon
-            for count in range(active_count + 1, len(names) + 1):
-                if (
-                    quote_margin(request.release, count, margin, EpsilonLimit(0, "")).epsilon
-                    == epsilon
-                ):
-                    return replace(run, epsilon=parse_epsilon(epsilon))
+        request = await self.get_request_document(request_id)
+        names = request.draft.datasets if datasets is None else parse_dataset_names(datasets)
+        active_count = len(await self._list_active_datasets(request_id, names))
+        return [
+            quote_margin(request.release, count, margin, EpsilonLimit(0, "")).epsilon
+            for count in range(active_count + 1, len(names) + 1)
+        ]
+
+    async def _restore_quoted_epsilon(self, run: RunDocument, margin: "Margin") -> RunDocument:
+        """Return run with the epsilon that its key got for margin before a hospital revoked."""
+        epsilons = await self._list_earlier_quotes(run.request_id, margin, run.datasets or None)
+        if epsilons and await self.is_key_used(run.request_id, run.idempotency_key):
+            binding = self._store.load_binding(run.compute_id())
+            epsilon = (await self.get_run(binding.run_id if binding else run.compute_id())).epsilon
+            if epsilon in epsilons:
+                return replace(run, epsilon=parse_epsilon(epsilon))
         return run
 
     async def find_epsilon_limit(
@@ -546,10 +551,27 @@ class ResearcherClient(RunSender):
         exactly the given ones contributed to it.
         """
         request_id = await self.resolve_id("request", request_id)
-        if margin is not None:
-            epsilon = (await self.quote_margin(request_id, margin, datasets)).epsilon
-            if parse_epsilon(epsilon) > (await self.get_request_document(request_id)).draft.epsilon:
-                return None
+        if margin is None:
+            return await self._find_equal_run(request_id, parameters, datasets, epsilon)
+        quote = await self.quote_margin(request_id, margin, datasets)
+        max_epsilon = (await self.get_request_document(request_id)).draft.epsilon
+        runs = [
+            await self._find_equal_run(request_id, parameters, datasets, item)
+            for item in (
+                quote.epsilon,
+                *await self._list_earlier_quotes(request_id, margin, datasets),
+            )
+            if parse_epsilon(item) <= max_epsilon
+        ]
+        return min(filter(None, runs), key=lambda run: run.state == "incomplete", default=None)
+
+    async def _find_equal_run(
+        self,
+        request_id: str,
+        parameters: Mapping[str, object] | None,
+        datasets: Sequence[str] | None,
+        epsilon: Epsilon | None,
+    ) -> models.Run | None:
         question = self._build_run(request_id, parameters, datasets, epsilon)
         question = await self._complete_run(question, parameters or {})
         incomplete_run = None
