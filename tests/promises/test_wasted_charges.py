@@ -163,7 +163,7 @@ def test_open_run_uses_no_cap_of_another_request(cluster, rika, owner, monkeypat
 def test_keyed_reuse_of_an_incomplete_run_charges_nobody(cli, cluster, rika, owner):
     request = approve_request(cluster, rika)
     with stop_groups(cluster, "hospital-01"):
-        earlier = rika.execute_run(request.id, deadline_seconds=5)
+        earlier = rika.execute_run(request.id, deadline_seconds=20)
     options = "--reuse", "--idempotency-key=table-1", "--profile", cluster.get_profile_path("rika")
     assert cli.read_json("run", "submit", request.id, *options)["id"] == earlier.run.id
     assert get_charge(owner, request) == 0

@@ -162,13 +162,10 @@ class RunPricing:
 
         source is the pricing of the debited run, if that is of another request of the researcher.
         """
-        source, usage = source or self, {}
-        source_keys = {
-            (cap.scope, source._get_usage_key(cap.scope)) for cap in source._list_caps(budget)
-        }
-        for _, _, scope in self._list_caps(budget):
-            key, used = self._get_usage_key(scope), self._get_usage(budget, scope, is_worst_case)
-            usage[scope] = {key: used + (debit.epsilon if (scope, key) in source_keys else 0)}
+        source, usage = source or self, dict(budget.cap_usage or {})
+        for _, _, scope in source._list_caps(budget):
+            if (key := self._get_usage_key(scope)) == source._get_usage_key(scope):
+                usage[scope] = {key: self._get_usage(budget, scope, is_worst_case) + debit.epsilon}
         budget = replace(charges.add_charge(budget, debit, spent=1), cap_usage=usage)
         return pacing.add_paced_charge(budget, debit.epsilon) if source.is_paced(budget) else budget
 
