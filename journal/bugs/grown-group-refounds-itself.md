@@ -25,8 +25,8 @@ majority has backups from after the last membership change. The systemd unit mak
 group cannot grow from three to five while a voter stays down.
 
 **What remains.** A dead machine of a group of three must be replaceable, and it never learns of its replacement. If it
-is started again, the other two have lost their disks, one also lacks its current `NAME.membership`, and no new member is
-reachable, the three elect a leader.
+is started again, the other two have lost their disks, both also lack their current `NAME.membership`, and no new member is
+reachable, the three elect a leader. We first claimed this for one lost file too. [That was wrong](one-membership-file-is-ignored.md).
 
 No rule can prevent that loss. The two had to acknowledge writes while the third was down. The three then have the same
 bytes as after a power failure before the replacement, from which they must resume. That holds whether the replacement

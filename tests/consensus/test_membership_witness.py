@@ -41,7 +41,7 @@ def try_addition(replica, member):
         return True
 
 
-def check_no_leader_after_rollback(process_group, founders, backup_directory):
+def check_no_leader_after_rollback(process_group, founders, backup_directory, joiner):
     """Reboot the founders with an old, an empty and an intact disk."""
     process_group.stop()
     founders[0].replace_disk(backup_directory)
@@ -52,7 +52,10 @@ def check_no_leader_after_rollback(process_group, founders, backup_directory):
 
     def get_final_status():
         status = founders[2].call("get_status")
-        return status if status["leader"] or "old, empty or damaged" in status["detail"] else None
+        states = {member["name"]: member["state"] for member in status["members"]}
+        is_informed = [states[item.name] for item in founders[:2]] == ["stale"] * 2
+        is_waiting = is_informed and f"reconnect {joiner.name}." in status["detail"]
+        return status if status["leader"] or is_waiting else None
 
     assert wait_until(get_final_status)["leader"] is None
 
@@ -68,7 +71,7 @@ def test_uncommitted_entries_do_not_hide_an_old_disk(group):  # noqa: F811
     group.stop()
     joiner = grow_group(group, [first, second])
     wait_until(get_membership_path(first).exists)
-    check_no_leader_after_rollback(group, founders, backup_directory)
+    check_no_leader_after_rollback(group, founders, backup_directory, joiner)
     joiner.start()
     check_agreement(group, 2)
 
@@ -95,4 +98,4 @@ def test_failed_membership_write_does_not_hide_an_old_disk(group, blocked_index)
     wait_until(lambda: try_addition(other, member))
     other.call("put_value", "key", 1)
     replicas = [blocked, other, founders[2]]
-    check_no_leader_after_rollback(group, replicas, backup_directories[blocked.name])
+    check_no_leader_after_rollback(group, replicas, backup_directories[blocked.name], joiner)

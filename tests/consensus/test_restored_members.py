@@ -1,10 +1,18 @@
 """On real processes: a restore after replaced machines, and a vouch that is not needed."""
 
+import asyncio
+import time
+from unittest import mock
+
 import pytest
 
+from riverbend.consensus.epochs import EpochCause, compute_first_term
+from riverbend.consensus.membership_witness import MembershipWitness
+from riverbend.consensus.records import Membership, Position, SnapshotInfo
+from riverbend.system.configuration import Member
 from riverbend.system.errors import ConflictError
 from tests.consensus.process_group import wait_until
-from tests.consensus.test_membership_witness import get_membership_path
+from tests.consensus.test_membership_witness import get_membership_path, grow_group
 from tests.consensus.test_replica_processes import group  # noqa: F401
 
 
@@ -29,8 +37,11 @@ def wait_for_records(replicas, removed):
         )
 
 
-@pytest.mark.parametrize("backup_time", ["never", "before", "between"])
-def test_group_is_restored_after_most_founders_were_replaced(group, backup_time):  # noqa: F811
+@pytest.mark.parametrize(
+    ("backup_time", "keeps_file"),
+    [("never", True), ("before", True), ("between", True), ("before", False), ("between", False)],
+)
+def test_group_is_restored_after_most_founders_were_replaced(group, backup_time, keeps_file):  # noqa: F811
     first, second, third = group.sort_by_role()
     first.call("put_value", "key", 1)
 
@@ -47,6 +58,8 @@ def test_group_is_restored_after_most_founders_were_replaced(group, backup_time)
     replicas = [first, fourth, replace_replica(group, second, first)]
     wait_for_records(replicas, second)
     group.stop()
+    if not keeps_file:
+        get_membership_path(first).unlink()
     for replica in replicas:
         replica.replace_disk(backup_directory if replica is first else None)
         replica.delete_witness()
@@ -68,6 +81,62 @@ def test_group_is_restored_after_most_founders_were_replaced(group, backup_time)
             replica.start()
         for replica in replicas:
             replica.wait_until_active()
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_one_current_file_prevents_the_election_of_an_uninformed_voter(group, is_removed):  # noqa: F811
+    first, second, third = founders = group.sort_by_role()
+    first.call("put_value", "earlier", 1)
+    second.stop()
+    backup_directory = second.back_up_disk()
+    second.start()
+    first.call("put_value", "earlier", 2)
+    third.call("get_value", "earlier")
+    group.stop()
+    joiner = grow_group(group, [first, second])
+    if is_removed:
+        first.call("remove_member", third.name)
+        wait_for_records([first, second, joiner], third)
+    path = get_membership_path(first)
+    wait_until(lambda: path.exists() and joiner.name.encode() in path.read_bytes())
+    group.stop()
+    first.replace_disk()
+    second.replace_disk(backup_directory)
+    get_membership_path(second).unlink(missing_ok=True)
+    for replica in founders:
+        replica.delete_witness()
+        replica.start()
+    # An election would take 1.3 s and a round of votes.
+    time.sleep(4)
+    assert [replica.call("get_status")["leader"] for replica in founders] == [None] * 3
+    if is_removed:
+        third.stop()
+    joiner.start()
+    joiner.wait_until_active()
+    assert joiner.call("get_value", "key") == 1
+
+
+def test_file_of_a_discarded_epoch_makes_no_disk_stale(tmp_path):
+    witness = MembershipWitness(tmp_path / "hub-1.membership")
+    membership = Membership(9, (Member("hub-1", "a:1", "a:2"),))
+    term = compute_first_term(0, 2000, EpochCause.RESTART, 1)
+    asyncio.run(witness.write_position(Position(9, term), membership))
+    for unix_time, is_stale in ((1000, True), (3000, False)):
+        stored = mock.Mock(snapshot=SnapshotInfo())
+        stored.log.lacks_position.return_value = True
+        term = compute_first_term(0, unix_time, EpochCause.RESTORE, 1)
+        stored.log.get_last_position.return_value = Position(20, term)
+        assert witness.is_disk_stale(stored) is is_stale
+
+
+def test_vouch_for_an_intact_minority_is_refused_where_it_requires_a_loss(group):  # noqa: F811
+    first, *_ = group.sort_by_role()
+    first.call("put_value", "key", 1)
+    group.stop()
+    first.delete_witness()
+    first.start()
+    with pytest.raises(ConflictError, match="shows no loss"):
+        first.call("vouch", "operator", True)
 
 
 def test_vouch_for_an_intact_majority_is_refused_where_it_requires_a_loss(group):  # noqa: F811

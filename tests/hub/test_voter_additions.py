@@ -41,14 +41,14 @@ async def test_a_machine_without_space_for_the_blobs_is_not_added(monkeypatch):
     node.replica.add_member.assert_not_called()
 
 
-async def test_a_fetch_leaves_the_reserve_of_the_log(machines, monkeypatch):
+async def test_a_fetch_leaves_half_of_the_reserve_of_the_log(machines, monkeypatch):
     await append_chunks(machines, 0)
-    machine, usage = machines[2], SimpleNamespace(total=4000, free=1001)
+    machine, usage = machines[2], SimpleNamespace(total=4000, free=501)
     machine.path.unlink()
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
     await machine.run_passes()
     assert (machine.path.exists(), machine.missing_count) == (False, 1)
-    usage.free = 2000
+    usage.free = 999
     await machine.run_passes()
     assert (machine.path.exists(), machine.missing_count) == (True, 0)
 

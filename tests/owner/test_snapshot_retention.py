@@ -41,9 +41,13 @@ class RetentionHarness:
 
     def run_pass(self, now):
         """Run the deletion loop until it sleeps, and return the ids that remain."""
-        self.now = now
-        with mock.patch("asyncio.sleep", side_effect=TimeoutError), pytest.raises(TimeoutError):
-            asyncio.run(self.api.delete_replaced_snapshots(lambda: None))
+        self.now, earlier_ids, on_deletion = now, self.store.list_stored_ids(), mock.Mock()
+        sleep = mock.Mock(side_effect=TimeoutError)
+        with mock.patch("asyncio.sleep", sleep), pytest.raises(TimeoutError):
+            asyncio.run(self.api.delete_replaced_snapshots(on_deletion))
+        self.sleep_seconds = sleep.call_args.args[0]
+        assert 0 < self.sleep_seconds <= snapshot_api._DELETION_INTERVAL_SECONDS
+        assert on_deletion.call_count == len(earlier_ids - self.store.list_stored_ids())
         return self.store.list_stored_ids()
 
 
@@ -59,6 +63,7 @@ def test_a_replaced_snapshot_is_deleted_once_its_successor_is_installed(harness)
     harness.store.touch_snapshot(harness.replaced_id)
     harness.install_snapshot(harness.current_id)
     assert harness.replaced_id in harness.run_pass(1599)
+    assert harness.sleep_seconds == 1
     assert harness.run_pass(1600) == {harness.current_id, harness.unpublished_id}
 
 

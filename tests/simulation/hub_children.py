@@ -28,6 +28,8 @@ class FakeBlobFiles:
     def has_space(self, byte_count):
         return True
 
+    can_repair = has_space
+
     def list_sizes(self):
         return {blob_id: len(content) for blob_id, content in self._blobs.items()}
 

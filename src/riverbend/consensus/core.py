@@ -19,7 +19,13 @@ from riverbend.consensus.leader_probe import LeaderProbe
 from riverbend.consensus.leadership import Leadership
 from riverbend.consensus.log import is_in_other_history
 from riverbend.consensus.raft_state import DivergedError, RaftState, StoredState
-from riverbend.consensus.records import DiskStatus, EpochStart, Position, SnapshotInfo
+from riverbend.consensus.records import (
+    DiskStatus,
+    EpochStart,
+    Position,
+    RecordedMembership,
+    SnapshotInfo,
+)
 from riverbend.system.configuration import Member
 
 # A running voter counts as having the most complete log until it requests a vote.
@@ -124,10 +130,12 @@ class RaftCore(RaftState):
         """Return whether elections wait for a voter that has failed since the vouch."""
         return not self.leader and any(map(self.is_unreachable, self.list_preferred_candidates()))
 
-    def list_replaceable_voters(self) -> list[str]:
+    def list_replaceable_voters(self, running_names: Collection[str] = ()) -> list[str]:
         """Return the unreachable voters, if empty disks under their names would elect a leader.
 
-        That takes a running majority whose disks show no loss, and starts no vouched epoch.
+        That takes a running majority whose disks show no loss, and starts no vouched epoch. A
+        minority without a loss counts too: a vouch cannot elect it, and the others may be intact.
+        running_names are the other voters that have answered the operator.
         """
         absent_names = list(filter(self.is_unreachable, self.voter_names))
         intact_count = sum(
@@ -137,7 +145,9 @@ class RaftCore(RaftState):
             if name not in absent_names
         )
         position = self.log.get_last_position()
-        is_intact = intact_count >= get_majority(len(self.voter_names)) and position.index
+        running_count = len(self.voter_names) - len(set(absent_names).difference(running_names))
+        required_count = min(get_majority(len(self.voter_names)), running_count)
+        is_intact = intact_count >= required_count and position.index
         return absent_names if is_intact and not self._precedes_vouch(position) else []
 
     def _accept_vouch(self) -> None:
@@ -179,6 +189,23 @@ class RaftCore(RaftState):
             self.candidacies[name][0].compare_to(position) > 0
             for name in self.list_unknown_voters()
         )
+
+    def _adopt_membership(self, record: RecordedMembership | None) -> None:
+        """Campaign among the members of a peer's record, if this replica knows no later entry."""
+        if not record or self.leader or not record.has_member(self.name):
+            return
+        own = self.later_membership
+        if record.position.compare_to(own.position if own else self.log.get_last_position()) > 0:
+            self.later_membership = record
+            self.election = self._pre_vote = None
+            self._update_members()
+
+    def _is_known_removed(self, name: str, last_position: Position) -> bool:
+        """Return whether name lacks its own removal, and no vouch has given that entry up."""
+        later = self.later_membership
+        if not later or later.has_member(name) or self._precedes_vouch(last_position):
+            return False
+        return later.position.compare_to(last_position) > 0
 
     # Timers and hints
 
@@ -324,13 +351,16 @@ class RaftCore(RaftState):
         is_voter = self.name in self.voter_names
         request = messages.VoteRequest(election_id, is_pre_vote, *positions, is_voter)
         request.abandoned_names = tuple(sorted(self._abandoned_names))
+        request.later_membership = self.later_membership
         self.send(name, request)
 
     def _build_vote_response(
         self, request: messages.VoteRequest, is_granted: bool, is_removed: bool = False
     ) -> messages.VoteResponse:
         position = self.get_commit_position()
-        return messages.VoteResponse(request.election_id, is_granted, is_removed, position)
+        return messages.VoteResponse(
+            request.election_id, is_granted, is_removed, position, self.later_membership
+        )
 
     def _count_own_vote(self, election: Election) -> None:
         self._check_new_disk(self.log.get_last_position())
@@ -389,6 +419,7 @@ class RaftCore(RaftState):
         is_recovering = self.disk_status is not DiskStatus.ACTIVE
         is_unsafe = is_recovering and self._may_have_unknown_voters(request.last_position)
         is_granted = is_election_due and comparison >= 0 and is_preferred and not is_unsafe
+        is_granted &= not self._is_known_removed(sender, request.last_position)
         # Of two simultaneous pre-candidates one yields, which avoids a split vote.
         if is_granted and (comparison > 0 or sender < self.name):
             self._pre_vote = None
@@ -439,6 +470,8 @@ class RaftCore(RaftState):
         if isinstance(message, messages.VoteRequest) and message.is_voter:
             self.candidacies[sender] = (message.last_position, self.clock.now)
             self._check_new_disk(message.last_position)
+        if isinstance(message, messages.VoteRequest | messages.VoteResponse):
+            self._adopt_membership(message.later_membership)
         if message.term > self.term:
             if is_vouched(message.term):
                 # A later vouch decides whose data is given up.

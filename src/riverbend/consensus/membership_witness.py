@@ -13,10 +13,11 @@ from pathlib import Path
 
 import msgspec
 
+from riverbend.consensus.epochs import get_epoch
 from riverbend.consensus.files import DamagedStorageError, pack_header, unpack_header
 from riverbend.consensus.log import is_in_other_history
 from riverbend.consensus.raft_state import RaftState, StoredState
-from riverbend.consensus.records import DiskStatus, Membership, Position
+from riverbend.consensus.records import DiskStatus, Membership, Position, RecordedMembership
 from riverbend.system.files import replace_file
 
 _MAGIC = b"RBMEMBER"
@@ -48,15 +49,22 @@ class MembershipWitness:
 
     def is_disk_stale(self, stored: StoredState) -> bool:
         """Return whether stored lacks the recorded entry, even if it has another at that index."""
+        # Release 0.4 cannot read a later release's file, and keeps it when a restore discards its
+        # history. A disk of a later epoch is newer than the file.
+        if self._membership.members and get_epoch(stored.log.get_last_position().term) > get_epoch(
+            self._position.term
+        ):
+            return False
         if self._position.index <= stored.snapshot.position.index:
             return is_in_other_history(self._position, stored.snapshot.epoch_starts)
         return stored.log.lacks_position(self._position)
 
-    def find_later_membership(self, stored: StoredState) -> Membership | None:
+    def find_later_membership(self, stored: StoredState) -> RecordedMembership | None:
         """Return the recorded membership, if stored ends before it."""
         last_positions = stored.log.get_last_position(), stored.snapshot.position
         is_later = all(self._position.compare_to(position) > 0 for position in last_positions)
-        return self._membership if is_later and self._membership.members else None
+        record = RecordedMembership(self._position, self._membership)
+        return record if is_later and self._membership.members else None
 
     def get_due_position(self, state: RaftState) -> Position | None:
         """Return the position that must be written now, if any.

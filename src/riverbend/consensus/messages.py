@@ -2,7 +2,7 @@
 
 import msgspec
 
-from riverbend.consensus.records import DiskStatus, Entry, EpochStart, Position
+from riverbend.consensus.records import DiskStatus, Entry, EpochStart, Position, RecordedMembership
 from riverbend.system.configuration import Member
 
 
@@ -25,6 +25,8 @@ class VoteRequest(Message, tag=1):
     is_voter: bool
     # The unreachable voters whose data a vouch for the sender gave up.
     abandoned_names: tuple[str, ...] = ()
+    # See RaftState.
+    later_membership: RecordedMembership | None = None
 
 
 class VoteResponse(Message, tag=2):
@@ -34,6 +36,7 @@ class VoteResponse(Message, tag=2):
     is_granted: bool
     is_removed: bool = False
     commit_position: Position = Position()
+    later_membership: RecordedMembership | None = None
 
 
 class Append(Message, tag=3):

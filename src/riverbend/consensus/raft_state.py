@@ -13,6 +13,7 @@ from riverbend.consensus.records import (
     HardState,
     Membership,
     Position,
+    RecordedMembership,
     SnapshotInfo,
     WriteBatch,
 )
@@ -46,7 +47,7 @@ class StoredState:
     # Whether nothing has been written since the disk was restored from a backup.
     is_restored: bool = False
     # The committed membership in NAME.membership, if the log ends before it.
-    later_membership: Membership | None = None
+    later_membership: RecordedMembership | None = None
 
 
 def choose_hard_state(stored: StoredState, new_nonce: int) -> HardState:
@@ -154,17 +155,19 @@ class RaftState:
             self._update_members()
 
     def _update_members(self) -> None:
-        membership = self.later_membership or self.log.memberships[-1]
+        later = self.later_membership
+        membership = later.membership if later else self.log.memberships[-1]
         self.members = membership.members or self.founding_members
         self.voter_names = tuple(item.name for item in self.members if not item.is_learner)
         self.is_member = any(member.name == self.name for member in self.members)
 
     def take_later_membership(self) -> Membership | None:
         """Return later_membership, and use the log's membership from now on."""
-        membership, self.later_membership = self.later_membership, None
-        if membership:
-            self._update_members()
-        return membership
+        later, self.later_membership = self.later_membership, None
+        if not later:
+            return None
+        self._update_members()
+        return later.membership
 
     def request_write(self) -> int:
         """Cause a write, and return the synced_batch_count that includes it."""

@@ -95,6 +95,17 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
     leaving_name: str = ""
 
 
+class RecordedMembership(msgspec.Struct, frozen=True, array_like=True):
+    """The content of a NAME.membership: a committed position, and the membership there."""
+
+    position: Position
+    membership: Membership
+
+    def has_member(self, name: str) -> bool:
+        """Return whether name is a voter or a learner of membership."""
+        return any(member.name == name for member in self.membership.members)
+
+
 class SnapshotInfo(msgspec.Struct, frozen=True, array_like=True):
     """Describes a copy of the applied state."""
 

@@ -341,9 +341,9 @@ class Replica:
         # Until then, a running replica with newer data may be unknown.
         await asyncio.sleep(CONTACT_DELAY_SECONDS - core.clock.now)
         self._node.check_vouch()
-        if requires_loss and (names := ", ".join(core.list_replaceable_voters())):
+        if requires_loss and (names := ", ".join(core.list_replaceable_voters(running_names))):
             raise ConflictError(
-                "a majority of the disks shows no loss, and a vouch would count as the loss of "
+                "the group's running part shows no loss, and a vouch would count as the loss of "
                 f"the group's history. Start or reconnect {names} instead. {REPLACEMENT_ADVICE}"
             )
         position = core.log.get_last_position()

@@ -37,6 +37,7 @@ class MaintenanceApi:
         archive_run_count: int,
     ) -> None:
         self.missing_count: int | None = None
+        self.has_space = True
         # The consecutive rounds of probes that no majority of the blob stores has answered.
         self.failed_probe_count = 0
         self._replica = replica
@@ -73,7 +74,7 @@ class MaintenanceApi:
         )
 
     async def _record_health(self, _caller: Identity, call: messages.ReportStoreHealth) -> None:
-        self.missing_count = call.missing_count
+        self.missing_count, self.has_space = call.missing_count, call.has_space
 
     async def _record_probes(self, _caller: Identity, call: messages.ReportProbes) -> None:
         # A round does not count while the other machines are down, which is another problem.

@@ -296,9 +296,10 @@ class FenceStore(Call[None], frozen=True):
 
 
 class ReportStoreHealth(Call[None], frozen=True):
-    """Tell the replica how many blobs its store still lacks."""
+    """Tell the replica how many blobs its store still lacks, and whether they fit."""
 
     missing_count: int
+    has_space: bool = True
 
 
 class ReportProbes(Call[None], frozen=True):

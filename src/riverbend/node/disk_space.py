@@ -28,11 +28,16 @@ def check_free_space(directory: Path, byte_count: int) -> None:
         )
 
 
+def is_nearly_full(directory: Path, byte_count: int = 0) -> bool:
+    """Return whether byte_count more bytes would leave less than half of the reserve."""
+    free_bytes, reserve_bytes = _measure_space(directory)
+    return free_bytes - byte_count < reserve_bytes // 2
+
+
 def list_space_problems(directory: Path) -> list[str]:
     """Return a health problem if less than half of the reserve is free."""
     try:
-        free_bytes, reserve_bytes = _measure_space(directory)
+        is_low = is_nearly_full(directory)
     except OSError as error:
         return [f"cannot read the free space of data_directory: {error.strerror}"]
-    is_low = free_bytes < reserve_bytes // 2
     return ["the disk of data_directory is nearly full"] if is_low else []

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from riverbend.hub.blobs.format import HEADER, ITEM_HEADER, Extent, unpack_item
-from riverbend.node.disk_space import check_free_space
+from riverbend.node.disk_space import check_free_space, is_nearly_full
 from riverbend.system.errors import ConflictError
 from riverbend.system.files import sync_path, try_lock_file
 
@@ -53,6 +53,10 @@ class BlobFiles:
         except ConflictError:
             return False
         return True
+
+    def can_repair(self, byte_count: int) -> bool:
+        """Return whether a fetch of byte_count bytes would leave a healthy disk."""
+        return not is_nearly_full(self._directory, byte_count)
 
     def list_sizes(self) -> dict[int, int]:
         """Return the byte count of each stored blob, by id."""

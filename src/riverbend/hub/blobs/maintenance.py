@@ -94,14 +94,14 @@ class StoreMaintenance:
         await self._verify_blobs(stored_sizes)
         missing_ids = (missing_ids | self._damaged_ids) & self._sizes.keys()
         if missing_ids:
-            await self._link.call(messages.ReportStoreHealth(len(missing_ids)))
+            await self._link.call(messages.ReportStoreHealth(len(missing_ids), self._has_space))
         # Small blobs are the recent ones, which a lost disk may have left with a single copy.
         missing_count = await self._repair_blobs(
             sorted(missing_ids, key=lambda blob_id: (self._sizes[blob_id], blob_id))
         )
         self._is_repaired |= not missing_count
         self._has_space |= not missing_count
-        await self._link.call(messages.ReportStoreHealth(missing_count))
+        await self._link.call(messages.ReportStoreHealth(missing_count, self._has_space))
         end_time = asyncio.get_running_loop().time() + PASS_INTERVAL_SECONDS
         while self._listing.is_archive_due and asyncio.get_running_loop().time() < end_time:
             if not await write_archive(self._link, self._store):
@@ -218,7 +218,7 @@ class StoreMaintenance:
     async def _fetch_blob(self, blob_id: int) -> bool:
         """Rebuild a blob from the machines' copies, and return whether that succeeded."""
         size, last_loss = self._sizes[blob_id], self._losses.pop(blob_id, None)
-        if not self._files.has_space(size):
+        if not self._files.can_repair(size):
             if self._has_space:
                 _logger.error("the disk has too little free space to fetch the missing blobs")
             self._has_space = False
