@@ -182,6 +182,9 @@ def test_commands_start_runs_at_an_erased_hub_while_a_hospital_is_absent(cli, cl
     submission += ("--dataset", "hospital-01/visits")
     cli.run(*submission)
     unused_study = approve_study(cluster, submit_study(cluster))
+    narrow_study = submit_study(cluster, datasets=cluster.datasets[:2])
+    approve_study(cluster, narrow_study, cluster.hospitals[:2])
+    run_study(cluster, narrow_study)
     # Until a hospital has fetched the integration, only the hub has hospital-03's approval.
     with cluster.connect("hospital-01-owner-1") as data_owner:
         call = GetIntegratedRequest(unused_study.id)
@@ -196,7 +199,10 @@ def test_commands_start_runs_at_an_erased_hub_while_a_hospital_is_absent(cli, cl
             assert request.id in [item.id for item in data_owner.list_inbox()]
         approve_study(cluster, request, cluster.hospitals[:2])
         assert run_study(cluster, request).state == "complete"
-        # Until then, it could hold runs of the requests that name it.
+        outcome = cli.read_json("run", "submit", narrow_study.id, *submission[3:5])
+        assert outcome["state"] == "complete"
+        # Until it is removed, it could hold runs of the requests that name it.
+        assert "hospital-03" in cli.read_error(7, *submission, "--idempotency-key", "second")
         admin.set_hospital_removed("hospital-03")
         try:
             cli.run(*submission, "--idempotency-key", "second")

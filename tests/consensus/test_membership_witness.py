@@ -7,7 +7,7 @@ import pytest
 
 from riverbend.system.errors import ConflictError
 from tests.consensus.process_group import wait_until
-from tests.consensus.test_replica_processes import check_agreement, group  # noqa: F401
+from tests.consensus.test_replica_processes import check_agreement, check_wait_for_joiner, group  # noqa: F401
 
 UNCOMMITTED_ENTRY_COUNT = 40
 
@@ -49,15 +49,7 @@ def check_no_leader_after_rollback(process_group, founders, backup_directory, jo
     for replica in founders:
         replica.delete_witness()
         replica.start()
-
-    def get_final_status():
-        status = founders[2].call("get_status")
-        states = {member["name"]: member["state"] for member in status["members"]}
-        is_informed = [states[item.name] for item in founders[:2]] == ["stale"] * 2
-        is_waiting = is_informed and f"reconnect {joiner.name}." in status["detail"]
-        return status if status["leader"] or is_waiting else None
-
-    assert wait_until(get_final_status)["leader"] is None
+    check_wait_for_joiner(founders, joiner)
 
 
 def test_uncommitted_entries_do_not_hide_an_old_disk(group):  # noqa: F811

@@ -419,6 +419,19 @@ def test_kills_during_checkpoints_leave_every_disk_current(group):
     check_agreement(group, 800)
 
 
+def check_wait_for_joiner(founders, joiner):
+    """The third founder must see the other two as stale, learn of joiner, and have no leader."""
+
+    def get_final_status():
+        status = founders[2].call("get_status")
+        states = {member["name"]: member["state"] for member in status["members"]}
+        is_informed = [states[item.name] for item in founders[:2]] == ["stale"] * 2
+        is_waiting = is_informed and f"reconnect {joiner.name}." in status["detail"]
+        return status if status["leader"] or is_waiting else None
+
+    assert wait_until(get_final_status)["leader"] is None
+
+
 def test_rebooted_disks_from_before_a_growth_do_not_refound_the_group(group):
     first, second, third = group.sort_by_role()
     group.stop()
@@ -436,6 +449,6 @@ def test_rebooted_disks_from_before_a_growth_do_not_refound_the_group(group):
     for replica in (first, second, third):
         replica.delete_witness()
         replica.start()
-    wait_until(lambda: "old, empty or damaged" in third.call("get_status")["detail"])
+    check_wait_for_joiner([first, second, third], joiner)
     joiner.start()
     check_agreement(group, 1)
