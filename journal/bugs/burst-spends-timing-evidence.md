@@ -40,3 +40,14 @@ exact time. The campaign had never had waits outside scans, and its replay faile
 Without a backlog, scans on contended cores keep the narrow noise, since tiny scans rarely overrun it.
 
 **Tests.** `tests/owner/test_contended_padding.py`. The timing campaign now also sees each noised CPU time, and `test_contended_cores_keep_the_documented_bound` runs all its strategies under contention.
+
+## A regression of this fix
+
+A second model tester ran bursts of one costly statistic on a contended core. Noise four times as wide passes the margin in 31% to 82% of batches,
+however wide that margin is, and each overrun widens both. After about 80 s of bursts, a third of a burst's runs were late even on idle cores.
+
+The wide noise now ends once the margin of one run exceeds 80 ms. The scan is then padded to its estimate again, and stops overrunning. In the model,
+that removed the late runs of `test_the_margin_of_one_statistic_stops_growing_in_contended_bursts`. Narrowing the noise without padding the estimate did
+not: runs were late again from the fifth burst. With 40 statistics and waits of three times the scan, a limit of 50 ms made runs late from the fifth
+burst, 80 ms from the seventh, 120 ms from the tenth, and no limit from the eleventh. The tester's script passed with 60 ms and failed with 100 ms,
+each once and on a machine with other load. So the limit is a compromise, and margins still grow under heavy contention.

@@ -64,3 +64,18 @@ def test_a_pause_during_a_split_scan_leaves_later_runs_in_time():
         hospital.slowdowns = {}
         hospital.run_for(60)
         assert pause_factor > 1 or hospital.get_wait(work) < 8
+
+
+@pytest.mark.parametrize("patient_seconds", [1e-3, 3e-3])
+def test_the_margin_of_one_statistic_stops_growing_in_contended_bursts(patient_seconds):
+    hospital, generator = HospitalModel(0), random.Random(0)
+    hospital.draw_slowdown = lambda: 1 + generator.expovariate(1)
+    hospital.outside_wait_seconds = 0.01
+    statistic = create_unmeasured_statistic(patient_seconds)
+    for _ in range(6):
+        works = []
+        for index in range(300):
+            works.append(hospital.submit_run(statistic, 0.02, f"researcher-{index}"))
+            hospital.run_for(1 / 300)
+        hospital.run_for(120)
+        assert max(map(hospital.get_wait, works)) < 30

@@ -18,6 +18,9 @@ _CPU_LIMIT_SECONDS, _CPU_LIMIT_FACTOR = 0.5, 3
 # is expected to overrun. Its noise is this many times wider, which makes each overrun cheap.
 # See journal/bugs/burst-spends-timing-evidence.md.
 _CONTENDED_NOISE_FACTOR = 4
+# Such noise passes the margin however wide that is, and each overrun widens both. So this ends once
+# the margin of one run is this long, when it covers most waits.
+_MAX_CONTENDED_MARGIN_SECONDS = 0.08
 # A part that takes this many times its expected duration also gets a noised CPU time, which tells
 # its cost from its waits. On contended cores, this factor and the CPU limit are doubled.
 _CPU_NOISE_THRESHOLD_FACTOR = 3
@@ -72,8 +75,7 @@ class BatchPadding:
 
     def __post_init__(self) -> None:
         statistic, weight = self.statistic, weigh_runs(self.run_count)
-        # A margin of seconds covers the waits.
-        self.is_contended &= statistic.patient_seconds <= MAX_SHORT_PATIENT_SECONDS
+        self.is_contended &= statistic.get_margin_seconds(1) <= _MAX_CONTENDED_MARGIN_SECONDS
         self._pads_estimate = self.kind != "measurement" and not self.is_contended
         if self.kind != "calibration":
             self.part_count = statistic.round_part_count(self.part_count)
