@@ -31,3 +31,6 @@ lost with its contributor. And a lost run that is submitted again can get a new 
 lack a closure at any time after a restore, since a client may hold the only copy. After a double loss, a request's reads have no required order.
 
 **Tests.** `tests/faults/test_restore_excuses.py` has, for each row, a history that passes and one that fails.
+
+A second model tester then built invalid histories that seven newly widened rules accepted. Each of those excuses now ends or names its cause, and
+`tests/faults/test_excuse_limits.py` has the histories.

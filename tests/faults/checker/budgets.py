@@ -11,6 +11,9 @@ from tests.faults.checker.index import Violation
 
 _GENESIS_HASH = "00" * 32
 
+# A hospital that has a session commits the hub's verdict within this time.
+_MAX_VERDICT_SECONDS = 10
+
 
 def check_ledger_integrity(index):
     for log in index.ledgers.values():
@@ -123,6 +126,14 @@ def _find_unsettled_time(index, run):
     return run.ended_at if is_resumed else max(run.ended_at, index.find_run_loss(run))
 
 
+def _may_await_verdict(index, log, start_time, read):
+    """A sync that follows start_time, and every fault before read, by some time ends the wait."""
+    faults = index.list_events(history.Fault)
+    times = (item.injected_at for item in faults if item.injected_at < read.completed_at)
+    quiet_at = max([start_time, *times]) + _MAX_VERDICT_SECONDS
+    return not index.get_sync_log(log.owner).has_sync(quiet_at, read.invoked_at)
+
+
 def check_budget_bounds(index):
     """Unlike check_budget_reads, this also covers the reads before and during a recovery."""
     for dataset in index.budget_operations.keys() & index.ledgers.keys():
@@ -141,7 +152,10 @@ def check_budget_bounds(index):
             totals = list(itertools.accumulate((charge for _, charge in releases), initial=0))
             for read in (item for item in operations if item.view and item.view.year == year):
                 released = totals[bisect.bisect_left(releases, (read.invoked_at,))]
-                unsettled = sum(charge for time, charge in late_charges if time < read.completed_at)
+                late_items = [item for item in late_charges if item[0] < read.completed_at]
+                unsettled = sum(charge for _, charge in late_items)
+                if late_items and not _may_await_verdict(index, log, max(late_items)[0], read):
+                    unsettled = 0
                 if read.view.spent + min(read.reserved, unsettled) < released:
                     yield Violation("budget_reads_cover_releases", dataset, (read, released))
                 if read.view.spent > read.view.limit:

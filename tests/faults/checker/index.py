@@ -303,7 +303,20 @@ class HistoryIndex:
 
     def may_have_epoch(self, group, start_time, end_time):
         """A history without faults may have had some that came from elsewhere."""
+        if group == HUB_GROUP and self._has_acknowledged_request(start_time, end_time):
+            return False
         return not self._has_faults or self.groups[group].may_have_epoch(start_time, end_time)
+
+    def _has_acknowledged_request(self, start_time, end_time):
+        """Tell whether the hub took a request before a span, and after its last fault, a start."""
+        faults = [item for item in self.groups[HUB_GROUP].faults if item.injected_at < end_time]
+        return any(
+            fault.action == "start"
+            and fault.injected_at < request.submitted_at
+            and request.first_seen_at < start_time
+            for fault in faults[-1:]
+            for request in self.requests.values()
+        )
 
     def count_restores(self, group, time):
         return sum(fault.injected_at < time for fault in self.restores[group])

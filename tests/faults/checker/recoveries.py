@@ -31,7 +31,7 @@ class GroupLog:
     def __init__(self):
         # The times of the disk losses that left no active majority, and of the next recoveries.
         self.loss_times, self.recovery_times = [], []
-        self.restores = []
+        self.restores, self.faults = [], []
         self._replica_count = _DEFAULT_REPLICA_COUNT
         # The replicas that may be inactive, and those that will be at their next start.
         self._inactive_names, self._unstarted_names = set(), set()
@@ -41,6 +41,7 @@ class GroupLog:
         return self._is_restored or 2 * len(self._inactive_names) >= self._replica_count
 
     def add_fault(self, fault, names):
+        self.faults.append(fault)
         if fault.action == "start":
             self._unstarted_names -= names
         elif fault.is_disk_loss():

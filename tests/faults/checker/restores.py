@@ -138,6 +138,35 @@ def _is_recovering(view):
     return "unknown" in view.decisions.values()
 
 
+def _find_last_restore(index, groups, time):
+    times = (item.injected_at for group in groups for item in index.restores[group])
+    return max((item for item in times if item < time), default=-math.inf)
+
+
+def _was_found_since_restore(index, run, read):
+    """Tell whether a client without copies found run between the hub's last restore and read."""
+    restored_at = _find_last_restore(index, [HUB_GROUP], read.completed_at)
+    return any(
+        item.run_id == run.id
+        and item.view
+        and restored_at < item.invoked_at <= item.completed_at < read.invoked_at
+        for item in index.list_events(history.ProvisionalRead)
+    )
+
+
+def _may_refuse_submission(index, run, call):
+    """Tell whether call, which submits a lost run again, has a cause for its refusal."""
+    if call.message.startswith((MAX_RUNS_MESSAGE, LOST_RESULT_MESSAGE)):
+        return True
+    restored_at = _find_last_restore(index, list(index.restores), call.completed_at)
+    reads = index.requests[run.submission.request_id].observations
+    reads = [item for item in reads if item.view.state == "integrated"]
+    return not (
+        any(restored_at < item.invoked_at <= item.completed_at < call.invoked_at for item in reads)
+        and any(call.completed_at < item.invoked_at for item in reads)
+    )
+
+
 def _is_lost_by_hub(index, rule, subject, evidence):
     run, request = index.runs.get(subject), index.requests.get(subject)
     match rule:
@@ -149,12 +178,16 @@ def _is_lost_by_hub(index, rule, subject, evidence):
             run = index.runs[evidence.run_id]
             # The client of a provisional read has no copy, so it finds only what a hospital has.
             is_hub_read = isinstance(evidence, history.ProvisionalRead)
+            if is_hub_read and _was_found_since_restore(index, run, evidence):
+                return False
             return index.find_run_loss(run) < evidence.completed_at and (
                 evidence.invoked_at < run.ended_at or (is_hub_read and not _is_debited(index, run))
             )
         case "admitted_runs_end" | "run_refusals_have_a_cause":
             # Other runs have taken the share of max_runs that a lost run had.
             is_refused = any(item.message.startswith(MAX_RUNS_MESSAGE) for item in run.operations)
+            request = index.requests[run.submission.request_id]
+            is_refused &= len(request.runs) > request.submission.max_runs
             return (
                 is_refused and index.find_run_loss(run) < math.inf and not _is_debited(index, run)
             )
@@ -188,9 +221,13 @@ def _is_result_lost(index, run, read):
         for owner, answer in item.view.owners.items()
         if answer == "delivered"
     }
-    # Without a view of its answers, any hospital of the run can be the contributor.
+    # Without a view of its answers, any hospital that sent an envelope can be the contributor.
     if not any(item.view.state in FINAL_RUN_STATES for item in run.observations):
-        owners = set(map(get_owner, run.submission.datasets))
+        owners = {
+            owner
+            for owner in map(get_owner, run.submission.datasets)
+            if any(answer.commitment for answer in index.answers.get((owner, run.id), ()))
+        }
     return (
         read.message.startswith(LOST_RESULT_MESSAGE)
         and index.find_run_loss(run) < read.completed_at
@@ -265,7 +302,9 @@ def is_excused(index, violation):
     # A client that resumes a lost run without a result submits it again.
     is_resumption = rule == "results_stay_readable" and isinstance(evidence, history.RunResumption)
     if is_resumption and index.find_run_loss(run := index.runs[subject]) < evidence.completed_at:
-        rule = "run_refusals_have_a_cause" if evidence.invoked_at < run.ended_at else rule
+        has_cause = _may_refuse_submission(index, run, evidence)
+        is_submission = has_cause and evidence.invoked_at < run.ended_at
+        rule = "run_refusals_have_a_cause" if is_submission else rule
     return any(
         is_lost(index, rule, subject, evidence) for is_lost in (_is_lost_by_hub, _is_lost_by_both)
     )

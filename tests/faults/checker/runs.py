@@ -22,6 +22,8 @@ _MIN_UNIQUE_LENGTH = 10
 _UNITS_PER_EPSILON = 10**9
 # The clocks of other machines may run this much faster than the recorder's.
 _CLOCK_RATE_TOLERANCE = 0.01
+# The loaded recorder may take this long to fetch and decrypt a result whose closure has arrived.
+_MAX_READ_SECONDS = 20
 
 
 def _is_state_at_most(first, second):
@@ -152,8 +154,10 @@ def _has_veto_after_loss(index, dataset, request_id):
 def _was_open_at_loss(index, log, run, seen_at):
     """A later double loss can erase the entry that declared a loss."""
     syncs = index.get_sync_log(log.owner)
+    times = (index.find_loss(group, run.submitted_at, seen_at) for group in (HUB_GROUP, log.owner))
     return any(run.submitted_at < loss.recorded_at < seen_at for loss in log.losses) or (
         index.has_double_loss(log.owner, run.submitted_at)
+        and min(times) < math.inf
         and any(t < seen_at and not syncs.has_sync(t, run.submitted_at) for t in syncs.stop_times)
     )
 
@@ -348,6 +352,7 @@ def check_deadlines(index, slack_seconds):
     arrivals = {item.run_id: item.arrived_at for item in index.list_events(history.ClosureArrival)}
     for run in index.runs.values():
         ended_at = min(run.ended_at, arrivals.get(run.id, math.inf))
+        ended_at = max(ended_at, run.ended_at - _MAX_READ_SECONDS)
         overrun_seconds = ended_at - run.first_seen_at - run.submission.deadline_seconds
         if run.observations and overrun_seconds > slack_seconds:
             yield Violation("runs_end_by_their_deadline", run.id, f"{overrun_seconds:.2f} s late")

@@ -1,0 +1,133 @@
+"""Each excuse of the checker ends. A mutation returns the rule that its invalid event breaks."""
+
+import pytest
+
+from riverbend.protocol.hub_calls import LOST_RESULT_MESSAGE, MAX_RUNS_MESSAGE
+from tests.faults import history as model
+from tests.faults.checker.report import Report
+from tests.faults.test_checker import (
+    EPSILON,
+    add_copy,
+    build_history,
+    build_interval,
+    build_request_fields,
+    list_events,
+    lose_both_copies,
+    resume_run,
+)
+from tests.faults.test_restore_excuses import add_fault, add_sync
+
+
+def interrupt_after_acknowledged_writes(history, is_invalid):
+    """The hub acknowledges writes after its reboot. A paused follower hides the recovery."""
+    if is_invalid:
+        resume_run(history)
+        del history.additions[:2]
+    add_fault(history, -3600, "cut_power", "hub-1", "hub-2")
+    add_fault(history, -3599, "start", "hub-1", "hub-2")
+    return "interruptions_follow_an_epoch"
+
+
+def deliver_result_an_hour_after_closure(history, is_invalid):
+    history.additions.append(model.ClosureArrival(run_id="run", arrived_at=16.6))
+    history.final_result = None
+    history.result.completed_at = 3600 if is_invalid else 16.7
+    return "runs_end_by_their_deadline"
+
+
+def keep_accepted_debit_reserved_for_an_hour(history, is_invalid):
+    """The hub's verdict is at 9.1, and the hospital has synced at 30."""
+    resume_run(history)
+    add_sync(history, 30)
+    history.final_budget.invoked_at, history.final_budget.completed_at = 4000, 4001
+    if is_invalid:
+        add_copy("early_budget", reserved=EPSILON, **build_interval(3600))(history)
+    return "budget_reads_cover_releases"
+
+
+def exclude_as_restored_without_loss_entry(history, is_invalid):
+    """The backups of the later double loss are from time 3590, and so erase no earlier entry."""
+    for view in (history.result.view, history.final_result.view) if is_invalid else ():
+        view.owners["second"] = view.result.excluded["second"] = "restored"
+    add_fault(history, 0.1, "restore_group", "hub", backup_at=0.05)
+    add_fault(history, 0.2, "cut_power", "second-1", "second-2")
+    for group in ("hub", "second"):
+        add_fault(history, 3600, "restore_group", group, backup_at=3590)
+    history.late_ledger.entries.append(model.Loss(position=7, recorded_at=3601))
+    return "exclusions_have_a_cause"
+
+
+def lose_run_again_without_restore(history, is_invalid):
+    """The client without copies finds the run at time 22, after the last restore."""
+    history.late_claim = None
+    lose_both_copies(history)
+    history.additions.append(
+        model.ProvisionalRead(run_id="run", view=history.final_result.view, **build_interval(22))
+    )
+    if is_invalid:
+        fields = {"run_id": "run", "error": "NotFoundError", **build_interval(3600)}
+        history.additions.append(model.ProvisionalRead(**fields))
+    return "acknowledged_writes_are_found"
+
+
+def add_refused_resumption(history, is_invalid, message):
+    history.result = None
+    history.final_result.invoked_at, history.final_result.completed_at = 4000, 4001
+    if is_invalid:
+        fields = {"error": "ConflictError", "message": message, **build_interval(3600)}
+        history.additions.append(model.RunResumption(run_id="run", **fields))
+    return "results_stay_readable"
+
+
+def refuse_resumption_of_integrated_request(history, is_invalid):
+    """The request has been approved again, and reads as integrated before and after."""
+    lose_both_copies(history)
+    history.ledger.entries.append(
+        model.LoggedDecision(position=6, request_id="request", kind="approve")
+    )
+    for time in (30, 3700):
+        fields = build_request_fields(time, "integrated", "approved", "approved", 1)
+        history.additions.append(model.RequestRead(**fields))
+    return add_refused_resumption(history, is_invalid, "any message")
+
+
+def refuse_resumption_below_max_runs(history, is_invalid):
+    """The request has 1 run of 1,000, and only the hub was restored."""
+    history.request.max_runs = 1000
+    history.late_claim = history.refusal = None
+    add_fault(history, 6.8, "restore_group", "hub", backup_at=5)
+    return add_refused_resumption(history, is_invalid, MAX_RUNS_MESSAGE)
+
+
+def lose_result_with_hospital_that_sent_nothing(history, is_invalid):
+    """first has its debit and was never restored. second has no debit, claim or envelope."""
+    history.late_claim = history.refusal = history.result = None
+    history.late_ledger.debits = []
+    history.late_ledger.entries[3:] = [model.Loss(position=4, recorded_at=18.8)]
+    for group in ("hub", "second"):
+        add_fault(history, 18.5, "restore_group", group, backup_at=5)
+    if is_invalid:
+        read = history.final_result
+        read.view, read.error, read.message = None, "ConflictError", LOST_RESULT_MESSAGE
+    return "results_stay_readable"
+
+
+@pytest.mark.parametrize("is_invalid", [True, False])
+@pytest.mark.parametrize(
+    "mutate",
+    [
+        interrupt_after_acknowledged_writes,
+        deliver_result_an_hour_after_closure,
+        keep_accepted_debit_reserved_for_an_hour,
+        exclude_as_restored_without_loss_entry,
+        lose_run_again_without_restore,
+        refuse_resumption_of_integrated_request,
+        refuse_resumption_below_max_runs,
+        lose_result_with_hospital_that_sent_nothing,
+    ],
+)
+def test_an_invalid_event_after_a_fault_is_reported(mutate, is_invalid):
+    history = build_history()
+    rule = mutate(history, is_invalid)
+    report = Report(list_events(history), 1 if rule == "runs_end_by_their_deadline" else None)
+    assert (rule in {item.rule for item in report.violations}) == is_invalid
