@@ -35,6 +35,7 @@ def test_a_loss_of_both_copies_stops_runs_until_a_data_owner_acts(create_cluster
     cli.run("data-owner", "add", certificate_path, "--profile", operator_path)
     budget = cli.read_json("dataset", "confirm-budget", *profile, "--remaining", 8)
     assert (Decimal(budget["unresolved"]), budget["needs_confirmation"]) == (1, False)
+    assert Decimal(budget["reserved"]) == 0
     assert run_study(cluster, request).excluded == {HOSPITAL: "needs_approval"}
     assert run_study(cluster, approve_study(cluster, request)).state == "complete"
     with cluster.connect(DATA_OWNER) as data_owner:

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from riverbend.client.models import build_budget
 from riverbend.migrations import owner_format5
 from riverbend.model.epsilon import to_decimal
+from riverbend.owner.budget_monitoring import build_budget_metrics, list_escrow_warnings
 from riverbend.owner.state.debits import get_lost_verdict_key
 from riverbend.protocol.hub_calls import Outcome
 from tests.faults.recorder import build_run_document
@@ -50,7 +51,11 @@ def read_amounts(owner):
 
 @pytest.mark.parametrize(
     ("copy_state", "state", "amounts"),
-    [("lost", "unresolved", (0, 0, 1)), ("rebooted", "voided", (0, 1, 0))],
+    [
+        ("lost", "unresolved", (0, 0, 1)),
+        ("rebooted", "unresolved", (0, 0, 1)),
+        ("confirmed", "voided", (0, 1, 0)),
+    ],
 )
 def test_a_debit_without_a_verdict_at_a_restore_of_the_hub(harness, copy_state, state, amounts):
     run_id, _ = hold_run(harness)
@@ -99,6 +104,16 @@ def test_what_a_confirmation_takes_from_the_budget_is_unresolved(harness):
     lose_both_copies(harness)
     harness.owner.confirm_budget(10 * UNIT - EPSILON)
     assert read_amounts(harness.owner) == (0, 0, 1)
+
+
+def test_monitoring_does_not_call_an_unresolved_amount_reserved(harness):
+    lose_both_copies(harness)
+    harness.owner.confirm_budget(5 * UNIT)
+    budgets = [harness.owner.get_budget()]
+    (warning,) = list_escrow_warnings(budgets)
+    assert warning.startswith(f"5 of the budget of 10 of {DATASET} is unresolved")
+    values = {item.name: item.samples[0].value for item in build_budget_metrics(budgets)}
+    assert (values["escrow_voided"], values["budget_unresolved"]) == (0, 5)
 
 
 @pytest.mark.parametrize("has_double_loss", [False, True])

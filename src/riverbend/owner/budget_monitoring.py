@@ -10,6 +10,7 @@ _DESCRIPTIONS = {
     "budget_spent": "The open year's held and settled debits",
     "escrow_allowance": "The open year's escrow window",
     "escrow_voided": "The part of the budget that refused envelopes reserve",
+    "budget_unresolved": "The part of the budget whose partials a researcher may have read",
 }
 
 
@@ -19,7 +20,8 @@ def _get_amounts(budget: BudgetStatus) -> dict[str, int]:
         "budget_limit": policy.budget,
         "budget_spent": budget.spent,
         "escrow_allowance": policy.get_escrow_window(),
-        "escrow_voided": budget.reserved,
+        "escrow_voided": budget.reserved - budget.unresolved,
+        "budget_unresolved": budget.unresolved,
     }
 
 
@@ -34,8 +36,17 @@ def build_budget_metrics(budgets: list[BudgetStatus]) -> list[Metric]:
 
 def list_escrow_warnings(budgets: list[BudgetStatus]) -> list[str]:
     """Describe each budget with a high reserve."""
-    return [
-        f"{budget.dataset} has reserved {format_epsilon(budget.reserved)} of its budget of "
-        f"{format_epsilon(budget.policy.budget)}, for envelopes that left and were not accepted"
-        for budget in filter(is_reserve_high, budgets)
-    ]
+    warnings = []
+    for budget in filter(is_reserve_high, budgets):
+        limit = format_epsilon(budget.policy.budget)
+        if reserved := budget.reserved - budget.unresolved:
+            warnings.append(
+                f"{budget.dataset} has reserved {format_epsilon(reserved)} of its budget of "
+                f"{limit}, for envelopes that left and were not accepted"
+            )
+        if budget.unresolved:
+            warnings.append(
+                f"{format_epsilon(budget.unresolved)} of the budget of {limit} of {budget.dataset} "
+                "is unresolved, since researchers may have read those partials"
+            )
+    return warnings

@@ -69,7 +69,8 @@ class LedgerSync:
         await record_command(self._replica, commands.StartSession, *fields)
         while self._state.recovery.has_discarded_records():
             await commit_command(self._replica, commands.RepeatRecords(session_id))
-        if copies.is_hub_loss_known() and self._state.debits.outbox:
+        # A reboot of the hub interrupts its runs too, whose provisional results were readable.
+        if not recovery.is_hub_current(copies) and self._state.debits.outbox:
             await record_command(self._replica, commands.RecordLostVerdicts, session_id)
         if not recovery.is_hub_current(copies):
             is_whole = self._has_restated_records(session, copies)

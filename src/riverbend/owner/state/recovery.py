@@ -52,10 +52,6 @@ class Copies(NamedTuple):
         """Tell whether the hub has lost a record that it acknowledged, whatever it says."""
         return self.common_position < self.receipted_position
 
-    def is_hub_loss_known(self) -> bool:
-        """Tell whether the hub has been restored, or has lost its disks, since the last sync."""
-        return self.hub_state in ("lost", "new") or self.lacks_receipts()
-
 
 def is_hub_current(copies: Copies) -> bool:
     """A dishonest hub must not take records back by calling an older copy confirmed."""
