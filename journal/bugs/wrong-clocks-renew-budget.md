@@ -18,3 +18,17 @@ fall over a day behind it within a year that a wall clock opened, the uptime fol
 like downtime: pacing lags, and the next year may need `dataset open-year`.
 
 **Test.** `test_a_year_needs_confirmation_unless_the_uptime_shows_that_the_loss_preceded_it`, and `tests/owner/test_year_opening.py`.
+
+## The first fix was incomplete
+
+A second model tester, who checked the fix, released 10 + 10 in two more ways, and found a cost that had no remedy.
+
+- A manual opening has the time of the one replica that got the call. With that clock ten days slow, two hours of uptime seemed longer than the
+  year had lasted. A manual opening now counts the year's whole length, so it needs a confirmation unless the uptime since the loss exceeds that.
+- The uptime since the loss was a difference of `elapsed_until`, which also jumps when a year opens. On empty disks it was 58 years. It is now the
+  sum of the advances that `ClockEntry` records make.
+- Twelve seconds of clocks that were set back locked the paced share for the rest of the year. Such clocks cannot be told from the correction of fast
+  ones, so they still delay the next year, which `dataset open-year` remedies. Pacing now ignores the rewind, since the budget does not depend on it.
+
+The tests are `test_the_slow_clock_that_opens_a_year_manually_does_not_date_a_loss`, `test_the_opening_of_the_first_year_is_no_uptime_since_a_loss`
+and `test_clocks_that_are_set_back_and_corrected_lock_no_paced_budget`.

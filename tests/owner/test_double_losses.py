@@ -8,6 +8,7 @@ from riverbend import ConflictError, PermissionDeniedError
 from riverbend.owner.state import commands, recovery
 from riverbend.owner.state.release import ReleaseRule
 from riverbend.privacy.pacing import MILLISECONDS_PER_DAY, get_year_start
+from riverbend.protocol.ledger import LossEntry
 from tests.owner.restore_harness import RestoreHarness
 from tests.owner.state_harness import (
     DATA_OWNER,
@@ -237,6 +238,39 @@ def test_a_year_needs_confirmation_unless_the_uptime_shows_that_the_loss_precede
         owner.apply(commands.OpenYear, 2028)
     assert (owner.state.budgets.year, owner.hold("run")) == (2028, expected)
     check_audit(owner)
+
+
+def test_the_slow_clock_that_opens_a_year_manually_does_not_date_a_loss(harness):
+    year_start, hour = get_year_start(2028), MILLISECONDS_PER_DAY // 24
+    harness.owner.apply(commands.AdvanceClock, year_start - 17 * MILLISECONDS_PER_DAY)
+    lose_both_copies(harness)
+    owner = harness.owner
+    owner.decide(owner.request_id, "approve")
+    owner.confirm_budget(UNIT)
+    owner.apply(commands.AdvanceClock, owner.state.budgets.elapsed_until + 2 * hour)
+    owner.clock = year_start + hour // 6
+    owner.make_change(commands.OpenYearManually, build_identity(*DATA_OWNER), None, 2028)
+    assert (owner.state.budgets.year, owner.hold("run")) == (2028, "budget_unconfirmed")
+    assert owner.confirm_budget(UNIT) is None
+    assert owner.hold("run") == "held"
+    check_audit(owner)
+
+
+def test_the_opening_of_the_first_year_is_no_uptime_since_a_loss():
+    owner = OwnerHarness.create_empty()
+    owner.apply(commands.StartSession, b"first", bytes(32), LossEntry(2027))
+    owner.start_session()
+    owner.clock = get_year_start(2028) - 4 * MILLISECONDS_PER_DAY
+    owner.apply(commands.OpenYear, 2027)
+    owner.set_data_owner(*DATA_OWNER)
+    owner.publish_dataset("a")
+    assert owner.confirm_budget(UNIT) is None
+    owner.clock = get_year_start(2028) + 4 * MILLISECONDS_PER_DAY
+    owner.apply(commands.OpenYear, 2028)
+    assert (owner.state.budgets.year, owner.state.budgets.needs_confirmation(DATASET)) == (
+        2028,
+        True,
+    )
 
 
 def test_a_statement_under_zcdp_reserves_the_same_share_of_rho(harness):

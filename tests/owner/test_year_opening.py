@@ -10,7 +10,7 @@ from riverbend.owner.leader.session import HubSession
 from riverbend.owner.leader.years import UptimeClock
 from riverbend.owner.state import commands
 from riverbend.privacy.pacing import get_year_start
-from tests.owner.state_harness import DATA_OWNER, OwnerHarness, build_identity
+from tests.owner.state_harness import DATA_OWNER, UNIT, OwnerHarness, build_identity
 from tests.owner.unsigned_audit import check_audit
 
 DAY_MILLISECONDS = 86_400_000
@@ -107,6 +107,21 @@ def test_the_uptime_follows_the_correction_of_all_clocks_that_opened_the_year(
     record_time(owner, get_unix_time(361), [get_unix_time(361)] * 3)
     record_time(owner, get_unix_time(hub_day), list(map(get_unix_time, replica_days)))
     assert owner.state.budgets.elapsed_until == 1000 * get_unix_time(expected_day)
+
+
+def test_clocks_that_are_set_back_and_corrected_lock_no_paced_budget():
+    owner = OwnerHarness()
+    owner.set_policy(paced_share=UNIT // 2)
+    owner.integrate(paced=True)
+    owner.apply(commands.AdvanceClock, 1000 * get_unix_time(280))
+    paced_days = []
+    for day_index in (280, 10, 280):
+        for _ in range(2):
+            record_time(owner, get_unix_time(day_index), [get_unix_time(day_index)] * 3)
+        paced_days.append(owner.get_budget().pace.day)
+    assert paced_days == [280, 10, 280]
+    assert owner.hold("run", UNIT // 100) == "held"
+    check_audit(owner)
 
 
 def test_slow_clocks_take_no_uptime_from_a_year_that_the_uptime_opened():

@@ -26,17 +26,21 @@ class PaceModel:
         self.share = _Share()
         self._daily_charges = collections.Counter()
         self._year_start = self._uptime = self._date = _EPOCH
+        self._rewound_time = datetime.timedelta()
 
     def apply_time(self, entry, recorded_at):
         if isinstance(entry, ledger.DayEntry):
             self._date = _EPOCH + datetime.timedelta(entry.day)
         elif isinstance(entry, ledger.ClockEntry):
-            self._uptime = _EPOCH + datetime.timedelta(milliseconds=entry.elapsed_until)
+            uptime = _EPOCH + datetime.timedelta(milliseconds=entry.elapsed_until)
+            self._rewound_time += max(self._uptime - uptime, datetime.timedelta())
+            self._uptime = uptime
         elif isinstance(entry, ledger.YearEntry):
             if self._uptime == _EPOCH or isinstance(entry, ledger.ManualYearEntry):
                 time = _EPOCH + datetime.timedelta(milliseconds=recorded_at)
                 self._uptime = min(time, datetime.datetime(entry.year + 1, 1, 1))
             self._year_start = datetime.datetime(entry.year, 1, 1)
+            self._rewound_time = datetime.timedelta()
             self._uptime = max(self._uptime, self._year_start)
             self._date = max(self._date, self._uptime)
 
@@ -57,7 +61,7 @@ class PaceModel:
         return (self._year_start.replace(year=self._year_start.year + 1) - self._year_start).days
 
     def _get_day(self):
-        date = min(self._date, self._uptime + datetime.timedelta(weeks=1))
+        date = min(self._date, self._uptime + self._rewound_time + datetime.timedelta(weeks=1))
         return sorted([0, (date - self._year_start).days, self._count_days() - 1])[1]
 
     def get_unlocked_fraction(self, first_day=0):

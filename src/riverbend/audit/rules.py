@@ -155,7 +155,7 @@ class LedgerRules:
         self._hospital = hospital
         self._adopted_ranges = [range(first, last + 1) for first, last in adopted_ranges]
         self._year = self._loss_position = self._loss_year = self._integration_count = 0
-        self._day = self._day_index = self._elapsed_until = 0
+        self._day = self._day_index = self._elapsed_until = self._rewound_time = 0
         # The year for which each dataset's budget was confirmed, since the last loss.
         self._confirmed_years: dict[str, int] = {}
         self._data_owners: dict[str, ledger.DataOwnerEntry] = {}
@@ -193,6 +193,7 @@ class LedgerRules:
             case ledger.YearEntry():
                 self._check_year(entry, record.recorded_at)
             case ledger.ClockEntry():
+                self._rewound_time += max(self._elapsed_until - entry.elapsed_until, 0)
                 self._set_time(self._day, entry.elapsed_until)
             case ledger.DayEntry():
                 self._set_time(entry.day, self._elapsed_until)
@@ -315,11 +316,13 @@ class LedgerRules:
         if not self._year or isinstance(entry, ledger.ManualYearEntry):
             time = min(recorded_at, pacing.get_year_start(entry.year + 1))
         self._year, time = entry.year, max(time, pacing.get_year_start(entry.year))
+        self._rewound_time = 0
         self._set_time(max(self._day, time // pacing.MILLISECONDS_PER_DAY), time)
 
     def _set_time(self, day: int, elapsed_until: int) -> None:
         self._day, self._elapsed_until = day, elapsed_until
-        self._day_index = pacing.compute_day_index(self._year, day, elapsed_until)
+        paced_until = elapsed_until + self._rewound_time
+        self._day_index = pacing.compute_day_index(self._year, day, paced_until)
         for dataset, _ in list(self._budgets):
             if (budget := self._find_budget(dataset, self._year)) and budget.pace:
                 self._budgets[dataset, self._year] = pacing.set_day(budget, self._day_index)

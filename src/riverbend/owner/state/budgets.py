@@ -3,7 +3,6 @@
 import collections
 import datetime
 import functools
-import math
 from collections.abc import Mapping
 
 from msgspec.structs import replace
@@ -82,8 +81,7 @@ class Budgets:
             case entries.YearEntry():
                 self._open_year(record, entry)
             case entries.ClockEntry():
-                values["elapsed_until"] = entry.elapsed_until
-                self._advance_paces()
+                self._set_clock(entry.elapsed_until)
             case entries.DayEntry():
                 values["day"] = entry.day
                 self._advance_paces()
@@ -98,7 +96,7 @@ class Budgets:
             case entries.LossEntry():
                 loss_year = max(entry.year, values.get("loss_year", 0))
                 values.update(loss_position=record.position, loss_year=loss_year)
-                values["loss_elapsed_until"] = self.elapsed_until
+                values["uptime_since_loss"] = 0
                 values.update({f"origin/{origin.hex()}": 1 for origin in entry.origins})
                 for name in [name for name in values if name.startswith("confirmed_year/")]:
                     del values[name]
@@ -108,25 +106,39 @@ class Budgets:
                 values[f"confirmed_year/{entry.dataset}"] = self.year
                 self.mark_changed(entry.dataset, record.position)
 
+    def _set_clock(self, elapsed_until: int) -> None:
+        """Only these advances are uptime. The opening of a year moves elapsed_until too."""
+        values, difference = self._values, elapsed_until - self.elapsed_until
+        if difference < 0:
+            values["rewound_time"] = values.get("rewound_time", 0) - difference
+        elif "loss_year" in values:
+            values["uptime_since_loss"] = values.get("uptime_since_loss", 0) + difference
+        values["elapsed_until"] = elapsed_until
+        self._advance_paces()
+
     def _open_year(self, record: entries.LedgerRecord, entry: entries.YearEntry) -> None:
         values = self._values
         start, end = get_year_start(entry.year), get_year_start(entry.year + 1)
+        is_manual = isinstance(entry, entries.ManualYearEntry)
+        is_counted = self.year and not is_manual
         # The clocks at a loss may have been slow. It preceded the year only if the uptime since
-        # then is longer than the year has lasted.
-        uptime_since_loss = self.elapsed_until - values.get("loss_elapsed_until", -math.inf)
-        if uptime_since_loss <= max(record.recorded_at - start, 0):
+        # then is longer than the year has lasted. A manual opening has the time of one clock.
+        max_year_age = (end if is_manual else max(record.recorded_at, start)) - start
+        if "loss_year" in values and values.get("uptime_since_loss", 0) <= max_year_age:
             values["loss_year"] = max(values["loss_year"], entry.year)
         # A wall clock that is wrong by a year must not also advance the next opening.
-        is_counted = self.year and not isinstance(entry, entries.ManualYearEntry)
         time = self.elapsed_until if is_counted else min(record.recorded_at, end)
         values.update(year=entry.year, elapsed_until=max(time, start))
         values["counted_year"] = entry.year if is_counted else 0
         values["year_position"] = record.position
+        values.pop("rewound_time", None)
         values["day"] = max(self.day, self.elapsed_until // MILLISECONDS_PER_DAY)
         self._advance_paces()
 
     def _compute_day_index(self) -> int:
-        return pacing.compute_day_index(self.year, self.day, self.elapsed_until)
+        """The clocks of a rewind may be the wrong ones, so it delays only the next year."""
+        elapsed_until = self.elapsed_until + self._values.get("rewound_time", 0)
+        return pacing.compute_day_index(self.year, self.day, elapsed_until)
 
     def _change_budget(self, previous: BudgetStatus, budget: BudgetStatus) -> None:
         self._cap_usage.clear()
