@@ -16,3 +16,18 @@ after a restore.
 
 **Test.** `test_the_outcome_of_a_recovered_debit_shows_nothing_of_a_later_import`, `test_a_recovered_debit_waits_for_its_rows_until_any_import`,
 and the restores of `tests/simulation/test_early_debits.py`.
+
+## The first fix was incomplete
+
+A second model tester showed the same for a new run. It waited for the lost snapshot, so equal rows answered it under the old data version, and
+other rows under the new one. The cause of both is that an upload could supply the rows of an earlier publication, since their hash is their name.
+
+Before a replica accepts the manifest of any upload, it now checks each published snapshot. If neither it nor an answering peer has one, and a
+majority has answered, it commits `AbandonPublication`. No run reads rows under that publication again, whatever the upload holds, and also if the
+import is then refused. Waiting runs continue under the next publication.
+
+A random salt in each snapshot's id was rejected, because equal rows must give an equal id. A check in the waiting run alone would have missed a run
+that arrives between the upload and the publication. The cost: an upload needs a synced ledger to finish, and a dataset whose only copy is down or
+unverified during any import has to be published again.
+
+The tests are in `tests/owner/test_lost_rows.py`.

@@ -17,3 +17,6 @@ once they are corrected.
 
 **Test.** `test_no_slow_side_delays_an_expiry`, and `test_a_new_day_reaches_the_hubs_balance_and_expires_a_request`, which had
 required the wrong behaviour.
+
+A second model tester found that an envelope which waited across midnight still left by the committed day. `build_claim` now gets the leader's day too,
+as `test_a_waiting_envelope_expires_by_the_day_of_the_leader` shows.

@@ -157,7 +157,7 @@ class CallGenerator:
         nonce, kind = self.nonce, rng.choice(["approve", "reject", "revoke"])
         snapshot_id = rng.choice([self._snapshot_id, STAGED_SNAPSHOT_ID])
         data_owner_calls = [
-            owner_calls.Decide(corpus.build_decision(self._pending_id, DATASET, kind)),
+            owner_calls.Decide(corpus.build_decision(self._pending_id, DATASET, kind), nonce),
             owner_calls.GetBudget(DATASET),
             *[owner_calls.SetPolicy(nonce, DATASET, generate_policy_changes(rng))] * 2,
             owner_calls.ListDebits(DATASET, "rika", self._request_id, None, 10),

@@ -49,9 +49,9 @@ def build_integration(request):
     return commands.Integrate(NOW, entry, DATASET)
 
 
-def build_approval(request, kind="approve"):
+def build_approval(request, kind="approve", nonce=b""):
     decision = corpus.build_decision(compute_request_id(encode(request)), DATASET, kind)
-    return commands.Decide(NOW, CALLER, bytes(32), decision)
+    return commands.Decide(NOW, CALLER, nonce, decision)
 
 
 def generate_policy_changes(rng):
@@ -115,9 +115,10 @@ def generate_command(rng, state):
         (commands.SetDay(NOW, state.budgets.day, state.budgets.day + 1), 1),
         (commands.AdvanceClock(NOW, get_year_start(year)), 1),
         (commands.RewindClock(NOW, get_year_start(year - 1)), 1),
-        (build_approval(request, rng.choice(["approve"] * 6 + ["reject", "revoke"])), 2),
+        (build_approval(request, rng.choice(["approve"] * 6 + ["reject", "revoke"]), nonce), 2),
         (commands.Veto(NOW, [ledger.VetoEntry(request_id, DATASET, "withdrawn")]), 1),
         (build_integration(request), 2),
+        (commands.AbandonPublication(rng.choice(["id", *["other"] * 9])), 1),
         (commands.RecordLostVerdicts(NOW, session_id), 1),
         (hold, 8),
         (resume, 4),
@@ -199,7 +200,7 @@ def run_case(rng):
         build_approval(REQUESTS[0]),
         build_integration(REQUESTS[0]),
     ):
-        if isinstance(command, commands.Change):
+        if isinstance(command, commands.CallCommand):
             nonce = build_start_nonce(pair.state, pair.state.ledger.position)
             command = replace(command, nonce=nonce)
         pair.apply_command(sign_documents(command))

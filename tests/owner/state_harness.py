@@ -150,7 +150,7 @@ class OwnerHarness:
     def decide(self, request_id, kind, data_owner=DATA_OWNER):
         decision = DecisionDocument(request_id=request_id, dataset=DATASET, kind=kind)
         caller = build_identity(*data_owner)
-        return self.apply(commands.Decide, caller, os.urandom(32), wrap_document(decision))
+        return self.apply(commands.Decide, caller, self.start_change(), wrap_document(decision))
 
     def integrate(self, max_runs=100, is_approved=True, **fields):
         request = wrap_document(build_request(max_runs=max_runs, **fields))

@@ -68,6 +68,7 @@ def start_run(snapshot_id, snapshot_ids, replies, slots=None):
     state.budgets.year, workers.memory_shares = YEAR, [2**30]
     state.governance.requests = {("request", DATASET): SimpleNamespace(block_position=0)}
     state.governance.datasets = {DATASET: SimpleNamespace(snapshot_id="new", publication_id="1")}
+    state.governance.abandoned_ids = set()
     snapshots = SimpleNamespace(
         has_snapshot=snapshot_ids.__contains__, list_snapshot_ids=lambda: frozenset(snapshot_ids)
     )

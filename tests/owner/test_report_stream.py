@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import datetime
 from types import SimpleNamespace
 from unittest import mock
 
@@ -13,7 +14,7 @@ from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.link_estimator import LinkEstimator
 from riverbend.protocol.hub_calls import Report
 from riverbend.system.errors import OverloadedError
-from tests.owner.state_harness import SENDER, UNIT, OwnerHarness
+from tests.owner.state_harness import DATASET, SENDER, UNIT, OwnerHarness
 
 
 class ScriptedHub:
@@ -92,19 +93,34 @@ def test_refused_reports_are_repeated_in_order_once_their_predecessor_is_answere
     asyncio.run(refuse_reports())
 
 
+def build_claims(owner, **fields):
+    link = mock.Mock(get_time=lambda: 0.0, estimator=LinkEstimator())
+    queue = mock.Mock(verdicts={}, window=EscrowWindow(owner.state))
+    queue.sender.id = SENDER
+    queue.sender.may_have_left.return_value = False
+    receipts = mock.Mock(position=owner.state.ledger.position)
+    claims, _ = reports.ReportStream(
+        owner.state, link, 1, queue, receipts, **fields
+    )._build_claims()
+    return list(claims.values())
+
+
+@pytest.mark.parametrize(("day_offset", "has_envelope"), [(-1, True), (0, False)])
+def test_a_waiting_envelope_expires_by_the_day_of_the_leader(day_offset, has_envelope):
+    owner = OwnerHarness()
+    owner.integrate(expires_on=datetime.date(2027, 1, 3))
+    assert owner.hold("run") == "held"
+    day = owner.state.governance.requests[owner.request_id, DATASET].expiry_day + day_offset
+    (claim,) = build_claims(owner, get_latest_day=lambda: day)
+    assert bool(claim.partial) == has_envelope
+
+
 def test_no_envelope_overtakes_one_that_waits_for_the_window():
     owner = OwnerHarness()
     owner.integrate()
     for run_id, epsilon in {"first": 1000, "large": UNIT * 6 // 10, "later": 1000}.items():
         assert owner.hold(run_id, epsilon) == "held"
-    link = mock.Mock(get_time=lambda: 0.0, estimator=LinkEstimator())
-    queue = mock.Mock(verdicts={}, window=EscrowWindow(owner.state))
-    queue.sender.id = SENDER
-    queue.sender.may_have_left.return_value = False
-    position = owner.state.ledger.position
-    stream = reports.ReportStream(owner.state, link, 1, queue, mock.Mock(position=position))
-    claims, _ = stream._build_claims()
-    assert [claim.run_id for claim in claims.values()] == ["first"]
+    assert [claim.run_id for claim in build_claims(owner)] == ["first"]
 
 
 @pytest.mark.parametrize(("byte_count", "expected"), [(2000, True), (50_000, False)])
@@ -113,3 +129,14 @@ def test_only_a_large_outstanding_envelope_prevents_a_new_measurement(byte_count
     estimator.record_report(0, 3, 47_000)
     estimator.outstanding_byte_count = byte_count
     assert estimator.may_send_padding(now=0) == expected
+
+
+@pytest.mark.parametrize(("seconds", "has_grown"), [(0.8, True), (4.2, False)])
+def test_padding_grows_past_slow_start_but_not_on_a_slow_link(seconds, has_grown):
+    estimator, envelope_byte_count = LinkEstimator(), 2_000_000
+    estimator.record_report(0, 0.2, 0)
+    byte_count = estimator.choose_padding_bytes(envelope_byte_count)
+    estimator.record_report(1, 1 + seconds, byte_count)
+    estimator.record_padding(seconds, 1 + seconds)
+    assert estimator.may_send_padding(1 + seconds) == has_grown
+    assert (estimator.choose_padding_bytes(envelope_byte_count) > byte_count) == has_grown

@@ -1,7 +1,5 @@
 """Changes and decisions that meet a restore of all of a hospital's disks."""
 
-import os
-
 import pytest
 
 from riverbend import ConflictError, PermissionDeniedError, UnavailableError
@@ -75,7 +73,7 @@ def test_a_refused_change_stays_refused_after_a_restore(harness):
 def test_a_recovered_approval_is_not_refused_after_its_author_is_removed(harness):
     backup = harness.owner.copy()
     decision = wrap_document(DecisionDocument(request_id="a", dataset=DATASET, kind="approve"))
-    approval = (commands.Decide, build_identity(*DEPUTY), os.urandom(32), decision)
+    approval = (commands.Decide, build_identity(*DEPUTY), harness.owner.start_change(), decision)
     position = harness.owner.apply(*approval)
     harness.owner.set_data_owner(DEPUTY[0], b"")
     check_restore(harness, backup)
@@ -199,3 +197,11 @@ def test_a_dataset_has_one_vote_in_every_history(harness):
         check_restore(harness, backup)
     rows = [row for row in harness.read_facts()["requests"] if row[0] != harness.owner.request_id]
     assert rows == [("approved", 1, 0, 0), ("vetoed", 0, 1, 0)]
+
+
+def test_a_delayed_approval_does_not_apply_after_a_restore(harness):
+    decision = wrap_document(DecisionDocument(request_id="a", dataset=DATASET, kind="approve"))
+    approval = (commands.Decide, build_identity(*DEPUTY), harness.owner.start_change(), decision)
+    check_restore(harness, harness.owner.copy())
+    assert harness.owner.apply(*approval) is None
+    assert not harness.owner.state.governance.requests["a", DATASET].approval_position

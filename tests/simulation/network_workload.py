@@ -6,6 +6,7 @@ import functools
 
 from msgspec.structs import replace
 
+from riverbend.client.changes import make_change
 from riverbend.model.request_file import RequestDraft
 from riverbend.model.statistic import STATISTIC_VERSION, Statistic
 from riverbend.protocol import hub_calls, owner_calls
@@ -181,9 +182,11 @@ class NetworkWorkload(StaffWorkload):
             requests.cancellations.add((request_id, "rejected"))
         decision = DecisionDocument(request_id=request_id, dataset=dataset, kind=kind)
         signed, start_time = data_owner.sign("decision", encode(decision)), self._simulation.now
-        call = owner_calls.Decide(signed, request=self.requests[request_id])
-        await self.call_group(data_owner, owner, call)
-        if kind != "approve":
+        call = functools.partial(owner_calls.Decide, signed, request=self.requests[request_id])
+        if kind == "approve":
+            await make_change(functools.partial(self.call_group, data_owner, owner), call)
+        else:
+            await self.call_group(data_owner, owner, call())
             requests.observe_block(request_id, owner, start_time)
         requests.check_decision(request_id, await self.read_request(request_id), dataset, kind)
 

@@ -180,8 +180,8 @@ def _keep_first_sender(resume_debit, rule, resume, revocations):
     return resume_debit(rule, replace(resume, sender=sender), revocations)
 
 
-def _claim_as_first_sender(build_claim, rule, debit, receipted_position, _sender):
-    return build_claim(rule, debit, receipted_position, debit.sender)
+def _claim_as_first_sender(build_claim, rule, debit, receipted_position, _sender, day):
+    return build_claim(rule, debit, receipted_position, debit.sender, day)
 
 
 # For each bug: its scenario, the violation, and its injections.

@@ -59,9 +59,9 @@ def add_new_owner(scenario):
     assert scenario.run_task(change) is None
 
 
-def build_decision(credentials, request_id, kind):
+def build_decision(credentials, request_id, kind, *nonce):
     document = DecisionDocument(request_id=request_id, dataset=DATASET, kind=kind)
-    return owner_calls.Decide(credentials.sign("decision", encode(document)))
+    return owner_calls.Decide(credentials.sign("decision", encode(document)), *nonce)
 
 
 def drop_replies(patch, call_type):
@@ -84,7 +84,8 @@ def test_an_approval_in_force_is_not_refused_after_a_restore(scenario, monkeypat
     add_new_owner(scenario)
     request_id = scenario.run_task(scenario.workload.submit_request((DATASET,), 10))
     scenario.checker.requests.signed_approvals.add((request_id, DATASET))
-    call = build_decision(NEW_OWNER, request_id, "approve")
+    nonce = scenario.call_group(NEW_OWNER, owner_calls.StartChange())
+    call = build_decision(NEW_OWNER, request_id, "approve", nonce)
     with monkeypatch.context() as patch:
         drop_replies(patch, owner_calls.Decide)
         task = scenario.workload.start_task(get_error_type(send_call(scenario, NEW_OWNER, call)))
@@ -94,10 +95,11 @@ def test_an_approval_in_force_is_not_refused_after_a_restore(scenario, monkeypat
     scenario.simulation.run_for(5)
     scenario.stop_losing_calls()
     scenario.simulation.run_for(30)
-    assert get_state(scenario).governance.requests[request_id, DATASET].approval_position
+    position = get_state(scenario).governance.requests[request_id, DATASET].approval_position
+    assert position
     assert task.result() is None
     repetition = build_decision(NEW_OWNER, request_id, "approve")
-    assert scenario.call_group(NEW_OWNER, repetition) is None
+    assert scenario.call_group(NEW_OWNER, repetition) == position
 
 
 def test_a_recovered_change_is_not_refused_after_its_authors_removal(scenario, monkeypatch):

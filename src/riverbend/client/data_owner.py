@@ -61,9 +61,13 @@ class DataOwnerClient(BaseClient):
             DecisionDocument(request_id=request_id, dataset=dataset, kind=kind, reason=reason)
             for dataset in datasets
         ]
-        confirmations = await asyncio.gather(*map(self._send_decision, documents))
+        errors = await asyncio.gather(*map(self._send_decision, documents))
+        for error in errors:
+            # The hospital has refused one attempt, so the advice on an outage would mislead.
+            if error and isinstance(error.__cause__, RiverbendError):
+                return decisions.DecisionOutcome(None, str(error), UnavailableError)
         outcome = None
-        if all(confirmations):
+        if not any(errors):
             # A committed decision is not reported as refused, even if the hub has lost the request.
             with contextlib.suppress(RiverbendError):
                 outcome = await self._get_decided_request(request_id)
@@ -121,19 +125,24 @@ class DataOwnerClient(BaseClient):
                 return approved_datasets or datasets
         return [self._get_own_dataset(await self.get_request_document(request_id))]
 
-    async def _send_decision(self, decision: DecisionDocument) -> bool:
-        """Return whether the hospital and the hub have committed decision."""
-        with contextlib.suppress(UnavailableError):
+    async def _send_decision(self, decision: DecisionDocument) -> UnavailableError | None:
+        """Return None once the hospital and the hub have committed decision."""
+        try:
             signed = self.credentials.sign("decision", encode(decision))
-            cached = self._requests.find_value(decision.request_id)
             if decision.kind == "approve":
                 # The hospital reads the statistic's version from this document.
-                cached = await self._load_request(decision.request_id)
-            await self.call_hospital(
-                owner_calls.Decide(signed, request=cached[0] if cached else None)
-            )
-            return True
-        return False
+                request, _ = await self._load_request(decision.request_id)
+                await make_change(
+                    self.call_hospital, lambda nonce: owner_calls.Decide(signed, nonce, request)
+                )
+            else:
+                cached = self._requests.find_value(decision.request_id)
+                await self.call_hospital(
+                    owner_calls.Decide(signed, request=cached[0] if cached else None)
+                )
+        except UnavailableError as error:
+            return error
+        return None
 
     async def _assess_unconfirmed(
         self, documents: list[DecisionDocument]

@@ -199,7 +199,7 @@ class OwnerApi:
                     f"the request is of an earlier release; ask its author to {RESUBMIT_ADVICE}"
                 )
 
-    async def _decide_request(self, caller: Identity, call: owner_calls.Decide) -> None:
+    async def _decide_request(self, caller: Identity, call: owner_calls.Decide) -> int | None:
         if self._credentials.verifier.verify("decision", call.decision) != caller:
             raise PermissionDeniedError(f"{caller.name} cannot submit another member's decision")
         decision = decode(call.decision.payload, DecisionDocument)
@@ -211,10 +211,13 @@ class OwnerApi:
         fields = (caller, call.attempt_id, call.decision, request)
         command = commands.Decide(get_unix_milliseconds(), *fields)
         # An unconfirmed ledger keeps a rejection or revocation, but gives it no position yet.
-        while not (position := await commit_command(self._replica, command)):
+        position: int | None
+        while (position := await commit_command(self._replica, command)) == 0:
             await self.wait_for_confirmed_ledger()
-        failure = "the hospital has committed the decision, and the hub has not yet answered"
-        await self._wait_for_receipt(position, failure, _REPORT_WAIT_SECONDS)
+        if position:
+            failure = "the hospital has committed the decision, and the hub has not yet answered"
+            await self._wait_for_receipt(position, failure, _REPORT_WAIT_SECONDS)
+        return position
 
     async def _start_change(self, caller: Identity, _call: owner_calls.StartChange) -> bytes:
         await self._begin_ledger_read(caller)

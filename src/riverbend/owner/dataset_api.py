@@ -1,5 +1,6 @@
 """The calls that upload, publish, copy and compute on a hospital's snapshots."""
 
+import asyncio
 import contextlib
 import hmac
 import os
@@ -14,7 +15,7 @@ from riverbend.engine.version import ENGINE_VERSION
 from riverbend.model.epsilon import validate_epsilon
 from riverbend.model.request_file import check_dataset_name
 from riverbend.model.schema import validate_schema
-from riverbend.node.base import get_unix_milliseconds
+from riverbend.node.base import commit_command, get_unix_milliseconds
 from riverbend.node.service import Service
 from riverbend.owner.api import OwnerApi, check_own_dataset
 from riverbend.owner.compute import tasks
@@ -27,11 +28,15 @@ from riverbend.owner.state.publications import Publication
 from riverbend.protocol import owner_calls
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.schema import load_default_schema
+from riverbend.storage.format import MANIFEST_NAME
 from riverbend.system.configuration import Member
 from riverbend.system.errors import ConflictError, UnavailableError
+from riverbend.system.retries import retry_while_unavailable
 from riverbend.transport.identity import Identity
 
 _JOINER_TIMEOUT_SECONDS = 5.0
+# The end of an upload waits this long for an election, and for a sync with the hub.
+_MANIFEST_TIMEOUT_SECONDS = 25.0
 
 
 @dataclass
@@ -145,7 +150,35 @@ class DatasetApi:
         return hmac.digest(self._state.noise_secret, message, "sha256")
 
     async def _write_chunk(self, _caller: Identity, call: owner_calls.WriteSnapshotChunk) -> None:
+        if call.file_name == MANIFEST_NAME:
+            try:
+                async with asyncio.timeout(_MANIFEST_TIMEOUT_SECONDS):
+                    await retry_while_unavailable(self._abandon_lost_publications)
+            except TimeoutError:
+                raise UnavailableError(
+                    f"{self._name} cannot finish an upload: it needs a majority of the replicas "
+                    "and, after a restore or a reboot, the hub"
+                ) from None
         await self._snapshots.write_chunk(call)
+
+    async def _abandon_lost_publications(self) -> None:
+        """Precede the end of every upload, whatever its rows, so that it serves no earlier import.
+
+        A snapshot's id is a hash of its rows, so only equal rows would bring a lost one back.
+        """
+        # A recovery may still bring a publication.
+        await self._api.wait_for_confirmed_ledger()
+        for entry in list(self._state.governance.datasets.values()):
+            if entry.publication_id in self._state.governance.abandoned_ids:
+                continue
+            if await self._snapshots.install_snapshot(entry.snapshot_id):
+                continue
+            copies = list((await self._list_copies()).values())
+            if any(entry.snapshot_id in (ids or ()) for ids in copies):
+                continue
+            if copies.count(None) * 2 >= len(copies):
+                raise UnavailableError(f"no majority has said whether it has {entry.dataset}")
+            await commit_command(self._replica, commands.AbandonPublication(entry.publication_id))
 
     async def _install_snapshot(self, _caller: Identity, call: owner_calls.InstallSnapshot) -> bool:
         self._snapshots.touch_snapshot(call.snapshot_id)

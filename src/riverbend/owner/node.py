@@ -188,6 +188,12 @@ class OwnerNode(Node):
             + (", but the disk has too little space" if entry.snapshot_id in oversized_ids else "")
             for name, entry in governance.datasets.items()
             if not self.snapshots.has_snapshot(entry.snapshot_id)
+            and entry.publication_id not in governance.abandoned_ids
+        ]
+        problems += [
+            f"no replica had the rows of {name} when an import began; import it again"
+            for name, entry in governance.datasets.items()
+            if entry.publication_id in governance.abandoned_ids
         ]
         problems += [
             f"a recovery could not bring back the latest import of {name}; import it again"

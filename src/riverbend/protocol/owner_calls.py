@@ -36,17 +36,21 @@ def _is_stored_outcome(error: BaseException) -> bool:
     return not (isinstance(error, PermissionDeniedError) and error.is_certificate_invalid)
 
 
-class Decide(Call[None], frozen=True):
-    """Commit a signed DecisionDocument. The reply waits until the hub has committed it too."""
+class Decide(Call[Count | None], frozen=True):
+    """Commit a signed DecisionDocument. The reply waits until the hub has committed it too.
+
+    It is a ledger position, or None for an approval that has to start again; see StartChange.
+    """
 
     decision: Signed
     # Every copy of the call gets the outcome of the first, also a refusal, until a restore.
+    # That of an approval is from StartChange. A block only restricts, and needs no synced ledger.
     attempt_id: Nonce = msgspec.field(default_factory=lambda: os.urandom(32))
     # The signed RequestDocument, which the hospital returns to a hub that loses it.
     request: Signed | None = None
 
     def is_refusal_final(self, error: BaseException) -> bool:
-        # A restore can lose a stored refusal, and no nonce then stops a delayed copy.
+        # A restore can lose a stored refusal, and nothing then stops a delayed block.
         return False
 
 

@@ -189,7 +189,7 @@ class GroupClient:
                     raise UnavailableError(
                         f"{self._group} refused one attempt ({definite_refusal}), but another may "
                         "have applied; repeating the call is safe"
-                    )
+                    ) from definite_refusal
                 self.has_failed_attempt.set()
                 if not done and endpoint.is_connected:
                     self._silence_times[endpoint] = loop.time()

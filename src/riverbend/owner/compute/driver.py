@@ -401,6 +401,8 @@ class ComputeDriver:
             return f"request {source.request_id} is revoked"
         entry = governance.datasets.get(source.dataset)
         is_current = entry and entry.snapshot_id == source.snapshot_id
+        if entry and is_current and entry.publication_id in governance.abandoned_ids:
+            return f"{source.dataset} awaits an import"
         if not is_current and not self._snapshots.has_snapshot(source.snapshot_id):
             return f"snapshot {source.snapshot_id} has been replaced"
         return None

@@ -15,8 +15,10 @@ _TRANSFER_FACTOR = 1.5
 # A smaller report measures only the latency.
 _MIN_MEASURED_BYTES = 2**15
 # Until a report shows more, the link is assumed to upload only this much. An envelope that would
-# then be late is preceded by padding of at most this size, which risks no epsilon.
-_UNMEASURED_BYTES_PER_SECOND, MAX_PADDING_BYTES = 8_000, 2**17
+# then be late is preceded by padding, which risks no epsilon.
+_UNMEASURED_BYTES_PER_SECOND = 8_000
+# Padding may have this size, or take this long. A fixed size would measure only TCP's slow start.
+_BASE_PADDING_BYTES, _PADDING_SECONDS = 2**17, 2.0
 # Padding takes at most one part in this many of the link's time.
 _PADDING_INTERVAL_FACTOR = 10
 # Queues and scheduling only ever add delay, so the best sample of these periods is the estimate.
@@ -76,6 +78,8 @@ class LinkEstimator:
         self._commit_seconds = 0.0
         self._upload_seconds_per_byte = 1 / _UNMEASURED_BYTES_PER_SECOND
         self._padding_time = -math.inf
+        # The last result of choose_padding_bytes, before the envelope's length capped it.
+        self._padding_limit_bytes = _BASE_PADDING_BYTES
 
     @property
     def transit_seconds(self) -> float:
@@ -139,6 +143,16 @@ class LinkEstimator:
         is_idle = self.outstanding_byte_count < _MIN_MEASURED_BYTES and now >= self._padding_time
         return is_idle and self._upload_seconds_per_byte > 0
 
+    def _compute_padding_limit(self) -> int:
+        seconds_per_byte = max(self._upload_seconds_per_byte, 1e-12)
+        return max(int(_PADDING_SECONDS / seconds_per_byte), _BASE_PADDING_BYTES)
+
+    def choose_padding_bytes(self, envelope_byte_count: int) -> int:
+        """Return the size of the padding that is about to be sent in place of an envelope."""
+        self._padding_limit_bytes = self._compute_padding_limit()
+        return min(envelope_byte_count, self._padding_limit_bytes)
+
     def record_padding(self, seconds: float, now: float) -> None:
-        """Note the reply to a report with padding."""
-        self._padding_time = now + _PADDING_INTERVAL_FACTOR * seconds
+        """Note the reply to a report with padding. A much larger one may follow at once."""
+        has_doubled = self._compute_padding_limit() >= 2 * self._padding_limit_bytes
+        self._padding_time = now + _PADDING_INTERVAL_FACTOR * seconds * (not has_doubled)

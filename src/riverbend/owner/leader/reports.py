@@ -13,7 +13,6 @@ from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.fair_queue import Demand, FairQueue
 from riverbend.owner.leader.hub_link import CALL_TIMEOUT_SECONDS, HubLink
-from riverbend.owner.leader.link_estimator import MAX_PADDING_BYTES
 from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
@@ -51,6 +50,8 @@ class ReportStream:
     records_version: int = 0
     # Returns the first two fields of OwnerLoad, the second in seconds.
     measure_queue: Callable[[], tuple[int, float]] = lambda: (0, 0.0)
+    # Returns RunTerms.day.
+    get_latest_day: Callable[[], int] = lambda: 0
     _reported_version: int = 0
     _declines: list[Answer] = field(default_factory=list)
     # The debits of the outstanding reports.
@@ -207,8 +208,8 @@ class ReportStream:
         return claims, charges
 
     def _build_claim(self, debit: Debit) -> Answer:
-        sender_id = self._queue.sender.id
-        claim = self._state.release.build_claim(debit, self.receipted_position, sender_id)
+        fields = (self.receipted_position, self._queue.sender.id, self.get_latest_day())
+        claim = self._state.release.build_claim(debit, *fields)
         return Answer(claim.run_id) if claim.partial and not self._may_send(debit) else claim
 
     def _add_envelopes(self, claims: dict[int, Answer]) -> collections.Counter[str]:
@@ -260,7 +261,7 @@ class ReportStream:
             is_query = not (claims[position].partial or claims[position].decline_reason)
             is_open_query = is_query and self._link.is_run_open(debit.entry.run_id)
             if is_open_query and not self._is_deliverable(debit):
-                byte_count = min(len(debit.partial), MAX_PADDING_BYTES)
+                byte_count = self._estimator.choose_padding_bytes(len(debit.partial))
                 claims[position] = replace(claims[position], padding=bytes(byte_count))
                 self._estimator.outstanding_byte_count += byte_count
                 return

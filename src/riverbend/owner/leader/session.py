@@ -108,8 +108,9 @@ class HubSession:
         self._runs = RunServer(*parts, *callbacks)
         receipts = ReceiptBuilder(state, credentials.sign, position, max_position=position)
         version = state.read_network_records().version
+        getters = (self._compute.measure_queue, self._get_latest_day)
         self._reports = ReportStream(
-            state, link, session.number, queue, receipts, version, self._compute.measure_queue
+            state, link, session.number, queue, receipts, version, *getters
         )
         PullStream(link, session.number, version, self._handle_work).start_pulls()
         link.tasks.create_task(self._reports.send_reports())

@@ -17,7 +17,8 @@ from riverbend.owner.state.ledger import Ledger
 from riverbend.owner.state.publications import encrypt_publication
 from riverbend.privacy.pacing import get_year_start
 from riverbend.protocol import ledger as entries
-from riverbend.protocol.encoding import encode
+from riverbend.protocol.documents import DecisionDocument
+from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.owner_calls import build_nonce, get_nonce_position
 from riverbend.system import errors
 from riverbend.system.errors import ConflictError
@@ -68,8 +69,11 @@ class Changes:
         """Return the position of the record of a call, or 0 if it has none."""
         return self._store.fetch_value("SELECT position FROM changes WHERE id = ?", change_id) or 0
 
-    def apply_decision(self, command: commands.Decide) -> int:
-        """Apply Decide once, and return the position of the entry that expresses the decision."""
+    def apply_decision(self, command: commands.Decide) -> int | None:
+        """Apply Decide once, and return the position of the entry that expresses the decision.
+
+        Return None for an outdated approval.
+        """
         change_id = compute_decision_id(command)
         if position := self.find_position(change_id):
             return position
@@ -77,8 +81,22 @@ class Changes:
         with self._keep_refusal(change_id):
             if position := self._governance.check_decision(entry, command.caller.public_key):
                 return position
+        if self._is_outdated_approval(command):
+            return None
         self.save_caller(command)
         return self._ledger.append_entry(entries.ChangeEntry(change_id, entry))
+
+    def _is_outdated_approval(self, command: commands.Decide) -> bool:
+        """Tell whether the hospital may have refused a repetition since the approval began.
+
+        Only a listing, an import or a lost history turns a refusal into an acceptance.
+        """
+        decision = decode(command.decision.payload, DecisionDocument)
+        if decision.kind != "approve":
+            return False
+        subjects = (f"data_owner/{command.caller.name}", f"snapshot/{decision.dataset}")
+        position = max(map(self.get_change_position, subjects))
+        return self.precedes_epoch(command.nonce) or get_nonce_position(command.nonce) < position
 
     def save_caller(self, command: commands.Decide) -> None:
         """Note the certificate that made a decision, which a recovery checks again."""

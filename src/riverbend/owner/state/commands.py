@@ -66,6 +66,15 @@ class PublishDataset(CallCommand, frozen=True):
     budget: Count
 
 
+class AbandonPublication(Command, frozen=True):
+    """Let no run read the rows of a publication any more, because the replicas have lost them.
+
+    Otherwise an upload would serve it again exactly if no patient has changed.
+    """
+
+    publication_id: Name
+
+
 class SetPolicy(CallCommand, frozen=True):
     """Change some fields of a dataset's policy, for the open year and later ones."""
 
@@ -288,7 +297,7 @@ class FinishFetch(Command, frozen=True):
 Change = SetDataOwner | PublishDataset | SetPolicy | ConfirmBudget | OpenYearManually
 RecoveryCommand = AdoptRecords | DiscardRecords | RepeatRecords | ConfirmLedger | FinishFetch
 _TimeCommand = OpenYear | AdvanceClock | RewindClock | SetDay
-_GovernanceCommand = Change | Decide | Veto | Integrate | _TimeCommand
+_GovernanceCommand = Change | Decide | Veto | Integrate | AbandonPublication | _TimeCommand
 _RunCommand = Hold | Resume | Settle | RecordLostVerdicts | DebitBatch | RaiseSlot
 _SessionCommand = StartSession | StoreRevocations | StoreNetworkRecords | KeepRequest
 OwnerCommand = _GovernanceCommand | _RunCommand | _SessionCommand | RecoveryCommand

@@ -79,6 +79,9 @@ class Governance:
         self.datasets: dict[str, Publication] = {}
         for entry in self.publications.values():
             self._load_dataset(entry)
+        # The publication ids of all AbandonPublication commands.
+        query = "SELECT value FROM settings WHERE name GLOB 'abandoned_publication/*'"
+        self.abandoned_ids: set[str] = {row[0].decode() for row in store.execute(query)}
 
     def _load_dataset(self, entry: entries.PublicationEntry) -> None:
         if publication := decrypt_publication(entry, self.read_noise_secret()):
@@ -124,6 +127,11 @@ class Governance:
         if previous := self.datasets.pop(dataset, None):
             query = "INSERT OR IGNORE INTO replaced_snapshots VALUES (?)"
             self._store.execute(query, (previous.snapshot_id,))
+
+    def abandon_publication(self, publication_id: str) -> None:
+        """Apply AbandonPublication."""
+        self._store.set_setting(f"abandoned_publication/{publication_id}", publication_id.encode())
+        self.abandoned_ids.add(publication_id)
 
     def count_debit(self, debit: entries.DebitEntry) -> None:
         """Count a new debit toward its request's max_runs."""

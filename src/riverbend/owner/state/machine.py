@@ -167,6 +167,8 @@ class OwnerState:
             case commands.Veto():
                 for entry in command.entries:
                     self.governance.veto_request(entry)
+            case commands.AbandonPublication():
+                self.governance.abandon_publication(command.publication_id)
             case commands.Integrate():
                 self.governance.integrate_request(command.entry, command.dataset)
             case commands.OpenYear():
@@ -198,13 +200,13 @@ class OwnerState:
             self.ledger.append_entry(command.loss)
             self.debits.append_run_ids(LostRunsEntry, command.open_run_ids)
 
-    def _decide_request(self, command: commands.Decide) -> int:
-        """Return the position of the entry that expresses the decision, or 0 if it must wait."""
-        position = 0
+    def _decide_request(self, command: commands.Decide) -> int | None:
+        """Return the result of Changes.apply_decision, or 0 if the decision must wait."""
+        position: int | None = 0
         if self.ledger.is_confirmed:
             position = self.changes.apply_decision(command)
         else:
             self.recovery.defer_decision(command)
-        if command.request:
+        if command.request and position is not None:
             self.kept_requests.add_request(ReturnedRequest(command.request, command.recorded_at))
         return position

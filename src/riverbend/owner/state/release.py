@@ -108,7 +108,7 @@ class ReleaseRule:
         """Return why nothing may leave for a run without a debit, or for a debit.
 
         Every new debit, value of an early debit, resumption and envelope passes this one check.
-        day is RunTerms.day, where a command has one.
+        day is the latest that the leader cannot rule out, as in RunTerms.day.
         """
         run = subject.entry if isinstance(subject, Debit) else subject
         request = self._governance.requests[run.request_id, run.dataset]
@@ -236,6 +236,8 @@ class ReleaseRule:
         early_debit = self._debits.find_early_debit(run.run_id) if candidate.commitment else None
         if not early_debit and (obstacle := self.find_obstacle(run)):
             return obstacle
+        if run.get_new_epsilon() and hold.publication_id in self._governance.abandoned_ids:
+            return NOT_READY
         if candidate.signer_serial_number in revocations.serial_numbers:
             return "invalid_run"
         if candidate.signer and revocations.is_revoked(candidate.signer):
@@ -324,6 +326,8 @@ class ReleaseRule:
         Whether a later import gives the debited value would show whether it has changed a patient.
         An early debit may still read the rows that it pins, unless a restore may have lost them.
         """
+        if debit.entry.publication_id in self._governance.abandoned_ids:
+            return True
         publication = self._governance.publications.get(debit.entry.dataset)
         if publication and publication.publication_id == debit.entry.publication_id:
             return False
@@ -392,10 +396,12 @@ class ReleaseRule:
         position = max(debit.position, self._ledger.values.get("leader_position", 0))
         return self._ledger.is_confirmed and position <= receipted_position
 
-    def build_claim(self, debit: Debit, receipted_position: int, sender: bytes) -> Answer:
+    def build_claim(
+        self, debit: Debit, receipted_position: int, sender: bytes, day: int = 0
+    ) -> Answer:
         """Return the most that sender may send for debit: its envelope, a decline or a query."""
         entry = debit.entry
-        if prohibition := self.find_prohibition(debit):
+        if prohibition := self.find_prohibition(debit, day):
             return Answer(entry.run_id, prohibition)
         is_sender = debit.sender in (sender, ANY_SENDER)
         if not (debit.partial and is_sender and self.is_receipted(debit, receipted_position)):
