@@ -111,6 +111,9 @@ class InProcessHub:
         self.loop = None
         self.restore(self.empty_backup)
 
+    def get_warnings(self):
+        return self._node.state.generations.list_warnings()
+
     def create_backup(self):
         self._node.state.flush()
         blobs = {path.name: path.read_bytes() for path in self.blob_directory.iterdir()}

@@ -194,6 +194,16 @@ def test_the_costly_backlog_of_one_researcher_refuses_no_run_of_another(
         hub.answer_runs(1, 3)
 
 
+@pytest.mark.parametrize("researcher", ["rika", None])
+def test_the_costly_backlog_of_one_researcher_refuses_no_burst_of_others(researcher):
+    hub = Hub()
+    hub.add_runs(1000, "other")
+    hub.loads["a"] = OwnerLoad(1000, 3_000_000)
+    for _ in range(500):
+        assert hub.assess_run() is None
+        hub.add_runs(1, researcher)
+
+
 def test_an_owner_that_reports_without_answering_is_not_taken_for_a_silent_one(hub):
     hub.running_counts["rika"], hub.loads["a"] = 900, OwnerLoad(900, 60_000)
     hub.answer_runs(0, 4)

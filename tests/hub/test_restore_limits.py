@@ -4,8 +4,9 @@ import contextlib
 
 import pytest
 
-from riverbend import ConflictError, NotFoundError, UnavailableError
+from riverbend import ConflictError, NotFoundError, PermissionDeniedError, UnavailableError
 from tests.hub.test_closures import finish_run
+from tests.hub.test_departures import remove_absent_majority, restore_hub, retire_hospital
 from tests.hub.test_network_records import list_requests
 
 
@@ -80,6 +81,26 @@ def test_a_request_whose_hospitals_were_absent_at_their_removal_can_be_withdrawn
             pending_network.set_membership(name, is_removed=True)
     pending_network.withdraw_request()
     assert pending_network.get_request_state() == "withdrawn"
+
+
+@mark_limit(ABSENT_HOLDER, pytest.fail.Exception)
+def test_a_revocation_survives_while_only_revoked_hospitals_have_returned(network):
+    remove_absent_majority(network)
+    for name in "bc":
+        network.authority.revoke_certificates(group=name)
+    network.publish_revocations("rika")
+    network.restore("before the run")
+    network.sync("bc")
+    with pytest.raises((PermissionDeniedError, UnavailableError)):
+        network.get_request_state()
+
+
+@mark_limit("the lost history may have had its veto", UnavailableError)
+def test_a_rejection_is_read_although_a_hospital_never_returns_from_a_loss(pending_network):
+    pending_network.a.decide("reject")
+    restore_hub(pending_network, "pending")
+    retire_hospital(pending_network, "b")
+    assert pending_network.get_request_state() == "rejected"
 
 
 def test_an_uncommitted_admission_in_an_image_is_not_resumed_past_max_runs(network):

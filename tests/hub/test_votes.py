@@ -195,7 +195,7 @@ def test_a_removed_hospital_that_has_approved_delays_no_rejection(network):
 @pytest.mark.parametrize("loss", LOSSES)
 def test_a_read_waits_in_the_sync_window_for_the_veto_of_a_removed_hospital(network, loss):
     network.set_membership("a", is_removed=True)
-    network.b.session = None
+    network.b.decide("approve")
     network.withdraw_request()
     network.restore("pending", loss)
     network.sync("bc")

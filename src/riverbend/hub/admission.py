@@ -187,6 +187,9 @@ class AdmissionControl:
         researcher, backlog_count = measurement.largest_backlog
         backlog_count = min(backlog_count, self._state.runs.running_counts[researcher])
         if researcher != run.researcher:
+            # The queue's mean and speed are then those of the backlog, and say nothing of a burst.
+            if open_count - backlog_count < min(backlog_count, UNTIMED_RUN_COUNT):
+                return None
             rank = min(rank, open_count + 1 - backlog_count + own_count + 1)
         # Both checks price a run at the queue's mean, which says nothing of a few cheap runs.
         if rank <= _TIMED_RUN_COUNT:

@@ -11,6 +11,11 @@ from typing import Any
 from riverbend.consensus.replica import Replica
 from riverbend.hub.link import MAX_FEED_AGE_SECONDS
 from riverbend.hub.state import commands
+from riverbend.hub.state.durability import (
+    is_catalog_durable,
+    is_membership_durable,
+    is_revocation_durable,
+)
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.sync_window import wait_for_sync
 from riverbend.node.base import get_unix_milliseconds
@@ -26,41 +31,6 @@ from riverbend.transport.identity import Identity
 
 _STORAGE_TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.05
-
-
-def _list_stored_versions(state: HubState, excluded_owner: str = "") -> list[int]:
-    """Return the version of the network records at each member that can still connect."""
-    names = [name for name in state.owners.list_members() if name != excluded_owner]
-    return [
-        record.records_version
-        for record in map(state.owners.records.__getitem__, names)
-        if not (record.leader and state.store.revocations.is_revoked(record.leader))
-    ]
-
-
-def is_membership_durable(state: HubState, version: int, owner: str) -> bool:
-    """Return whether any half of the members, owner included, has one that has stored version.
-
-    owner may be gone for good, so all the others suffice too. It cannot be the only holder.
-    """
-    versions = _list_stored_versions(state, owner)
-    holder_count = sum(item >= version for item in versions)
-    if holder_count == len(versions):
-        return True
-    record = state.owners.records.get(owner)
-    is_owner_holder = record is not None and record.records_version >= version
-    return 2 * (holder_count + is_owner_holder) > len(versions) + 1
-
-
-def is_catalog_durable(state: HubState, version: int) -> bool:
-    """Return whether a member has stored version, or there is none."""
-    return max(_list_stored_versions(state), default=version) >= version
-
-
-def is_revocation_durable(state: HubState, version: int) -> bool:
-    """Return whether more than half of the members have stored version, or there are none."""
-    versions = _list_stored_versions(state)
-    return not versions or 2 * sum(item >= version for item in versions) > len(versions)
 
 
 class NetworkApi:
@@ -101,7 +71,7 @@ class NetworkApi:
         await self._commit_revocations(call.revocation_list)
         state = self._state
         is_durable = await self._wait_until_stored(
-            lambda version: is_revocation_durable(state, version)
+            lambda version: is_revocation_durable(state.owners, version)
         )
         # By then every gateway of a connected replica has the list, or checks its feed first.
         await asyncio.sleep(2.5 * MAX_FEED_AGE_SECONDS)
@@ -113,7 +83,7 @@ class NetworkApi:
     async def _publish_catalog(self, caller: Identity, call: PublishCatalog) -> None:
         await self._commit_command(commands.StoreCatalog(call.catalog, caller.name))
         if not await self._wait_until_stored(
-            lambda version: is_catalog_durable(self._state, version)
+            lambda version: is_catalog_durable(self._state.owners, version)
         ):
             raise UnavailableError(
                 "the catalog is in force, but no hospital has stored its key yet"
@@ -140,7 +110,7 @@ class NetworkApi:
         await self._check_change(caller, owner)
         await self._commit_command(commands.StoreMembership(call.membership, caller))
         is_durable = await self._wait_until_stored(
-            lambda version: is_membership_durable(state, version, owner)
+            lambda version: is_membership_durable(state.owners, version, owner)
         )
         if membership.is_removed != (owner in state.owners.removed_names):
             raise ConflictError(f"a later removal or admission of {owner} has replaced this one")

@@ -155,10 +155,8 @@ class HubNode(Node):
         return [f"the blob store lacks {missing_count} blobs"] if missing_count else []
 
     def get_warnings(self) -> list[str]:
-        """Name a hospital that has not synced since a known loss."""
-        generations = self.state.generations
-        error = generations.find_absence_error(generations.list_lost_members())
-        return super().get_warnings() + ([str(error)] if error else [])
+        """Add what the hub awaits after a known loss."""
+        return super().get_warnings() + self.state.generations.list_warnings()
 
     def collect_metrics(self) -> list[Metric]:
         """Add the run queue and the waits."""

@@ -1,5 +1,7 @@
 """The facts about the whole network, of which every hospital keeps a copy for the hub."""
 
+from typing import Literal
+
 import msgspec
 
 from riverbend.protocol.documents import Document
@@ -12,6 +14,18 @@ class MembershipDocument(Document, frozen=True, kw_only=True):
     owner: Name
     is_removed: bool
     number: Count
+
+
+class Departure(msgspec.Struct, frozen=True):
+    """A removed hospital's votes at its certificates' revocation. The highest number wins."""
+
+    number: Count
+    # False if the hospital has connected with a new certificate since.
+    is_active: bool = True
+    # The (request id, dataset, vote) of each of its votes against a request.
+    negative_votes: list[tuple[Name, Name, Literal["rejected", "withdrawn"]]] = []
+    # The pending requests on which it had not voted.
+    undecided_request_ids: list[Name] = []
 
 
 class NetworkRecords(msgspec.Struct, frozen=True):
@@ -27,3 +41,5 @@ class NetworkRecords(msgspec.Struct, frozen=True):
     roster: dict[Name, list[bytes]] = {}
     # The latest signed CatalogDocument of each catalog.
     catalogs: list[Signed] = []
+    # By hospital.
+    departures: dict[Name, Departure] = {}

@@ -152,6 +152,7 @@ class ReturnApi:
             [],
             [],
             call.assumes_no_loss,
+            departures=records.departures,
         )
         for signed in records.memberships:
             with _skip_invalid_record(caller):

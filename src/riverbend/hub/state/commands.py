@@ -9,6 +9,7 @@ from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Count, Name, Signed, encode
 from riverbend.protocol.fits import is_counted_run
 from riverbend.protocol.hub_calls import Report
+from riverbend.protocol.network_records import Departure
 from riverbend.transport.identity import Identity, RevocationList
 
 
@@ -264,6 +265,7 @@ class MergeNetworkRecords(Command, frozen=True):
     unverified_memberships: list[Signed]
     assumes_no_loss: bool = False
     catalogs: list[StoreCatalog] = []
+    departures: dict[Name, Departure] = {}
 
 
 class ReopenRun(FencedCommand, frozen=True):

@@ -10,8 +10,10 @@ from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.state import commands
 from riverbend.hub.state.attempts import AttemptTable
 from riverbend.hub.state.blobs import BlobTable
+from riverbend.hub.state.durability import clear_durable_removals
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.receipts import ReceiptTable
+from riverbend.hub.state.recovery.departures import DepartureRecovery
 from riverbend.hub.state.recovery.generations import Generations
 from riverbend.hub.state.recovery.results import ResultRecovery
 from riverbend.hub.state.requests import RequestTable, RunQuota
@@ -104,6 +106,7 @@ class HubState:
         self.results = ResultRecovery(
             store, self.blobs, self.requests, self.votes, self.runs, self.verdicts, notify_owner
         )
+        self.departures = DepartureRecovery(store, self.owners, self.votes)
         self.generations = Generations(
             store, self.owners, self.votes, self.verdicts, self.results, notify_owner
         )
@@ -119,6 +122,8 @@ class HubState:
         """
         self.blobs.close_stores()
         self.attempts.delete_refusals()
+        # Release 0.4 recorded none.
+        self.departures.record_departures()
         self.generations.end_generation(is_history_lost)
         self._save_changes()
         self.on_epoch()
@@ -176,6 +181,7 @@ class HubState:
             case StoreRevocations():
                 self._store_revocations(command.revocations)
                 self.generations.resolve_removals()
+                self.departures.record_departures()
             case _:
                 return self._apply_recovery_command(command)
         return None
@@ -187,6 +193,7 @@ class HubState:
             case commands.MergeNetworkRecords():
                 self.generations.merge_network_records(command)
                 self._store_revocations(command.revocations)
+                self.departures.merge_departures(command.departures)
                 for item in command.catalogs:
                     _catch_refusal(self.owners.merge_catalog, item.catalog, item.signer)
                 return self.owners.get_network_records()
@@ -280,6 +287,7 @@ class HubState:
             raise UnavailableError("the hub has restarted since the proposal")
         owner = command.leader.group
         record = self.owners.open_session(command.leader, command.nonce, index)
+        self.departures.cancel_departure(command.leader)
         self.on_owner_change(owner)
         run_ids = sorted(
             run.id
@@ -297,6 +305,7 @@ class HubState:
         if command.admin and self.store.revocations.is_revoked(command.admin):
             raise PermissionDeniedError(f"the certificate of {command.admin.name} is revoked")
         self.generations.merge_membership(command.membership, command.admin)
+        self.departures.record_departures()
 
     def _store_revocations(self, revocations: RevocationList) -> None:
         previous_number = self.store.revocations.number
@@ -341,8 +350,9 @@ class HubState:
             record.report_number = report.number
             self.owner_loads[owner] = report.load
             self.on_report(owner)
-            if record.has_returned_records:
-                record.records_version = max(record.records_version, report.records_version)
+            if record.has_returned_records and report.records_version > record.records_version:
+                record.records_version = report.records_version
+                clear_durable_removals(self.owners)
             self.owners.unsaved_names.add(owner)
         inbox = self.runs.inboxes[owner]
         open_run_count = len(inbox)

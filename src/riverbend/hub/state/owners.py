@@ -9,7 +9,7 @@ from riverbend.protocol.catalogs import CatalogDocument
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import CopyState
-from riverbend.protocol.network_records import MembershipDocument, NetworkRecords
+from riverbend.protocol.network_records import Departure, MembershipDocument, NetworkRecords
 from riverbend.system.errors import ConflictError
 from riverbend.transport.identity import Identity
 
@@ -45,6 +45,11 @@ class OwnerRecord(msgspec.Struct, array_like=True):
     loss_position: int = 0
     # The ledger_origin and lost_origins of the last Report with is_complete.
     acknowledged_origins: list[bytes] = []
+    departure: Departure | None = None
+    # The NetworkRecords.version of its removal until that is durable, and otherwise 0.
+    removal_version: int = 0
+    # The requests whose withdrawal began after its removal, and has never been sent to it.
+    exempt_request_ids: list[str] = []
 
 
 def rank_membership(membership: MembershipDocument) -> tuple[int, bool]:
@@ -82,6 +87,32 @@ class OwnerTable:
         """Return the hospitals that have joined the network and are not removed."""
         names = self.records.keys() - self.removed_names
         return sorted(name for name in names if self.records[name].copy_state != "new")
+
+    def list_unstored_removals(self) -> list[str]:
+        """Return the removed hospitals whose removal too few hospitals have stored."""
+        names = self.removed_names & self.records.keys()
+        return sorted(name for name in names if self.records[name].removal_version)
+
+    def get_issue_limit(self, owner: str) -> int:
+        """Return 0 unless the authority has revoked owner's whole group at some time."""
+        return self._store.revocations.get_issue_limit("", owner, b"")
+
+    def is_revoked(self, owner: str) -> bool:
+        """Return whether the node that opened owner's latest session is revoked."""
+        leader = self.records[owner].leader
+        return self._store.revocations.is_revoked(leader) if leader else self.has_departed(owner)
+
+    def is_removed_and_revoked(self, owner: str) -> bool:
+        """Return whether owner is removed, and has not connected since its group was revoked."""
+        if not (owner in self.removed_names and owner in self.records):
+            return False
+        has_valid_leader = self.records[owner].leader and not self.is_revoked(owner)
+        return bool(self.get_issue_limit(owner)) and not has_valid_leader
+
+    def has_departed(self, owner: str) -> bool:
+        """Return whether owner is removed, and its Departure has its final votes."""
+        departure = self.records[owner].departure if owner in self.records else None
+        return departure is not None and departure.is_active and owner in self.removed_names
 
     def set_copy_state(self, owner: str, copy_state: CopyState) -> None:
         """Set the state of the hub's copy of a ledger, which puts owner on the roster."""
@@ -195,7 +226,7 @@ class OwnerTable:
         self.advance_records_version()
 
     def advance_records_version(self) -> None:
-        """Note that the revocation list, a membership, the roster or a catalog has changed."""
+        """Note that the revocation list or another of the NetworkRecords has changed."""
         self._store.set_setting("records_version", self._store.get_setting("records_version") + 1)
         self._network_records = None
 
@@ -211,6 +242,7 @@ class OwnerTable:
                 memberships=[decode(document, Signed) for (document,) in rows],
                 roster={name: item.origins for name, item in records if item.copy_state != "new"},
                 catalogs=[decode(document, Signed) for (document,) in self._store.execute(query)],
+                departures={name: item.departure for name, item in records if item.departure},
             )
         return self._network_records
 

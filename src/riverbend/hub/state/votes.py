@@ -177,7 +177,35 @@ class VoteTable:
                 (cause, request_id),
             ).fetchall()
         ):
+            if cause == "withdrawn":
+                self._exempt_removed_owners(request_id)
             self._notify_owners(request_id)
+
+    def _exempt_removed_owners(self, request_id: str) -> None:
+        """Ask no removed hospital while a member can veto, so that no rejection waits for one."""
+        owners, votes = self._owners, self.get_votes(request_id)
+        for name in sorted(votes.keys() & owners.removed_names & owners.records.keys()):
+            if not votes[name]:
+                owners.records[name].exempt_request_ids.append(request_id)
+                owners.unsaved_names.add(name)
+        self._update_exemptions(request_id, votes)
+
+    def _update_exemptions(self, request_id: str, votes: Mapping[str, str | None]) -> None:
+        """End the exemptions of admitted hospitals, and all of them if no member is undecided."""
+        if not derive_outcome(votes.values()):
+            member_names = votes.keys() - self._owners.removed_names
+            is_member_undecided = not all(votes[name] for name in member_names)
+            self._end_exemptions(request_id, member_names if is_member_undecided else votes)
+
+    def _end_exemptions(self, request_id: str, names: Collection[str]) -> None:
+        for name in names:
+            if request_id in self._list_exempt_request_ids(name):
+                self._owners.records[name].exempt_request_ids.remove(request_id)
+                self._owners.unsaved_names.add(name)
+
+    def _list_exempt_request_ids(self, owner: str) -> list[str]:
+        record = self._owners.records.get(owner)
+        return record.exempt_request_ids if record else []
 
     def _notify_owners(self, request_id: str) -> None:
         for owner in self.get_votes(request_id):
@@ -190,13 +218,14 @@ class VoteTable:
 
     def list_cancellations(self, owner: str, limit: int) -> list[Cancellation]:
         """Return up to limit cancellations of requests on which owner has not voted."""
+        exempt_ids = self._list_exempt_request_ids(owner)
         rows = self._execute(
             "SELECT id, dataset, cancellation FROM requests INDEXED BY cancelled_requests"
             " CROSS JOIN decisions ON request = sequence"
             " WHERE cancellation NOT NULL AND owner = ? AND vote IS NULL LIMIT ?",
-            (owner, limit),
+            (owner, limit + len(exempt_ids)),
         )
-        return [Cancellation(*row) for row in rows]
+        return [Cancellation(*row) for row in rows if row[0] not in exempt_ids][:limit]
 
     def list_integrations(
         self, owner: str, after_sequence: int, limit: int
@@ -212,7 +241,7 @@ class VoteTable:
 
     def is_vote_counted(self, owner: str) -> bool:
         """Return False while owner's own ledger may replace the hub's copy of its votes."""
-        return self._owners.is_synced(owner)
+        return self._owners.is_synced(owner) or self._owners.has_departed(owner)
 
     def may_hide_withdrawal(self, owner: str, cancellation: str | None) -> bool:
         """Return whether owner, whose vote is not known, may have vetoed for a withdrawal."""
@@ -223,6 +252,8 @@ class VoteTable:
     def may_have_lost_vote(self, owner: str) -> bool:
         """Return whether the hub knows, or may yet learn, of a loss since owner last synced."""
         owners = self._owners
+        if owners.has_departed(owner):
+            return False
         is_early = owner in owners.unsynced_names and self._store.get_setting("is_sync_window_open")
         return bool(is_early) or owners.is_copy_lost(owner)
 
@@ -235,6 +266,7 @@ class VoteTable:
             for owner, vote in stored_votes.items()
         }
         if cancellation:
+            self._update_exemptions(request_id, stored_votes)
             self._notify_owners(request_id)
             if all(votes.values()):
                 self._execute("UPDATE requests SET cancellation = NULL WHERE id = ?", (request_id,))
@@ -244,7 +276,9 @@ class VoteTable:
             # A removed hospital may never sync, and records no veto after its vote.
             is_removed = owner in self._owners.removed_names
             vote = stored_votes[owner] if is_removed else votes[owner]
-            if vote in (None, "withdrawn") and self.may_hide_withdrawal(owner, cancellation):
+            is_exempt = request_id in self._list_exempt_request_ids(owner)
+            cause = None if is_exempt or self._owners.has_departed(owner) else cancellation
+            if vote in (None, "withdrawn") and self.may_hide_withdrawal(owner, cause):
                 return
         if outcome:
             self.tentative_outcomes.setdefault(request_id, outcome)
@@ -274,6 +308,7 @@ class VoteTable:
             (outcome, outcome if needs_vetoes else None, request_id),
         ).fetchall():
             self.tentative_outcomes.pop(request_id, None)
+            self._end_exemptions(request_id, self.get_votes(request_id))
             if outcome == "integrated":
                 self._execute("INSERT INTO integrations VALUES (NULL, ?)", (sequence,))
                 self._execute(

@@ -158,7 +158,7 @@ class Generations:
         """Apply a MembershipDocument, and stop waiting for its hospital if that is then removed."""
         if (membership := self._memberships.merge_membership(signed, admin)).is_removed:
             self._verdicts.exclude_removed_owner(membership.owner)
-            self._votes.recount_votes(membership.owner)
+        self._votes.recount_votes(membership.owner)
 
     def _trusts_holder(self, holder: str, membership: MembershipDocument) -> bool:
         """Return whether a membership without a valid signature is taken on holder's word."""
@@ -188,6 +188,12 @@ class Generations:
         """Return the members that have not synced since a known loss."""
         names = self._owners.unsynced_names - self._owners.removed_names
         return sorted(filter(self._owners.is_copy_lost, names))
+
+    def list_warnings(self) -> list[str]:
+        """Say why every user is refused after a known loss, and name an unsynced member."""
+        absence_error = self.find_absence_error(self.list_lost_members())
+        errors = self._memberships.find_quorum_error(), absence_error
+        return [str(error) for error in errors if error]
 
     def find_window_error(self) -> UnavailableError | None:
         """Return an error while the hospitals have time to show that the hub was rolled back."""
@@ -231,11 +237,14 @@ class Generations:
         return self._find_result_error(names, f"of run {run.id}; a new run is charged anew")
 
     def _find_result_error(self, owners: Iterable[str], advice: str) -> UnavailableError | None:
-        # A removal does not end this refusal, since the hospital may have charged that result.
+        # A removal alone does not end this refusal, since the hospital can return that result.
         for name in sorted(self._owners.unsynced_names.intersection(owners)):
-            if not self._owners.records[name].is_removed_since_sync:
-                absence = self._describe_absence(name)
-                return UnavailableError(f"{absence}, and may hold a result {advice}")
+            is_exempt = self._owners.records[name].is_removed_since_sync
+            if not (is_exempt or self._owners.is_removed_and_revoked(name)):
+                return UnavailableError(
+                    f"{self._describe_absence(name)}, and may hold a result {advice}; if it will "
+                    "not return, the admin can remove it and publish the revocation of its group"
+                )
         return None
 
     def find_quota_error(self, admission: Admission) -> UnavailableError | None:
@@ -257,10 +266,25 @@ class Generations:
             return error
         # A removed hospital still votes, so a removal changes nothing about what it may hold.
         has_outcome = derive_outcome(votes.values())
-        for name in sorted(filter(self._votes.may_have_lost_vote, votes)):
-            if has_outcome or not votes[name]:
-                return UnavailableError(
-                    f"{self._describe_absence(name)}, and may hold the outcome of request "
-                    f"{request_id[:12]}; submit a request without its dataset"
-                )
+        names = [
+            name
+            for name in filter(self._votes.may_have_lost_vote, votes)
+            if has_outcome or not votes[name]
+        ]
+        if names := names or self._list_lost_approvers(request_id, votes):
+            return UnavailableError(
+                f"{self._describe_absence(min(names))}, and may hold the outcome of request "
+                f"{request_id[:12]}; submit a request without its dataset"
+            )
         return None
+
+    def _list_lost_approvers(self, request_id: str, votes: dict[str, str | None]) -> list[str]:
+        """Return the departed hospitals whose lost approvals may have integrated the request."""
+        names = [name for name, vote in votes.items() if vote != "approved"]
+        for name in names:
+            if votes[name] or not self._owners.is_copy_lost(name):
+                return []
+            departure = self._owners.records[name].departure
+            if departure and request_id in departure.undecided_request_ids:
+                return []
+        return names

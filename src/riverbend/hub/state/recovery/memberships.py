@@ -36,10 +36,15 @@ class MembershipRecovery:
             # A hospital can return the provisional removal itself.
             if all(item.payload != signed.payload for item, _ in candidates):
                 candidates.append((signed, admin if error else None))
+        was_member = membership.owner in owners.list_members()
         in_force = owners.merge_membership(signed)
         if record:
             if owners.find_membership(membership.owner) != previous:
                 record.is_removed_since_sync = False
+            if not in_force.is_removed or self.is_list_current():
+                record.removal_version = 0
+            elif admin and was_member:
+                record.removal_version = owners.get_network_records().version
             owners.unsaved_names.add(membership.owner)
         return in_force
 
