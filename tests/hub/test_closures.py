@@ -196,6 +196,17 @@ def test_a_returned_closure_ends_a_resumed_run_that_has_no_further_partial(netwo
     assert network.b.claim(run) == Outcome.REFUSED
 
 
+def test_a_hospitals_closure_ends_a_run_that_was_resumed_after_an_unknown_rollback(network):
+    run, expected = finish_run(network, "deadline")
+    network.a.fetch_closures()
+    network.restore("answered", "machine image")
+    network.hub.run_for(6)
+    assert network.resume_run(run).state == "running"
+    network.sync("abc")
+    assert network.read_run(run) == expected
+    assert network.b.claim(run) == Outcome.REFUSED
+
+
 def test_both_closures_stay_readable_if_a_resumed_run_has_charged_another_hospital(network):
     network.submit_request("abc")
     network.integrate().a.claim(run := network.start_run())

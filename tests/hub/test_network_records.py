@@ -1,6 +1,5 @@
 """Memberships, revocations and the roster survive a loss, and no read omits what may return."""
 
-import contextlib
 from unittest import mock
 
 import pytest
@@ -143,9 +142,10 @@ def test_the_admin_lets_users_in_without_most_hospitals_by_a_list_of_this_genera
         network.get_request_state()
     network.confirm_revocations()
     assert network.get_request_state() == "integrated"
-    for name in "bc":
-        with contextlib.suppress(UnavailableError):
-            network.set_membership(name, is_removed=True)
+    with pytest.raises(UnavailableError, match="b is removed"):
+        network.set_membership("b", is_removed=True)
+    network.set_membership("c", is_removed=True)
+    network.publish_revocations()
     network.reboot()
     network.sync("a")
     assert network.get_request_state() == "integrated"

@@ -118,7 +118,8 @@ def test_a_result_survives_a_restore_before_its_hospital_has_the_verdict(
     assert scenario.get_debit_state(run_id) == "settled"
 
 
-def test_a_returned_closure_ends_the_resumed_run_and_charges_no_one(scenario):
+@pytest.mark.parametrize("is_envelope_sent", [False, True])
+def test_a_returned_closure_ends_the_resumed_run_and_charges_no_one(scenario, is_envelope_sent):
     scenario.is_lost = lambda body: is_report(body) or opens_session(body)
     scenario.start_run()
     run_id, backup = scenario.run_id, scenario.deployment.create_backup("hub")
@@ -129,11 +130,18 @@ def test_a_returned_closure_ends_the_resumed_run_and_charges_no_one(scenario):
     scenario.stop_losing_calls()
     scenario.simulation.run_for(10)
     scenario.is_lost = is_lost
+    if not is_envelope_sent:
+        # The hospital loses its session, and so does not see the resumption.
+        scenario.simulation.run_for(10)
     # She resumes the run on another machine, which lacks the closure.
     status = scenario.run_task(researcher.call_for_run(run_id, hub_calls.ResumeRun(run_id)))
     assert status.state == "running"
     scenario.run_task(researcher.return_result(run_id))
-    assert scenario.finish()[0] == "deadline" and scenario.get_debit_state(run_id) == "reserved"
+    assert scenario.has_lost_envelope() == is_envelope_sent
+    assert scenario.finish() == ("deadline", is_envelope_sent)
+    assert scenario.get_debit_state(run_id) == ("reserved" if is_envelope_sent else "refunded")
+    budget, expected_reserve = scenario.get_budget(), scenario.workload.epsilon * is_envelope_sent
+    assert budget.reserved == budget.unresolved == expected_reserve
     status = scenario.get_status(run_id)
     assert (status.closure, status.other_generations) == (expected.closure, [])
     assert scenario.simulation.path_counts["attempt ended by a returned closure"]
