@@ -152,7 +152,8 @@ class HubNode(Node):
         missing_count = self._maintenance_api.missing_count
         if missing_count is None:
             return ["the blob store has not been compared with the state yet"]
-        return [f"the blob store lacks {missing_count} blobs"] if missing_count else []
+        cause = "" if self._maintenance_api.has_space else ", for which its disk is too full"
+        return [f"the blob store lacks {missing_count} blobs{cause}"] if missing_count else []
 
     def get_warnings(self) -> list[str]:
         """Add what the hub awaits after a known loss."""
