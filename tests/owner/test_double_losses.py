@@ -273,6 +273,13 @@ def test_the_opening_of_the_first_year_is_no_uptime_since_a_loss():
     )
 
 
+@pytest.mark.parametrize(("own_state", "expected"), [("rebooted", False), ("lost", True)])
+def test_a_power_loss_gives_up_no_receipted_record_for_a_longer_backup(own_state, expected):
+    copies = recovery.Copies(own_state, 5, 5, "lost", hub_position=9, common_position=2)
+    assert recovery.is_double_loss(copies)
+    assert recovery.should_adopt(copies) == expected
+
+
 def test_a_statement_under_zcdp_reserves_the_same_share_of_rho(harness):
     harness.owner.integrate(max_runs=1000, sql=PATIENT_COUNT)
     harness.owner.set_policy(accountant="zcdp")

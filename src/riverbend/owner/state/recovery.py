@@ -86,6 +86,9 @@ def should_adopt(copies: Copies) -> bool:
         may_be_current = copies.lacks_receipts() and (
             copies.hub_state != "confirmed" or copies.own_state == "confirmed"
         )
+        # A ledger that shows no loss outranks a backup, which may be of a history that has ended.
+        if may_be_current and (copies.own_state, copies.hub_state) == ("rebooted", "lost"):
+            return False
         own_position = copies.own_position if may_be_current else copies.common_position
         return copies.hub_position > own_position
     # Otherwise a copy that is not current can have only uncommitted receipts beyond the ledger.
