@@ -19,6 +19,7 @@ from tests.query.test_sql_cutoffs import run_statistic
 
 COUNT = "SELECT count(*) AS n FROM visits"
 BY_SEX = "SELECT sex, count(*) AS n FROM visits"
+BY_AGE = "SELECT age, count(*) AS n FROM visits GROUP BY age"
 DECADES = "avg(age // 10) AS age"
 PAIRS = """FROM visits a JOIN visits b ON a.patient_id = b.patient_id
     AND b.admit_date - a.admit_date BETWEEN 1 AND 30"""
@@ -44,6 +45,7 @@ def assert_equals_duckdb(snapshot, plain_database):
         (f"{COUNT} WHERE sex = 'M' || sex = 'F'", "cannot be chained"),
         (f"{COUNT} WHERE true = age = ANY([1, 2])", "cannot be chained"),
         (f"{COUNT} WHERE diagnosis_code NOT LIKE ANY (['E10%', 'E11%'])", r"NOT \(x LIKE ANY"),
+        ("SELECT sum(length_of_stay) days FROM visits", "needs AS"),
         (f"{COUNT} a OUTER JOIN visits b ON a.patient_id = b.patient_id", "DuckDB's dialect"),
         (f"{COUNT} a LEFT INNER JOIN visits b USING (patient_id)", "DuckDB's dialect"),
         (f"{COUNT} {{# WHERE age > 18 #}}", "DuckDB's dialect"),
@@ -97,6 +99,27 @@ def test_a_group_of_constants_exists_only_with_a_row(rows, group, snapshot, plai
     assert [tuple(row.values())] == run_plain(plain_database, sql, {})[1]
 
 
+@pytest.mark.parametrize(
+    ("output", "name"),
+    [
+        ("coalesce(diagnosis_code, 'Total')", "diagnosis_code"),
+        ("CASE WHEN grouping(sex) = 1 THEN 'All' ELSE sex END", "sex"),
+        ("CASE sex WHEN 'F' THEN 'Female' WHEN 'M' THEN 'Male' END", "sex"),
+        ("coalesce(age, -1)", "age"),
+        ("age::TEXT", "age"),
+    ],
+)
+def test_an_entry_applies_to_a_key_that_its_output_column_labels(output, name):
+    values = {"diagnosis_code": ["I10", "E11.9"], "sex": ["F", "M"], "age": [1, 40]}[name]
+    queries = [f"SELECT {output} AS {name}, count(*) FROM visits GROUP BY ROLLUP ({name})"]
+    if "grouping" not in output:
+        cells = f"SELECT {name}, count(*) AS n FROM visits GROUP BY 1"
+        queries.append(f"SELECT {output} AS {name}, n FROM ({cells})")
+    for sql in queries:
+        tables = compile_sql(sql, keys={name: values}).release.tables
+        assert [set(key.values) for table in tables for key in table.keys] == [set(values)]
+
+
 def test_the_keys_of_an_output_column_restrict_no_other_column(assert_equals_duckdb):
     sql = f"""SELECT a.visit_type, b.visit_type AS next_type, count(*) {PAIRS}
         WHERE a.visit_type IN ('inpatient', 'emergency') GROUP BY ALL"""
@@ -112,6 +135,19 @@ def test_the_keys_of_an_output_column_restrict_no_other_column(assert_equals_duc
             """SELECT age // 10 AS age, count(*) FROM visits GROUP BY 1
             UNION ALL SELECT 100 + age AS other, count(*) FROM visits GROUP BY age""",
             "keys",
+        ),
+        (f"{BY_AGE} UNION ALL SELECT -age AS age, count(*) FROM visits GROUP BY age", "keys"),
+        (f"SELECT age // 10 * 10 AS age, sum(n) FROM ({BY_AGE}) GROUP BY 1", "keys"),
+        (f"SELECT if(age < 10, 0, 10) AS age, sum(n) FROM ({BY_AGE}) GROUP BY 1", "keys"),
+        ("SELECT coalesce(age, 0) AS age, count(*) FROM visits GROUP BY ROLLUP (age)", "keys"),
+        pytest.param(
+            f"SELECT age, sum(n) FROM (SELECT age // 10 * 10 AS age, n FROM ({BY_AGE})) GROUP BY 1",
+            "keys",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="a SELECT without GROUP BY may compute a column of an entry's name",
+            ),
         ),
         (f"SELECT {DECADES}, sum(age) AS total FROM visits", "bounds"),
         (f"SELECT {DECADES} FROM visits HAVING avg(age) > 12", "bounds"),
@@ -195,6 +231,7 @@ def test_a_part_of_a_stored_code_is_accepted_behind_a_wildcard(test):
     "test",
     [
         *("hba1c = NULL", "hba1c <> NULL", "age BETWEEN 80 AND 18", "age > 200"),
+        "patient_id IN (SELECT patient_id FROM visits WHERE age < 0)",
         *("year(admit_date) = 20", "admit_date < DATE '2010-01-01'", "hba1c >= 48"),
     ],
 )
@@ -204,7 +241,12 @@ def test_a_filter_that_no_row_can_pass_is_refused(test):
 
 
 @pytest.mark.parametrize(
-    "test", ["age > 200 OR age < 5", "age <= 200", "hba1c IS NULL", "age = 110"]
+    "test",
+    [
+        *("age > 200 OR age < 5", "age <= 200", "hba1c IS NULL", "age = 110"),
+        "patient_id NOT IN (SELECT patient_id FROM visits WHERE age < 0)",
+        "NOT EXISTS (FROM visits v WHERE v.patient_id = visits.patient_id AND v.age < 0)",
+    ],
 )
 def test_a_filter_that_a_row_can_pass_is_accepted(test):
     refuse_impossible_filters(make_statistic(f"{COUNT} WHERE {test}"), SCHEMAS.values())

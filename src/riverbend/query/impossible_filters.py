@@ -7,8 +7,8 @@ from collections.abc import Iterable, Iterator
 
 from sqlglot import exp
 
-from riverbend.model.expressions import Operation, get_column_names
-from riverbend.model.relations import Filter, walk_relation
+from riverbend.model.expressions import Expression, Operation, get_column_names
+from riverbend.model.relations import Filter, Join, Relation, get_inputs
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic
 from riverbend.query import limits, regression
@@ -43,10 +43,28 @@ def _refuse_null_comparisons(root: exp.Expr) -> None:
             )
 
 
+def _list_required_relations(root: Relation) -> list[Relation]:
+    """Return root's relations, inputs first, except the right sides that a row need not match."""
+    relations: dict[int, Relation] = {}
+    required_tests: set[Expression] = set()
+    stack = [root]
+    while stack:
+        if id(node := stack.pop()) in relations:
+            continue
+        relations[id(node)] = node
+        if isinstance(node, Filter):
+            required_tests.update(split_connective("and", node.condition))
+        is_optional = isinstance(node, Join) and not (
+            node.kind in ("inner", "semi") or node.mark in required_tests
+        )
+        stack += get_inputs(node)[:1] if is_optional else get_inputs(node)
+    return list(reversed(relations.values()))
+
+
 def _list_impossible_filters(compilation: Compilation) -> Iterator[RefusalError]:
     for select, aggregation in compilation.aggregations.values():
         # An input's empty range also empties the filters above it.
-        for node in reversed(list(walk_relation(aggregation.input))):
+        for node in _list_required_relations(aggregation.input):
             tests = split_connective("and", node.condition) if isinstance(node, Filter) else ()
             for test in tests:
                 if not isinstance(test, Operation) or test.operator not in _COMPARISONS:

@@ -74,7 +74,7 @@ class GroupKey(NamedTuple):
     expression: Expression
     node: exp.Expr
     column_names: Sequence[str]
-    # The output columns of its SELECT that have no aggregate.
+    # The output columns of its SELECT that are keys or constants.
     output_names: Sequence[str] = ()
 
 

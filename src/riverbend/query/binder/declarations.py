@@ -20,11 +20,16 @@ from riverbend.model.expressions import (
 from riverbend.model.relations import Relation
 from riverbend.model.release import CLIPPING_UNIT, MAX_COMPONENTS, MAX_MODEL_COMPONENTS
 from riverbend.model.scalars import parse_scalar
-from riverbend.model.statistic import KeyDomain, ParameterDomain, Statistic
+from riverbend.model.statistic import KeyDomain, ParameterDomain, Statistic, expand_key_domain
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.builders import MAX_INTEGER
 from riverbend.query.refusals import RefusalError
-from riverbend.query.syntax.parsing import parse_sql, unwrap_parentheses
+from riverbend.query.syntax.parsing import (
+    get_function_name,
+    parse_sql,
+    remove_qualifiers,
+    unwrap_parentheses,
+)
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 
@@ -68,7 +73,7 @@ class Section(Generic[Declared]):
         An entry that names another of `output_names` belongs to that column.
         """
         node = unwrap_parentheses(node)
-        unqualified = _remove_qualifiers(node)
+        unqualified = remove_qualifiers(node)
         self._candidates.update(dict.fromkeys([*column_names, unqualified.sql("duckdb")[:80]]))
         plain_names = [*column_names, *([node.name] if isinstance(node, exp.Column) else [])]
         matches = [name for name in self._entries if name in column_names]
@@ -90,12 +95,7 @@ class Section(Generic[Declared]):
         for name in self._entries:
             is_used = name in self._output_matches or name in self._syntax_matches
             if self._is_ambiguous(name) or (not is_used and name in self._shadowed_names):
-                raise InvalidRequestError(
-                    f"[{self._title}] has the entry {quote_value(name)}, which names both an "
-                    "output column and an input column with other values; give the output column "
-                    "another alias"
-                    + ("" if is_used else ", or group by its position, as in GROUP BY 1")
-                )
+                raise self._build_ambiguity_error(name)
             if not is_used:
                 candidates = ", ".join(map(quote_value, list(self._candidates)[:20]))
                 raise InvalidRequestError(
@@ -103,6 +103,12 @@ class Section(Generic[Declared]):
                     "in the SELECT that aggregates across patients; "
                     + (f"remove it or use one of {candidates}" if candidates else "remove it")
                 )
+
+    def _build_ambiguity_error(self, name: str, advice: str = "") -> InvalidRequestError:
+        return InvalidRequestError(
+            f"[{self._title}] has the entry {quote_value(name)}, which names both an output column "
+            f"and an input column with other values; give the output column another alias{advice}"
+        )
 
     def _is_ambiguous(self, name: str) -> bool:
         # A constant, such as the label of a row of totals, is no other meaning of the name.
@@ -113,16 +119,62 @@ class Section(Generic[Declared]):
         )
 
 
-def _remove_qualifiers(node: exp.Expr) -> exp.Expr:
-    return node.transform(
-        lambda part: exp.column(part.this) if isinstance(part, exp.Column) else part
-    )
+class KeySection(Section[KeyDomain]):
+    """The entries of [keys]."""
+
+    def check_output(
+        self, name: str, node: exp.Expr, value_type: ValueType, keys: Sequence[DeclaredKey]
+    ) -> None:
+        """Refuse the entry `name` of one of keys if it could also mean the output column `node`.
+
+        It cannot if that column has another kind of type, or only copies or labels a key.
+        """
+        node = unwrap_parentheses(node)
+        for entry_name, entry in self._entries.items():
+            if entry_name.lower() != name.lower() or not node.find(exp.Column):
+                continue
+            kinds = {_get_kind(key.expression.type) for key in keys if key.entry is entry}
+            outputs = self._output_matches.get(entry_name, [])
+            if _get_kind(value_type) not in kinds or any(_is_same_value(node, n) for n in outputs):
+                continue
+            matches = [*outputs, *self._syntax_matches.get(entry_name, ())]
+            own_keys = [item for item in matches if item.parent_select is node.parent_select]
+            values = set(map(str, expand_key_domain(entry, entry_name) or ()))
+            if not all(_is_copy_or_label(item, own_keys, values) for item in _list_results(node)):
+                advice = ", or group by its position, as in GROUP BY 1" if own_keys else ""
+                raise self._build_ambiguity_error(entry_name, advice)
+
+
+def _get_kind(value_type: ValueType) -> str:
+    return "number" if value_type.kind in ("integer", "decimal", "double") else value_type.kind
+
+
+def _list_results(node: exp.Expr) -> list[exp.Expr]:
+    """Return the expressions among which the CASE, IF and COALESCE of `node` choose."""
+    node = unwrap_parentheses(node)
+    if isinstance(node, exp.Case):
+        choices = [*node.args["ifs"], node.args.get("default")]
+    elif isinstance(node, exp.If):
+        choices = [node.args["true"], node.args.get("false")]
+    elif get_function_name(node) in ("coalesce", "ifnull"):
+        choices = list(node.iter_expressions())
+    else:
+        return [node]
+    return [result for choice in choices if choice for result in _list_results(choice)]
+
+
+def _is_copy_or_label(node: exp.Expr, keys: Sequence[exp.Expr], values: Collection[str]) -> bool:
+    """Return whether `node` is a constant outside `values`, or a column, among `keys` if any."""
+    if isinstance(node, exp.Column):
+        return not keys or any(_is_same_value(node, key) for key in keys)
+    literal = next((part for part in node.walk() if part.is_number or part.is_string), None)
+    return not node.find(exp.Column) and (literal is None or str(literal.to_py()) not in values)
 
 
 def _is_same_value(first: exp.Expr, second: exp.Expr) -> bool:
     """Return whether two expressions differ at most in table aliases that may mean one table."""
     if not isinstance(first, exp.Column) or not isinstance(second, exp.Column):
-        return _remove_qualifiers(first) == _remove_qualifiers(second)
+        return remove_qualifiers(first) == remove_qualifiers(second)
     tables = {first.table.lower(), second.table.lower()} - {""}
     has_two_tables = len(tables) > 1 and first.parent_select is second.parent_select
     return first.name.lower() == second.name.lower() and not has_two_tables
@@ -156,7 +208,7 @@ class Declarations:
         self.max_norm = int((statistic.max_row_norm or 0) * CLIPPING_UNIT)
         self.max_component_count = MAX_MODEL_COMPONENTS if statistic.model else MAX_COMPONENTS
         self.bounds = Section("bounds", statistic.bounds)
-        self.keys = Section("keys", statistic.keys)
+        self.keys = KeySection("keys", statistic.keys)
         self.parameter_domains: dict[str, Domain] = {}
         self._parameters: dict[str, Parameter] = {}
         for name, domain in sorted(statistic.parameters.items()):

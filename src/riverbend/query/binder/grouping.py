@@ -123,10 +123,17 @@ def _list_plain_items(block: QueryBlock, items: Sequence[SelectItem]) -> list[ex
 
 
 def _bind_keys(
-    block: QueryBlock, nodes: Iterable[exp.Expr], items: Sequence[SelectItem]
+    block: QueryBlock, nodes: Sequence[exp.Expr], items: Sequence[SelectItem]
 ) -> list[GroupKey]:
     keys: dict[Expression, GroupKey] = {}
-    output_names = [item.name for item in items if not any(find_aggregates(item.node))]
+    # KeySection.check_output examines the columns that are computed from the keys.
+    output_names = [
+        item.name
+        for item in items
+        if item.node in nodes
+        or isinstance(item.node, exp.Column)
+        or not (item.node.find(exp.Column) or any(find_aggregates(item.node)))
+    ]
     for node in nodes:
         alias = next((item.name for item in items if item.node is node), "")
         expression = block.apply_keys(block.bind_alias(alias, node))

@@ -8,7 +8,7 @@ from sqlglot import exp
 from riverbend.model.expressions import Expression, get_column_names
 from riverbend.model.relations import Definition, Group, SortKey
 from riverbend.query import builders as build
-from riverbend.query.binder.aggregate_calls import make_sort_key
+from riverbend.query.binder.aggregate_calls import find_aggregates, make_sort_key
 from riverbend.query.binder.aggregates import add_row_number
 from riverbend.query.binder.grouping import SelectItem, apply_grouping, find_item, replace_rows
 from riverbend.query.binder.joins import bind_rows
@@ -29,6 +29,8 @@ def bind_select(select: exp.Expr, environment: Environment) -> BoundQuery:
     block.add_filter(bind_having(block, select))
     block.allows_windows = True
     fields = bind_fields(block, items)
+    if block.level == "cells" and select.args.get("group"):
+        _check_key_outputs(block, items, fields)
     qualify = select.args.get("qualify")
     is_qualified = block.bind_final(qualify.this) if qualify else build.TRUE
     block.order_by = bind_order_by(block, select, items, fields) or block.order_by
@@ -42,6 +44,15 @@ def bind_select(select: exp.Expr, environment: Environment) -> BoundQuery:
         unit = block.compilation.schema.privacy_unit
         raise RefusalError(f"it reads other patients' rows; match the outer row on {unit}", select)
     return finish_query(block, fields)
+
+
+def _check_key_outputs(
+    block: QueryBlock, items: Sequence[SelectItem], fields: Sequence[Field]
+) -> None:
+    section, keys = block.compilation.declarations.keys, block.compilation.declared_keys
+    for item, field in zip(items, fields, strict=True):
+        if not any(find_aggregates(item.node)):
+            section.check_output(item.name, item.node, field.expression.type, keys)
 
 
 def finish_query(block: QueryBlock, fields: Sequence[Field]) -> BoundQuery:

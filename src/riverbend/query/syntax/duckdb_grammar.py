@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import re
 
 from sqlglot.dialects.duckdb import DuckDB
 from sqlglot.tokenizer_core import TokenType
@@ -28,4 +29,7 @@ def check_duckdb_grammar(sql: str) -> None:
             cursor.extract_statements("".join(characters))
     except duckdb.Error as error:
         detail = " ".join(str(error).removeprefix("Parser Error: ").replace("^", "").split())
+        detail = re.sub(r"(?i)(LIKE )_(NY)\b", r"\1A\2", detail)
+        if re.match(r'syntax error at or near "\w+"', detail):
+            detail += "; an alias that is a keyword, such as days, needs AS before it"
         raise RefusalError(f"it is not valid in DuckDB's dialect: {detail}") from None

@@ -285,3 +285,10 @@ def get_function_name(node: exp.Expr) -> str:
 def walk_outside_subqueries(root: exp.Expr) -> Iterator[exp.Expr]:
     """Yield `root` and its descendants in text order, without entering a subquery."""
     return root.dfs(prune=lambda node: isinstance(node, exp.Query))
+
+
+def remove_qualifiers(node: exp.Expr) -> exp.Expr:
+    """Return a copy of `node` whose columns name no table."""
+    return node.transform(
+        lambda part: exp.column(part.this) if isinstance(part, exp.Column) else part
+    )
