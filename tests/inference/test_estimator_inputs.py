@@ -29,6 +29,7 @@ DATES = """(SELECT bool_or(sex = 'F') AS treated, bool_or(discharge_status = 'di
 YEARS = "least((last - first) // 365, 5)"
 STAYS = """(SELECT patient_id AS id, bool_or(sex = 'F') AS treated, bool_or(age > 90) AS died,
     least(max(length_of_stay), 5) AS month FROM visits GROUP BY patient_id)"""
+BINS = "CASE WHEN month < 1 THEN 0 WHEN month < 3 THEN 1 {} 2 END"
 DECLARED_TIMES = {"t": {"min": 0, "max": 5}}
 
 
@@ -199,6 +200,37 @@ def test_noise_of_a_mean_near_its_bound_is_covered():
             {},
             "in sql drops",
         ),
+        *(
+            (select_rows("patients p WHERE " + test, time), {}, "in sql drops")
+            for time, test in (
+                (BINS.format("ELSE"), "month < 3"),
+                ("CASE month WHEN 0 THEN 0 ELSE 1 END", "month < 3"),
+                ("(month >= 1)::INT + (month >= 3)::INT", "month < 3"),
+                ("month", "3 - month > 0"),
+                ("month", "month = 0"),
+                ("month", "NOT month <> 0"),
+                ("month", "(month > 2) IS NOT TRUE"),
+                ("month", "(month > 2) = false"),
+                ("month", "coalesce(month < 3, false)"),
+                ("month", "CASE WHEN month > 2 THEN false ELSE true END"),
+                ("month", "CASE WHEN month < 3 THEN died ELSE is_old END"),
+            )
+        ),
+        *(
+            (select_rows(f"{DATES} p WHERE {test}", time), DECLARED_TIMES, "in sql drops")
+            for time in (YEARS, "least(date_sub('year', first, last), 5)")
+            for test in (
+                "p.last - p.first < 900",
+                "date_diff('day', first, last) < 900",
+                "first - last > -900",
+            )
+        ),
+        (
+            select_rows("(SELECT month, treated, died FROM patients WHERE month < 3) q(x)", "x"),
+            {},
+            "in sql drops",
+        ),
+        (LIFE_TABLE.format(BINS.format("WHEN month > 3 THEN")), DECLARED_TIMES, "a NULL time"),
         pytest.param(
             select_rows(f"{STAYS} WHERE id IN (SELECT id FROM {STAYS} WHERE month < 3)"),
             {},
@@ -239,6 +271,71 @@ def test_complete_life_table_is_accepted(run_sql, sql):
         for item in (sql, CELLS)
     )
     assert [row for row in actual if row["treated"]] == [row for row in expected if row["treated"]]
+
+
+@pytest.mark.parametrize(
+    ("source", "time", "test", "expected_test"),
+    [
+        *(
+            ("patients", "month", test, "month > 0")
+            for test in (
+                "month <> 0",
+                "coalesce(month > 0, false)",
+                "(month > 0) IS TRUE",
+                "(month <= 0) IS FALSE",
+                "0 - month < 0",
+                "CASE WHEN month > 0 THEN true ELSE false END",
+            )
+        ),
+        ("patients", "month", "NOT (died AND month = 0)", "NOT died OR month > 0"),
+        (
+            "patients",
+            "month",
+            "CASE WHEN died THEN month > 0 ELSE true END",
+            "NOT died OR month > 0",
+        ),
+        (DATES, YEARS, "last <> first", "last > first"),
+        (DATES, YEARS, "date_diff('day', first, last) > 0", "last > first"),
+        (
+            f"(SELECT *, least(last, first + 900) - first AS days FROM {DATES})",
+            "least(days // 365, 5)",
+            "days > 0",
+            "last > first",
+        ),
+        pytest.param(
+            *("patients", "least(age // 20, 5)", "age BETWEEN 1 AND 110", "age >= 1"),
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=InvalidRequestError,
+                reason="a result has no schema, so an upper limit that drops nobody is refused",
+            ),
+        ),
+    ],
+)
+def test_lower_limit_is_accepted_in_any_spelling(run_sql, source, time, test, expected_test):
+    queries = (select_rows(f"{source} WHERE {item}", time) for item in (test, expected_test))
+    actual, expected = (
+        inference.estimate_survival(run_sql(sql, keys=DECLARED_TIMES), "t", "d", "n").rows
+        for sql in queries
+    )
+    assert actual == expected
+
+
+@pytest.mark.parametrize(
+    "time",
+    [
+        BINS.format("WHEN month >= 3 THEN"),
+        "CASE WHEN month < 1 THEN 0 WHEN month >= 3 THEN 2 WHEN month BETWEEN 1 AND 3 THEN 1 END",
+        "CASE WHEN died THEN {0} WHEN NOT died THEN {0} END".format(BINS.format("ELSE")),
+    ],
+)
+def test_exhaustive_case_needs_no_else(run_sql, time):
+    queries = (select_rows("patients WHERE month > 0", t) for t in (time, BINS.format("ELSE")))
+    actual, expected = (
+        inference.estimate_survival(run_sql(sql, keys=DECLARED_TIMES), "t", "d", "n").rows
+        for sql in queries
+    )
+    assert actual == expected
 
 
 def test_numbers_at_risk_are_no_life_table():

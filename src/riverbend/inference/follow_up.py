@@ -91,8 +91,8 @@ def _check_patient_rows(request: RequestDocument, name: str, total_names: set[st
     trace = TimeTrace(request.draft.statistic, name)
     if test := trace.find_time_filter(total_names):
         raise InvalidRequestError(
-            f"`{test}` in sql drops patients who were at risk, and biases survival. Put longer "
-            "follow-up into the last time with least(), and count no event after it"
+            f"`{test}` in sql drops any patient with a later time, which biases survival. Put "
+            "longer follow-up into the last time with least(), and count no event after it"
         )
     keys = (key for table in request.release.tables for key in table.keys if key.name == name)
     is_declared = name.lower() in map(str.lower, request.draft.statistic.keys)

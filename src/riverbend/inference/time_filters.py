@@ -4,12 +4,18 @@ A release describes only the cells, and a result has no schema to compile its SQ
 follows a key through the syntax tree, to the values that it rounds, shifts or caps.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 from sqlglot import exp
 
+from riverbend.inference.case_coverage import is_exhaustive
 from riverbend.model.statistic import Statistic
-from riverbend.query.syntax.parsing import get_function_name, parse_sql, unwrap_parentheses
+from riverbend.query.syntax.parsing import (
+    get_function_name,
+    parse_sql,
+    remove_qualifiers,
+    unwrap_parentheses,
+)
 
 # Of the operands of these, only the first raises the result.
 _ASYMMETRIC_OPERATORS = exp.Sub, exp.Div, exp.IntDiv
@@ -20,7 +26,9 @@ _INCREASING_FUNCTIONS = (
     *("floor", "ceil", "ceiling", "round", "trunc", "abs", "sqrt", "ln", "log", "log2", "log10"),
     *("nullif", "year", "date_trunc"),
 )
-_COMPARISONS = exp.LT, exp.LTE, exp.GT, exp.GTE
+_COMPARISONS = exp.LT | exp.LTE | exp.GT | exp.GTE
+
+_Pair = tuple[exp.Expr, exp.Expr]
 
 
 class TimeTrace:
@@ -55,12 +63,8 @@ class TimeTrace:
 
     def _drops_later_times(self, test: exp.Expr, is_negated: bool, terms: list[exp.Expr]) -> bool:
         """Allow only a lower limit, a test for NULL, or a comparison with another of her values."""
-
-        def reads_terms(value: exp.Expr, targets: list[exp.Expr]) -> bool:
-            identities = set(map(_identify_term, targets))
-            return not identities.isdisjoint(map(_identify_term, self._list_terms(value)))
-
-        if self.has_explicit_null() and any(reads_terms(n, terms) for n in _list_own_nodes(test)):
+        null_terms = self._list_null_terms(self._keys)
+        if null_terms and null_terms & self._list_null_terms(_list_own_nodes(test)):
             # Even a lower limit drops the times that the SQL has made NULL.
             return True
         if isinstance(test, exp.Is) and isinstance(test.expression, exp.Null):
@@ -73,40 +77,49 @@ class TimeTrace:
             columns = [exp.column(name.name) for name in test.args["using"]]
             for column in columns:
                 column.parent = test
-            return any(reads_terms(column, terms) for column in columns)
-        # Pairs of values, of which the test can require the first to be the smaller.
-        if isinstance(test, _COMPARISONS):
-            is_less = isinstance(test, exp.LT | exp.LTE) != is_negated
-            pairs = [(test.this, test.expression) if is_less else (test.expression, test.this)]
-        elif isinstance(test, exp.Between):
-            pairs = [(test.this, test.args["high"]), (test.args["low"], test.this)]
-        elif isinstance(test, exp.EQ | exp.NEQ):
-            pairs = [(test.this, test.expression), (test.expression, test.this)]
-        else:
-            pairs = [(column, exp.null()) for column in _list_own_nodes(test)]
+            return any(self._reads_terms(column, terms) for column in columns)
         join = test.find_ancestor(exp.Join, exp.Select)
         is_lookup = isinstance(join, exp.Join) and _is_constant_table(join.this)
-        differences = list(filter(None, map(_split_difference, terms)))
+        pairs = _list_ordered_pairs(test, is_negated, is_lookup)
+        pairs += [moved for pair in pairs for moved in self._move_subtrahends(*pair)]
         return any(
             # A comparison with another value of the patient, such as her last day, selects a row.
-            ((is_lookup or not limit.find(exp.Column)) and reads_terms(value, terms))
-            or any(
-                reads_terms(value, self._list_terms(end))
-                and reads_terms(limit, self._list_terms(start))
-                for start, end in differences
-            )
+            ((is_lookup or not limit.find(exp.Column)) and self._reads_terms(value, terms))
+            or any(self._limits_difference(value, limit, *ends) for ends in _list_ends(terms))
             for value, limit in pairs
         )
 
+    def _reads_terms(self, value: exp.Expr, targets: Iterable[exp.Expr]) -> bool:
+        identities = set(map(_identify_term, targets))
+        return not identities.isdisjoint(map(_identify_term, self._list_terms(value)))
+
+    def _move_subtrahends(self, value: exp.Expr, limit: exp.Expr) -> list[_Pair]:
+        """Rewrite `end - start < 9` as end < start, and `0 < end - start` as start < end."""
+        if not limit.find(exp.Column):
+            return [(end, start) for start, end in _list_ends(self._list_terms(value))]
+        return [] if value.find(exp.Column) else _list_ends(self._list_terms(limit))
+
+    def _limits_difference(
+        self, value: exp.Expr, limit: exp.Expr, start: exp.Expr, end: exp.Expr
+    ) -> bool:
+        """Return whether value < limit sets an upper limit on end - start."""
+        # An end such as least(last, start + 365) rises with the start too.
+        start_terms = self._list_terms(start)
+        end_terms = (t for t in self._list_terms(end) if not self._reads_terms(t, start_terms))
+        return self._reads_terms(value, end_terms) and self._reads_terms(limit, start_terms)
+
     def has_explicit_null(self) -> bool:
         """Return whether a CASE, IF or NULLIF makes the key NULL for some patients."""
-        return any(
-            isinstance(term, exp.Null)
-            or get_function_name(term) == "nullif"
-            or (isinstance(term, exp.Case) and not term.args.get("default"))
-            for key in self._keys
-            for term in self._list_terms(key, propagates_null=True)
-        )
+        return bool(self._list_null_terms(self._keys))
+
+    def _list_null_terms(self, roots: Iterable[exp.Expr]) -> set[tuple[int, str]]:
+        """Return the identities of the terms that can make one of roots NULL."""
+        return {
+            _identify_term(term)
+            for root in roots
+            for term in self._list_terms(root, propagates_null=True)
+            if _returns_null(term)
+        }
 
     def _list_terms(self, root: exp.Expr, propagates_null: bool = False) -> list[exp.Expr]:
         """Return root, and the values of the same row of which it is an increasing function."""
@@ -118,6 +131,7 @@ class TimeTrace:
                 terms[id(node)] = node
                 is_column = isinstance(node, exp.Column)
                 stack += self._resolve_column(node) if is_column else _list_operands(node)
+                stack += [] if propagates_null else _list_binned_values(node)
         return list(terms.values())
 
     def _resolve_column(self, column: exp.Expr) -> list[exp.Expr]:
@@ -140,14 +154,22 @@ class TimeTrace:
                 definitions += self._search_query(source, name)
         return definitions
 
-    def _search_query(self, query: exp.Expr | None, name: str) -> list[exp.Expr]:
+    def _search_query(
+        self, query: exp.Expr | None, name: str, index: int | None = None
+    ) -> list[exp.Expr]:
+        """Return the definitions of the column `name`, or of the one at index if it is given."""
+        names = [item.lower() for item in query.alias_column_names] if query else []
+        if index is None and name in names:
+            index = names.index(name)
         if isinstance(query, exp.Table):
-            return self._search_query(_find_cte(query), name)
+            return self._search_query(_find_cte(query), name, index)
         if isinstance(query, exp.Subquery | exp.CTE | exp.SetOperation):
             parts = query.this, query.args.get("expression")
-            return [item for part in parts for item in self._search_query(part, name)]
+            return [item for part in parts for item in self._search_query(part, name, index)]
         if not isinstance(query, exp.Select):
             return []
+        if index is not None and not query.is_star:
+            return [query.expressions[index].unalias()]
         items = [item.unalias() for item in query.expressions if item.output_name.lower() == name]
         if items or not query.is_star:
             return items
@@ -159,8 +181,65 @@ class TimeTrace:
 
 def _identify_term(term: exp.Expr) -> tuple[int, str]:
     """A term is its text within one SELECT. Constants and stars equal only themselves."""
-    is_constant = term.is_star or not term.find(exp.Column)
-    return id(term if is_constant else term.parent_select), term.sql().lower()
+    if term.is_star or not term.find(exp.Column):
+        return id(term), ""
+    select = term.parent_select
+    if select is None or not select.args.get("joins"):
+        return id(select), remove_qualifiers(term).sql().lower()
+    # A qualifier matters only if the SELECT reads that name from two of its sources.
+    names = {column.name.lower() for column in term.find_all(exp.Column)}
+    qualified = {
+        (column.name.lower(), column.table.lower())
+        for column in select.find_all(exp.Column)
+        if column.table and column.name.lower() in names and column.parent_select is select
+    }
+    is_ambiguous = len(qualified) > len(dict(qualified))
+    return id(select), (term if is_ambiguous else remove_qualifiers(term)).sql().lower()
+
+
+def _returns_null(term: exp.Expr) -> bool:
+    if isinstance(term, exp.Case) and not term.args.get("default") and not is_exhaustive(term):
+        return True
+    is_choice = isinstance(term, exp.Case | exp.If)
+    results = _list_operands(term) if is_choice else []
+    return get_function_name(term) == "nullif" or any(r.unnest() == exp.null() for r in results)
+
+
+def _list_binned_values(node: exp.Expr) -> list[exp.Expr]:
+    """Return the values that node compares with constants, if its results are constants."""
+    if isinstance(node, exp.Case | exp.If):
+        if any(item.find(exp.Column) for item in _list_operands(node)):
+            return []
+        if isinstance(node, exp.Case) and node.this:
+            return [node.this]
+    elif not isinstance(node, exp.Add | exp.Cast) or not all(
+        isinstance(column.find_ancestor(exp.Predicate, exp.Cast), exp.Predicate)
+        for column in node.find_all(exp.Column)
+    ):
+        return []
+    tests = (item for item in _list_own_nodes(node) if isinstance(item, _COMPARISONS | exp.Between))
+    operands = (
+        [item for item in test.iter_expressions() if item.find(exp.Column)] for test in tests
+    )
+    return [items[0] for items in operands if len(items) == 1]
+
+
+def _list_ordered_pairs(test: exp.Expr, is_negated: bool, is_lookup: bool) -> list[_Pair]:
+    """Return pairs of values, of which test can require the first to be the smaller."""
+    if isinstance(test, _COMPARISONS):
+        is_less = isinstance(test, exp.LT | exp.LTE) != is_negated
+        return [(test.this, test.expression) if is_less else (test.expression, test.this)]
+    if isinstance(test, exp.Between):
+        return [(test.this, test.args["high"]), (test.args["low"], test.this)]
+    if not isinstance(test, exp.EQ | exp.NEQ):
+        return [(column, exp.null()) for column in _list_own_nodes(test)]
+    operands = test.this, test.expression
+    # `days <> 0` and `last <> first` drop only the earliest time, as a lower limit does.
+    is_zero = any(item.is_number and item.to_py() == 0 for item in operands)
+    is_span = not is_lookup and all(isinstance(item, exp.Column) for item in operands)
+    if isinstance(test, exp.NEQ) != is_negated and (is_zero or is_span):
+        return []
+    return [operands, operands[::-1]]
 
 
 def _list_operands(node: exp.Expr) -> list[exp.Expr]:
@@ -203,16 +282,25 @@ def _get_counted_test(node: exp.Expr) -> exp.Expr | None:
 
 
 def _split_test(test: exp.Expr, is_negated: bool) -> Iterator[tuple[exp.Expr, bool]]:
-    """Yield the operands of AND, OR and NOT, and whether each is negated."""
+    """Yield the tests that the logic of `test` combines, and whether each is negated."""
     stack = [(test, is_negated)]
     while stack:
         node, is_negated = stack.pop()
         node = unwrap_parentheses(node)
-        if isinstance(node, exp.And | exp.Or | exp.Not):
-            is_negated ^= isinstance(node, exp.Not)
+        is_negated ^= isinstance(node, exp.Not) or bool(node.args.get("negate"))
+        is_logic = isinstance(node, exp.And | exp.Or | exp.Not)
+        if is_logic or get_function_name(node) in ("coalesce", "ifnull"):
             stack += ((item, is_negated) for item in node.iter_expressions())
+        elif isinstance(node, exp.Is | exp.EQ) and isinstance(node.expression, exp.Boolean):
+            stack.append((node.this, is_negated == node.expression.this))
+        elif isinstance(node, exp.If) or (isinstance(node, exp.Case) and not node.this):
+            stack += ((item, is_negated) for item in _list_operands(node))
+            for branch in node.args.get("ifs") or [node]:
+                result = branch.args["true"]
+                values = [result.this] if isinstance(result, exp.Boolean) else [True, False]
+                stack += ((branch.this, is_negated == value) for value in values)
         else:
-            yield node, is_negated != bool(node.args.get("negate"))
+            yield node, is_negated
 
 
 def _list_own_nodes(test: exp.Expr) -> list[exp.Expr]:
@@ -220,12 +308,17 @@ def _list_own_nodes(test: exp.Expr) -> list[exp.Expr]:
     return list(test.walk(prune=lambda node: isinstance(node, exp.Query)))
 
 
-def _split_difference(term: exp.Expr) -> tuple[exp.Expr, exp.Expr] | None:
+def _split_difference(term: exp.Expr) -> _Pair | None:
     """Return the start and the end of a term that is the time between them."""
     if get_function_name(term) in ("date_diff", "datediff", "date_sub", "datesub"):
         return term.expressions[-2], term.expressions[-1]
     is_difference = isinstance(term, exp.Sub) and term.expression.find(exp.Column)
     return (term.expression, term.this) if is_difference else None
+
+
+def _list_ends(terms: Iterable[exp.Expr]) -> list[_Pair]:
+    """Return the start and the end of each of terms that is a difference."""
+    return list(filter(None, map(_split_difference, terms)))
 
 
 def _find_cte(table: exp.Table) -> exp.CTE | None:

@@ -1,0 +1,61 @@
+"""Decides whether the branches of a CASE without ELSE cover every time from 0 on."""
+
+import itertools
+import math
+import operator
+from collections.abc import Callable, Mapping
+
+from sqlglot import exp
+
+from riverbend.query.syntax.parsing import unwrap_parentheses
+
+_MAX_ASSIGNMENT_COUNT = 10_000
+_OPERATORS: dict[type[exp.Expr], Callable[[float, float], bool]] = {
+    exp.LT: operator.lt,
+    exp.LTE: operator.le,
+    exp.GT: operator.gt,
+    exp.GTE: operator.ge,
+    exp.EQ: operator.eq,
+    exp.NEQ: operator.ne,
+}
+# Evaluates a condition, given a value for the text of each of its variables.
+_Condition = Callable[[Mapping[str, float]], bool]
+
+
+def is_exhaustive(case: exp.Case) -> bool:
+    """Return whether some WHEN holds for all operands that are neither NULL nor negative."""
+    if case.this:
+        return False
+    thresholds: dict[str, set[float]] = {}
+    conditions = [_compile_condition(item.this, thresholds) for item in case.args["ifs"]]
+    samples = [_list_samples(sorted(items)) for items in thresholds.values()]
+    if math.prod(map(len, samples)) > _MAX_ASSIGNMENT_COUNT:
+        return False
+    assignments = (dict(zip(thresholds, item, strict=True)) for item in itertools.product(*samples))
+    return all(any(condition(item) for condition in conditions) for item in assignments)
+
+
+def _list_samples(thresholds: list[float]) -> list[float]:
+    """Return each of the ascending thresholds, a value between each two, and one above all."""
+    midpoints = [(low + high) / 2 for low, high in itertools.pairwise(thresholds)]
+    return [*thresholds, *midpoints, thresholds[-1] + 1]
+
+
+def _compile_condition(node: exp.Expr, thresholds: dict[str, set[float]]) -> _Condition:
+    """Return node as a function, and add the numbers that it compares each variable with."""
+    node = unwrap_parentheses(node)
+    if isinstance(node, exp.Between):
+        low, high = node.args["low"], node.args["high"]
+        node = exp.and_(node.this >= low, node.this <= high)
+    if isinstance(node, exp.And | exp.Or | exp.Not):
+        parts = [_compile_condition(item, thresholds) for item in node.iter_expressions()]
+        combine, is_negated = any if isinstance(node, exp.Or) else all, isinstance(node, exp.Not)
+        return lambda values: combine(part(values) for part in parts) != is_negated
+    # Any other condition is a variable of its own, which is 0 where it is false.
+    variable, threshold, compare = node, 0.0, _OPERATORS[exp.NEQ]
+    if type(node) in _OPERATORS and node.expression.is_number:
+        variable, threshold = unwrap_parentheses(node.this), float(node.expression.to_py())
+        compare = _OPERATORS[type(node)]
+    name = variable.sql().lower()
+    thresholds.setdefault(name, {0.0}).add(max(threshold, 0))
+    return lambda values: compare(values[name], threshold)
