@@ -29,6 +29,8 @@ from tests.privacy.test_gaussian_noise import build_gaussian_release
 from tests.privacy.test_request_file import DIABETES_TABLE
 
 LIMIT = 10**9
+CELLS = """WITH cells AS (SELECT sex, age, count(*) AS n, count_if(length_of_stay > 3) AS m
+    FROM visits GROUP BY ALL)"""
 TOTALS = "SELECT sex, count(*) AS n, sum(total_cost) AS cost, avg(age) AS age FROM visits GROUP BY"
 
 
@@ -66,6 +68,7 @@ def test_the_quoted_epsilon_is_the_least_that_gives_the_margin(noise, grouping, 
         "(FROM cells ORDER BY n DESC LIMIT 1) UNION ALL FROM cells",
         "FROM cells UNION ALL SELECT age + 200, n FROM cells",
         "FROM (FROM cells UNION ALL SELECT age + 200, n FROM cells) ORDER BY n DESC LIMIT 1",
+        "SELECT age + 1 AS age, n FROM cells ORDER BY n DESC LIMIT 1",
         "SELECT a.* FROM cells a JOIN cells b ON a.age = b.age + 1 AND a.n > b.n + 200",
     ],
 )
@@ -81,6 +84,38 @@ def test_a_quoted_margin_holds_in_every_row_of_a_selection_or_union(query, noise
         margins += [max(item["n"][1] - row["n"], row["n"] - item["n"][0]) for row, item in pairs]
     # The quote allows for a result that selects only one row.
     assert 200 / 3 < max(margins) <= 200
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT n FROM cells WHERE sex = 'F' ORDER BY n DESC LIMIT 1",
+        "SELECT sex, n FROM cells QUALIFY row_number() OVER (PARTITION BY sex ORDER BY n) = 1",
+        "SELECT sex, age // 10, n FROM cells WHERE n > 700",
+        "SELECT n FROM cells WHERE n > 700 ORDER BY age LIMIT 1",
+        "FROM (FROM cells UNION ALL SELECT sex, age, m, n FROM cells) ORDER BY n LIMIT 1",
+        "SELECT a.sex, a.n FROM cells a JOIN cells b ON a.age = b.age + 1 AND a.n > b.n",
+    ],
+)
+def test_a_selection_without_its_keys_has_no_public_margin(query):
+    with pytest.raises(InvalidRequestError, match="every group key"):
+        quote_margin(compile_release(f"{CELLS} {query}"), 3, 500, EpsilonLimit(LIMIT, ""))
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT n FROM cells WHERE age > 50",
+        "SELECT age, n FROM cells WHERE sex = 'F' AND n > 700",
+        "SELECT sex || '!', age, n FROM cells WHERE n > $least ORDER BY n LIMIT 3",
+        "SELECT sex, age, age + $least, n FROM cells ORDER BY n LIMIT 3",
+        "SELECT sex, age, count(*) AS n FROM visits GROUP BY ROLLUP (sex, age) HAVING n > 9",
+    ],
+)
+def test_a_selection_with_its_keys_has_a_public_margin(query):
+    parameters = {"least": {"type": "int", "min": 0, "max": 9}} if "$" in query else {}
+    release = compile_release(f"{CELLS} {query}", parameters=parameters)
+    assert PublicMargins(release, 3).column_names == ["n"]
 
 
 def test_a_filter_of_keys_does_not_raise_the_cost_of_a_margin():

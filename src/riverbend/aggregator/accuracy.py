@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 from riverbend.aggregator.margins import TAIL_PROBABILITY, Epsilons, compute_total_noises
+from riverbend.aggregator.selection_keys import has_identified_rows
 from riverbend.aggregator.totals import Totals, add_partials
 from riverbend.model.epsilon import MAX_EPSILON_UNITS
 from riverbend.model.expressions import Expression, get_column_names
@@ -76,9 +77,13 @@ class _Selection(NamedTuple):
         return self.candidate_count * (self.row_count if self.is_filtered else 1)
 
 
-def _count_candidates(release: ReleaseSpec) -> int:
-    """Return an upper bound on 1 / Table.selected_share for the rows of any result."""
+def _count_candidates(release: ReleaseSpec) -> int | None:
+    """Return an upper bound on 1 / Table.selected_share for the rows of any result.
+
+    It is None if the result does not identify those rows, whose intervals then depend on the data.
+    """
     noised_names: set[str] = set()
+    selections: list[Relation] = []
 
     def bound_selection(node: Relation) -> _Selection:
         if isinstance(node, Scan):
@@ -103,27 +108,32 @@ def _count_candidates(release: ReleaseSpec) -> int:
                 return _Selection(sum(row_counts), max(candidate_counts))
             case Join():
                 is_noised = bool(noised_names & get_column_names(node.condition))
+                selections.extend([node] * is_noised)
                 return _Selection(math.prod(row_counts), math.prod(candidate_counts), is_noised)
             case Group():
                 return _Selection(row_counts[0] if node.keys else 1, candidate_counts[0])
             case Filter() if noised_names & get_column_names(node.condition):
+                selections.append(node)
                 return inputs[0]._replace(is_filtered=True)
         return inputs[0]
 
-    return bound_selection(release.output).total_candidate_count
+    count = bound_selection(release.output).total_candidate_count
+    return count if has_identified_rows(release, selections) else None
 
 
 class PublicMargins:
     """The 95% noise margins of a release's counts and sums, if owner_count hospitals contribute.
 
-    Where noised values select the rows, they are the widest margins that a result can have.
+    Where noised values select the rows, they are the widest margins that a result can have. If it
+    does not show the keys of those rows, no column has one.
     """
 
     def __init__(self, release: ReleaseSpec, owner_count: int) -> None:
         self._release = release
         self._owner_count = owner_count
-        self._components = find_total_columns(release)
-        self._tail = TAIL_PROBABILITY / _count_candidates(release)
+        candidate_count = _count_candidates(release)
+        self._components = find_total_columns(release) if candidate_count else {}
+        self._tail = TAIL_PROBABILITY / (candidate_count or 1)
         self.column_names = list(self._components)
 
     def compute_margins(self, epsilon: int) -> dict[str, float]:

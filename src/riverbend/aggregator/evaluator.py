@@ -7,7 +7,7 @@ decimals are long doubles, which on Linux hold every 64-bit integer.
 
 import functools
 import math
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
 import msgspec
@@ -37,6 +37,7 @@ from riverbend.model.expressions import (
     ValueType,
     encode_value,
     get_column_names,
+    list_distinct_nodes,
 )
 from riverbend.model.relations import SortKey
 from riverbend.model.release import ReleaseSpec
@@ -258,6 +259,14 @@ class Evaluator:
         self.enclosure_factor = enclosure_factor
         self._parameters = parameters
         self._string_indexes: dict[str, int] = {}
+
+    def can_evaluate(self, expression: Expression, column_names: Container[str]) -> bool:
+        """Return whether expression reads only column_names, and parameters that have values."""
+        return all(
+            node.name in (column_names if isinstance(node, Column) else self._parameters)
+            for node in list_distinct_nodes(expression)
+            if isinstance(node, Column | Parameter)
+        )
 
     def encode_values(self, values: Iterable[Value]) -> Floats:
         """Return values as a column of width 1."""

@@ -12,7 +12,7 @@ from riverbend.aggregator.margins import (
     list_epsilons,
 )
 from riverbend.model.expressions import Value
-from riverbend.model.release import Measure, ReleaseSpec
+from riverbend.model.release import CellTable, Measure, ReleaseSpec
 from riverbend.system.errors import InvalidRequestError
 
 
@@ -49,11 +49,7 @@ class Totals:
 
     def expand_key(self, table_index: int, name: str) -> list[Value]:
         """Return the value of the key called name in each cell of a table."""
-        keys = self.release.tables[table_index].keys
-        index = [key.name for key in keys].index(name)
-        outer_count = math.prod(len(key.values) for key in keys[:index])
-        inner_count = math.prod(len(key.values) for key in keys[index + 1 :])
-        return [value for value in keys[index].values for _ in range(inner_count)] * outer_count
+        return expand_table_key(self.release.tables[table_index], name)
 
     def compute_sum_margin(
         self, table_index: int, measure: Measure, tail: float = TAIL_PROBABILITY
@@ -81,6 +77,15 @@ class Totals:
         if exponent == 0:
             return sums
         return [(value * multiplier + divisor // 2) // divisor for value in sums]
+
+
+def expand_table_key(table: CellTable, name: str) -> list[Value]:
+    """Return the value of the key called name in each cell of table."""
+    keys = table.keys
+    index = [key.name for key in keys].index(name)
+    outer_count = math.prod(len(key.values) for key in keys[:index])
+    inner_count = math.prod(len(key.values) for key in keys[index + 1 :])
+    return [value for value in keys[index].values for _ in range(inner_count)] * outer_count
 
 
 def add_partials(

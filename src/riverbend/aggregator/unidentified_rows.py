@@ -52,7 +52,7 @@ def compute_identifying_keys(
                 definitions.append((column.name, expression))
     columns = {name: item for name, item in table.columns.items() if name not in table.bounds}
     for name, expression in reversed(definitions):
-        if name not in columns and get_column_names(expression) <= columns.keys():
+        if name not in columns and evaluator.can_evaluate(expression, columns):
             columns[name] = evaluator.evaluate_column(expression, Table(table.row_count, columns))
     return [np.nan_to_num(columns[name][:, 0], nan=np.inf) for name in names & columns.keys()]
 
@@ -102,6 +102,12 @@ def _find_equal_rows(keys: Sequence[Floats], row_count: int) -> tuple[Indexes, I
     return order, starts, ends
 
 
+def are_keys_unique(keys: Sequence[Floats], row_count: int) -> bool:
+    """Return whether no two rows agree in all of keys."""
+    _, starts, ends = _find_equal_rows(keys, row_count)
+    return bool((ends - starts == 1).all())
+
+
 def widen_unidentified_rows(
     rows: Table, table: Table, mask: Flags, identifying_keys: Sequence[Floats]
 ) -> Table:
@@ -140,8 +146,7 @@ def remove_unidentified_bounds(
 
     They keep their bounds if identifying_keys are unique in source.
     """
-    _, starts, ends = _find_equal_rows(identifying_keys, source.row_count)
-    if (ends - starts == 1).all():
+    if are_keys_unique(identifying_keys, source.row_count):
         return rows
     unbounded = create_unbounded(rows.row_count)
     bounds = {
