@@ -1,6 +1,7 @@
 """Fits, estimators and reports on a cluster of real processes."""
 
 import concurrent.futures
+import copy
 import pickle
 import re
 import subprocess
@@ -12,11 +13,14 @@ from unittest import mock
 
 import pandas
 import pytest
+from msgspec.structs import replace
 
 import riverbend
 from benchmarks.deployment import find_snapshots
 from benchmarks.models import COHORT_SQL, RESPONSES, fit_pooled
 from riverbend import inference
+from riverbend.client.asynchronous import AsyncClient
+from riverbend.client.fit import Fit
 from riverbend.model.design import FIT_ID, FIT_ROUND, build_design
 from riverbend.protocol.documents import RunLimits
 from riverbend.storage.snapshot import open_snapshot
@@ -246,6 +250,21 @@ def test_model_whose_patients_have_several_rows_has_no_estimate(cluster, rika):
     request = approve_request(cluster, rika, sql=sql, model=model, max_rows_per_patient=1)
     fit = rika.fit_model(request.id)
     assert "several rows" in fit.failure and "Raise max_rows" not in repr(fit.table)
+    # Version 4 gave every model that bound, so its author has not stated it.
+    draft = request.document.draft
+    draft = replace(draft, statistic=replace(draft.statistic, version=4))
+    document, results = replace(request.document, draft=draft), []
+    for run_id in fit.run_ids:
+        results.append(result := copy.copy(rika.wait_for_result(run_id)))
+        result.request = document
+    stored = Fit(results)
+    assert stored.is_converged and any("biased" in item for item in stored.table.notices)
+    earlier = mock.AsyncMock(return_value=mock.Mock(document=document))
+    with (
+        mock.patch.object(AsyncClient, "get_request", earlier),
+        pytest.raises(riverbend.InvalidRequestError, match="one row per patient"),
+    ):
+        rika.resubmit_request(request.id)
 
 
 def test_gaussian_fit_and_audit(create_cluster, cli, tmp_path):  # noqa: F811

@@ -387,6 +387,7 @@ def test_invalid_model_is_refused(model, fields, message):
     [
         ("poisson", COHORT_SQL, False),
         ("logistic", f"SELECT *, age - 55 AS age FROM ({COHORT_SQL})", False),
+        ("logistic", COHORT_SQL.replace("BY patient_id", "BY patient_id, sex"), False),
         ("logistic", COHORT_SQL, True),
     ],
 )

@@ -77,7 +77,10 @@ class Fit:
                 f"the fit stopped after round {len(results)}; continue it with its id {self.id}"
             )
             estimate = ModelEstimate({}, failure)
-        elif any(count.cause == "rows" and count.is_detected for count in last.cutoff_counts):
+        elif draft.statistic.version != 4 and any(
+            count.cause == "rows" and count.is_detected for count in last.cutoff_counts
+        ):
+            # A stored fit of version 4 keeps its estimate, with the notice of its cut-off.
             failure = "sql gives several rows for some patients: group its rows by patient"
             estimate, cutoff_notices = ModelEstimate({}, failure), []
         else:

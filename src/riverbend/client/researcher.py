@@ -167,7 +167,9 @@ class ResearcherClient(RunSender):
         A document also depends on the order of the schema's columns and on the statistic's version.
         """
         from riverbend.query.compiler import compile_statistic
+        from riverbend.query.impossible_filters import refuse_impossible_filters
         from riverbend.query.release_equality import has_same_release
+        from riverbend.query.unmatched_keys import refuse_unmatched_keys
 
         summaries = await self.call_hub(
             hub_calls.ListRequests(
@@ -185,6 +187,9 @@ class ResearcherClient(RunSender):
             with contextlib.suppress(InvalidRequestError):
                 plans = (compile_statistic(statistic, schema) for schema in schemas.values())
                 if all(has_same_release(p, document.release, document.columns_read) for p in plans):
+                    if statistic != draft.statistic:
+                        refuse_unmatched_keys(statistic, schemas)
+                        refuse_impossible_filters(statistic, schemas.values())
                     return summary.id
         return None
 
@@ -199,10 +204,16 @@ class ResearcherClient(RunSender):
 
         As with submit_request, one's own request is returned unchanged if it can still run.
         """
+        from riverbend.query.compiler import check_model_rows
+
         self._require_role("submit requests", "researcher")
         draft = (await self.get_request(request_id)).document.draft
+        schemas = await self._load_schemas(draft)
+        # Under the present version, an implied max_rows_per_patient would count as stated.
+        for schema in schemas.values():
+            check_model_rows(draft.statistic, schema)
         draft = replace(draft, statistic=replace(draft.statistic, version=STATISTIC_VERSION))
-        request = await self._submit_draft(draft, await self._load_schemas(draft))
+        request = await self._submit_draft(draft, schemas)
         if request.state in ("rejected", "withdrawn"):
             raise ConflictError(
                 f"request {request.id} has this content, and is {request.state}. To submit it "

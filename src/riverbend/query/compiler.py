@@ -82,8 +82,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     """
     validate_statistic(statistic)
     limits.raise_recursion_limit()
-    if statistic.model:
-        regression.check_column_names(statistic, _bind_model_rows(statistic, schema)[2])
+    check_model_rows(statistic, schema)
     root, compilation, query = bind_statistic(*regression.lower_statistic(statistic), schema)
     check_duckdb_grammar(statistic.sql)
     if query.level != "cells":
@@ -176,6 +175,13 @@ def complete_statistic(statistic: Statistic, schema: Schema) -> Statistic:
         return statistic
     limits.raise_recursion_limit()
     return regression.declare_columns(statistic, *_bind_model_rows(statistic, schema))
+
+
+def check_model_rows(statistic: Statistic, schema: Schema) -> None:
+    """Refuse a model whose SQL may repeat a patient or a column of its formula."""
+    if statistic.model:
+        limits.raise_recursion_limit()
+        regression.check_rows(statistic, *_bind_model_rows(statistic, schema))
 
 
 def _bind_model_rows(

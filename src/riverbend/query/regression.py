@@ -69,16 +69,7 @@ def declare_columns(
 
     The other arguments are the result of binding the SQL of remove_model(statistic).
     """
-    if query.level != "patient" or (
-        statistic.max_rows_per_patient > 1
-        and compilation.cardinalities.get_cardinality(query.relation).row_count > 1
-    ):
-        raise RefusalError(
-            f"a model needs one row per patient; add GROUP BY {compilation.schema.privacy_unit}, "
-            "or set max_rows_per_patient = 1 if the data has no second row for any patient",
-            root,
-        )
-    check_column_names(statistic, query)
+    check_rows(statistic, root, compilation, query)
     columns = {
         item.name.lower(): _ColumnFacts(
             item.expression.type,
@@ -128,8 +119,20 @@ def declare_columns(
     return replace(statistic, parameters=dict(sorted(domains.items())))
 
 
-def check_column_names(statistic: Statistic, query: BoundQuery) -> None:
-    """Refuse a formula's column that `query`, the patients' rows, has more than once."""
+def check_rows(
+    statistic: Statistic, root: exp.Expr, compilation: Compilation, query: BoundQuery
+) -> None:
+    """Refuse `query`, the patients' rows, if it may repeat a patient or a formula's column."""
+    # Version 4 set max_rows_per_patient to 1 in every model, so its author did not state that.
+    is_stated = statistic.max_rows_per_patient == 1 and statistic.version != 4
+    if query.level != "patient" or (
+        not is_stated and compilation.cardinalities.get_cardinality(query.relation).row_count > 1
+    ):
+        raise RefusalError(
+            f"a model needs one row per patient; add GROUP BY {compilation.schema.privacy_unit}, "
+            "or set max_rows_per_patient = 1 if the data has no second row for any patient",
+            root,
+        )
     assert statistic.model
     names = [item.name.lower() for item in query.fields]
     for name in parse_formula(statistic.model).list_columns():
