@@ -74,12 +74,14 @@ def test_a_hospital_declines_a_run_that_both_copies_may_have_answered(create_clu
         restore_network()
         assert read_outcome(is_confirmed=True) == ({}, {HOSPITAL: "restored"}, 0)
 
-    restore_network()
+    # An unconfirmed ledger finishes no upload either, so this one precedes the restore.
     snapshot_id = create_synthetic_snapshot(load_default_schema(), 100, 99, tmp_path)
+    with cluster.connect(f"{HOSPITAL}-operator") as operator:
+        operator.upload_snapshot(tmp_path / snapshot_id)
+    restore_network()
     with cluster.connect(f"{HOSPITAL}-operator") as operator:
         for name in cluster.get_node_names(HOSPITAL):
             cluster.wait_until_reachable(name)
-        operator.upload_snapshot(tmp_path / snapshot_id)
         with pytest.raises(riverbend.UnavailableError, match="out of date"):
             operator.publish_dataset(DATASET, snapshot_id, allow_shrink=True)
     assert read_outcome(is_confirmed=False) == ({}, {HOSPITAL: "budget_unconfirmed"}, 0)
