@@ -59,8 +59,8 @@ def assess_block(
     if request.state == "pending":
         remark = (
             f"{get_owner(decision.dataset)} takes part in no run of the request, and this is "
-            "final. It had approved before, so the request stays pending until an undecided "
-            "hospital answers."
+            "final. After its earlier approval, a withdrawal or a restore of the hub, the request "
+            "stays pending until an undecided hospital answers."
         )
         return DecisionOutcome(request, remark, UnavailableError if is_rejection else None)
     if (standing.data_owner, standing.reason) != (data_owner, decision.reason):
