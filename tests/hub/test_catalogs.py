@@ -239,6 +239,29 @@ def test_a_resumed_run_replaces_no_later_refresh(create_cluster, tmp_path):
         assert rika.get_catalog(request_id).run_id == latest.run.id
 
 
+def test_the_returned_refreshes_of_a_lost_history_replace_no_later_one(create_cluster, tmp_path):
+    cluster = create_cluster(hospital_count=2)
+    request_id = integrate_request(cluster, catalog=True)
+    first_names, second_names = map(cluster.get_node_names, cluster.hospitals)
+    back_up_hub(cluster, tmp_path)
+    cluster.stop(*second_names)
+    with connect_with_copies(cluster) as rika, cluster.connect("admin") as admin:
+        for _ in range(2):
+            assert rika.execute_run(request_id, datasets=cluster.datasets[:1]).is_published
+        cluster.stop(*first_names)
+        restore_hub(cluster, tmp_path)
+        for name in second_names:
+            cluster.start(name)
+        wait_until(lambda: rika.list_absent_hospitals() == ["hospital-01"])
+        admin.set_hospital_removed("hospital-01")
+        latest = rika.execute_run(request_id)
+        for name in first_names:
+            cluster.start(name)
+        admin.set_hospital_removed("hospital-01", is_removed=False)
+        wait_until(lambda: not rika.list_absent_hospitals())
+        assert rika.get_catalog(request_id).run_id == latest.run.id
+
+
 def test_no_clock_ranks_the_publications_of_numbered_runs():
     def get_rank(admitted_at, **fields):
         fields |= {"request_id": "a", "run_id": "b", "generation": 1, "private_key": bytes(32)}

@@ -6,6 +6,8 @@ from decimal import Decimal
 import pytest
 
 from riverbend import ConflictError
+from riverbend.deploy.authority import CertificateAuthority, write_certificate
+from riverbend.transport.identity import load_certificate
 from tests.deploy.waiting import wait_until
 from tests.hub.test_blob_stores import HUB_NODES, assert_results_are_served
 from tests.hub.test_skipped_work import REQUEST
@@ -25,6 +27,18 @@ def erase_hub(cluster):
         for address in [cluster.wait_until_reachable(name).address for name in HUB_NODES][:2]:
             admin.vouch(address)
     cluster.wait_until_ready(HUB_NODES)
+
+
+def test_an_author_returns_her_undecided_request_under_a_renewed_certificate(create_cluster):
+    cluster = create_cluster(hospital_count=1)
+    with connect_with_copies(cluster) as rika:
+        request_id = rika.submit_request(REQUEST | {"datasets": DATASETS[:1]}).id
+    path = cluster.directory / "keys" / "rika.pem"
+    authority = CertificateAuthority(cluster.directory / "authority")
+    write_certificate(path, authority.renew_certificate(load_certificate(path)))
+    erase_hub(cluster)
+    with connect_with_copies(cluster) as rika:
+        assert rika.get_request(request_id).state == "pending"
 
 
 def test_the_hospitals_return_every_result_and_an_absent_one_blocks_only_its_own(create_cluster):

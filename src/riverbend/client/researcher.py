@@ -47,6 +47,7 @@ from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
     NotFoundError,
+    PermissionDeniedError,
 )
 from riverbend.system.text import check_prose, quote_value
 
@@ -245,6 +246,10 @@ class ResearcherClient(RunSender):
         except NotFoundError:
             if limits.request.author != self.name:
                 raise
+        if self.credentials.verifier.verify("request", signed).name != self.name:
+            raise PermissionDeniedError(f"{self.name} did not sign request {request_id}")
+        # The hub accepts only the connection's certificate, which may have been replaced since.
+        signed = self.credentials.sign("request", signed.payload)
         await self.call_hub(hub_calls.SubmitRequest(signed))
         return await super()._get_request(request_id, wait=wait)
 
@@ -361,9 +366,9 @@ class ResearcherClient(RunSender):
             if is_key_new or not await self._is_run_admitted(run):
                 raise
         if request.draft.catalog:
-            run = replace(
-                run, catalog_number=await self._find_last_catalog_number(run.request_id) + 1
-            )
+            # The clock orders the run after those that the hub has lost.
+            last_number = await self._find_last_catalog_number(run.request_id)
+            run = replace(run, catalog_number=max(last_number + 1, time.time_ns() // 10**6))
         # The check of a fit has covered all of its rounds.
         if not (is_checked or request.draft.paced) or request.draft.statistic.model:
             return await self._send_run(run, started_at, is_key_new)
