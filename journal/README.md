@@ -191,3 +191,9 @@ entry; [performance](../docs/performance.md) has the current ones.
 ## Bugs
 
 [Earlier bugs](bugs/README.md) have one file each. A later bug is recorded in the entry of the design that it concerns.
+
+## Corrections
+
+- [What the corrections of release 0.5 cost](cost-of-corrections.md)
+- [Figures of earlier releases](earlier-figures.md)
+- [Declared keys that the key never has](unmatched-keys.md)

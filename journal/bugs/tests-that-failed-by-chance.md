@@ -23,3 +23,15 @@ in its first line, and a seed now fixes whether a fault hits the leader.
 reference kernel would have hidden that the product's constants are too small for a machine.
 
 **Cost.** The serial tests add about three minutes to `make test`.
+
+## Failures of a full run beside other load
+
+A full run at 554fc039, at load averages of 100 to 200 on 32 cores, had five failures.
+
+| Test | Cause | Outcome |
+|---|---|---|
+| The deliberate bug of a recomputed partial | A new guard stopped it before the one that it disabled | It disables both. |
+| `test_a_jump_of_every_wall_clock_opens_no_year` | The checker did not know the new reason `year_not_open` | That reason needs the cause of `budget_exhausted`. This test requires it, and the one with a minority of wrong clocks forbids it. |
+| `test_a_fault_during_the_commit_of_holds_costs_no_allowance[pause]` | By reading, no hold had begun 0.4 s after the submissions | It runs alone, with its timing unchanged. It passed 2 of 2 at a load of about 35. |
+| `test_fit_equals_the_pooled_fit_and_costs_one_epsilon[cox]` | A hospital missed a round's deadline of 30 s, as in earlier runs at such loads | Unchanged. Its logs were not kept, so overload is an inference. |
+| The deliberate bug "keeping an unreferenced chunk" | None of its 1,000 seeds exposed it at that commit | Unchanged, and a seed exposes it at c32d01fe. Each change of the product draws the histories again, so it can fail again until it has a scripted scenario. |

@@ -66,9 +66,10 @@ async def test_a_zcdp_budget_holds_with_a_minority_of_wrong_clocks(tmp_path):
     offsets = {"hub-1": _YEAR_SECONDS, "hub-2": -600, "hospital-01-1": _YEAR_SECONDS}
     report = await exhaust_zcdp_budget(tmp_path, offsets)
     assert report.counts["Debit zcdp"] and report.counts["Exclusion budget_exhausted"]
+    assert not report.counts["Exclusion year_not_open"]
 
 
 async def test_a_jump_of_every_wall_clock_opens_no_year(tmp_path):
     names = [f"{group}-{number}" for group in ("hub", "hospital-01") for number in (1, 2, 3)]
     report = await exhaust_zcdp_budget(tmp_path, dict.fromkeys(names, _YEAR_SECONDS))
-    assert report.counts["Debit zcdp"] and report.counts["Exclusion budget_exhausted"]
+    assert report.counts["Debit zcdp"] and report.counts["Exclusion year_not_open"]

@@ -236,7 +236,8 @@ def check_exclusions(index):
             debit_count = sum(item.id in log.holds for item in request.runs)
             is_any_lost = any(index.find_run_loss(item) < seen_at for item in request.runs)
             return debit_count >= request.submission.max_runs and is_any_lost
-        if reason == "budget_exhausted" and dataset in index.ledgers:
+        # The second names an exhausted budget while the clocks show a year that is not open.
+        if reason in ("budget_exhausted", "year_not_open") and dataset in index.ledgers:
             return get_minimum_remaining(dataset) < get_max_charge(dataset, run.submission.epsilon)
         if reason == "pace_limit" and log:
             charge = get_max_charge(dataset, run.submission.epsilon)
