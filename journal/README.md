@@ -195,5 +195,6 @@ entry; [performance](../docs/performance.md) has the current ones.
 ## Corrections
 
 - [What the corrections of release 0.5 cost](cost-of-corrections.md)
+- [Promises that are weaker than in 0.3 or than first intended](weaker-promises.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [Declared keys that the key never has](unmatched-keys.md)

@@ -21,7 +21,7 @@
 - [A hub backup from during a removal turned `rejected` into `integrated`](backup-during-removal-reverses-outcome.md)
 - [A hub backup could keep a refused envelope](backup-keeps-refused-envelope.md)
 - [A hub backup of an abandoned history turned a result that was read into `failed`](backup-of-abandoned-history.md)
-- [A backup from a lost history loses a later result (open)](backup-of-lost-admission.md)
+- [A backup from a lost history loses a later result](backup-of-lost-admission.md)
 - [At an epsilon above 50, noise alone could make a result say "biased"](bias-claim-at-small-scales.md)
 - [Rows cut off from a few patients move a total beyond its interval (open)](bias-outside-intervals.md)
 - [The blocking client was not thread-safe, and a callback could deadlock it](blocking-client-threads.md)
@@ -282,7 +282,7 @@
 - [A removed hospital's approval integrates a request (not a bug)](removed-hospital-approval.md)
 - [A removed hospital's import failed after 30 s](removed-hospital-cannot-import.md)
 - [A restored hub refused a removed hospital's sync, and that hospital's next restore lost its debits](removed-hospital-cannot-sync.md)
-- [After a hub restore, a status omits a removed hospital's revocation (open)](removed-hospital-decision-after-restore.md)
+- [After a hub restore, a status omits a removed hospital's revocation](removed-hospital-decision-after-restore.md)
 - [The recovery of a removed hospital stopped the hub for 7 to 18 s](removed-hospital-recovery-stalls-hub.md)
 - [A removed hospital that rebooted showed no budget until it was admitted](removed-hospital-shows-no-budget.md)
 - [After a rollback, a removed hospital's proof and partials were dropped, and a paid result was lost](removed-hospital-shows-rollback.md)
@@ -344,7 +344,7 @@
 - [`run submit` called a repetition safe without its key, and `--reuse` overrode a key](run-submit-advice.md)
 - [A restored hub discarded paid results that a hospital returned before their request](runs-returned-before-their-request.md)
 - [Healthy hospitals held all runs for up to 5 s at midnight](runs-stall-at-midnight.md)
-- [A hub that is short of CPU time refuses runs that would fit (open)](saturated-hub-refuses-runs.md)
+- [A hub that is short of CPU time refuses runs that would fit](saturated-hub-refuses-runs.md)
 - [Fixes of the scheduler made other runs miss their deadlines](scheduler-regressions.md)
 - [The same file became a second request after a change of schema](schema-change-duplicates-request.md)
 - [With many wide schemas, a hospital never answered after a change of leader](schemas-block-hub-session.md)

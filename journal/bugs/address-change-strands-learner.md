@@ -1,5 +1,7 @@
 # Changing all addresses stranded a learner
 
+**Today.** Fixed. A learner that lists only itself names the repair, and no test of it is an expected failure. The rest of this entry is from the time of the bug.
+
 **Found by** an independent model tester of the operator's tools. The learner stayed unreachable.
 
 **Cause.** The documented configuration of a learner listed only itself, so no machine knew the other side's new

@@ -1,4 +1,6 @@
-# A backup from a lost history loses a later result (open)
+# A backup from a lost history loses a later result
+
+**Today.** Fixed in release 0.4, whose results have signed closures. The test is in `tests/hub/test_closures.py`, and passes. The rest of this entry is from the time of the bug.
 
 **Found by** an independent model tester of histories, in a random load and then in a script on real processes.
 

@@ -1,5 +1,7 @@
 # A clock that jumped a year for seconds gave a second budget
 
+**Today.** Fixed. A year now opens only if the hospital's uptime confirms the clocks, or if a data owner opens it. The tests that are called expected failures below pass. The rest of this entry is from the time of the bug.
+
 Found by independent model testers of histories and of storage.
 
 **Symptom.** The next year opened, stayed open after the clocks were corrected, and epsilon 20 was released on one day.

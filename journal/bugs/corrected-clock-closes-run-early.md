@@ -1,5 +1,7 @@
 # Correcting a slow hub clock across a restart of the whole hub closed open runs early
 
+**Today.** Fixed in release 0.4, in which no wall clock affects a deadline. `tests/simulation/test_hub_deadlines.py` has no expected failure. The rest of this entry is from the time of the bug.
+
 An independent model tester of the core found it: a run of 90 s ended within 15 s. The excluded hospitals were not charged.
 
 ## Cause

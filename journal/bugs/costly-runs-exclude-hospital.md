@@ -1,5 +1,7 @@
 # Padding excluded an idle hospital from costly runs
 
+**Today.** Requests of 0.1 no longer run, so their expected failure is gone. A hospital that declines for its padding now names the deadline that it needs. The rest of this entry is from the time of the bug.
+
 Found by the [soak](../histories-under-mixed.md) of seed 920007, and by an independent model tester of histories. It is partly fixed.
 
 **How it showed.** A hospital answered 3 of 12 equal runs over sorted pairs. The others waited until their padding of 16.4 s no

@@ -1,5 +1,7 @@
 # A default dataset turned strict, and its pause stalled runs past their deadline
 
+**Today.** Fixed in release 0.4, which [deleted strict release](../one-release-protocol.md). `test_a_run_ends_at_its_deadline_under_any_allowance` replaces the tests below. The rest of this entry is from the time of the bug.
+
 **Found by** an independent model tester of histories: a run of epsilon 1.1 with a deadline of 3 s was still `delivering` after 20 s.
 
 **Cause.** Strict release was the fallback for a run larger than the allowance, after a wait of 3 s, once the allowance was used, and after

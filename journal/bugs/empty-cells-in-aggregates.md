@@ -1,5 +1,7 @@
 # Averages and windows over cells read empty public cells as 0
 
+**Today.** `tests/aggregator/test_empty_cells.py` no longer has an expected failure. [Empty cells](../empty-cells.md) has today's design. The rest of this entry is from the time of the bug.
+
 **Found by** a model's review of the project's own records, and an independent model tester of public data. A moving
 average gave 5.67 where plain SQL gives 8.5, and a mean of yearly counts 256 for 768, each with a narrow interval.
 

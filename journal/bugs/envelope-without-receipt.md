@@ -1,5 +1,7 @@
 # An envelope left before any receipt recorded its debit
 
+**Today.** Fixed for today's envelopes. Those of 0.1 and 0.2 are [the seventh exception](../unavoidable-exceptions.md), whose test is now in `tests/formats/test_second_upgrade.py`. The rest of this entry is from the time of the bug.
+
 **Found by** the network simulation, in 2 of 3,000 seeds, and excused as an exception; see [claims in flight](../claims-in-flight.md).
 
 **Symptom.** A hospital was restored while a report was in flight. Its envelopes had left, and no debit recorded them. If the backup

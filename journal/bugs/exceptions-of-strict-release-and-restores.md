@@ -1,5 +1,7 @@
 # What restores and strict release can still lose
 
+**Today.** Release 0.4 deleted strict release and these tests. [Which exceptions remain](../unavoidable-exceptions.md) supersedes this list. The rest of this entry is from the time of the bug.
+
 The documents excused these outcomes. Each was examined again, and remains. Their expected failures are in
 `tests/simulation/test_hospital_scenarios.py` and `tests/owner/test_repeated_restores.py`.
 

@@ -1,5 +1,7 @@
 # Accepted SQL hung the compiler or a worker
 
+**Today.** Fixed, and so is the count over many partitions. `tests/owner/test_many_partitions.py` passes. The rest of this entry is from the time of the bug.
+
 **Found by** an independent model tester of SQL. 26 CTEs that each read a flag twice missed a 30 s deadline on 100
 rows, 31 such CTEs hung `request check`, and an index with 150,000 values hung a count.
 

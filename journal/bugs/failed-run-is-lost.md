@@ -1,5 +1,7 @@
 # A hub restore turns a failed run into `ConflictError` (open)
 
+**Today.** A failed run that a client has read returns from that client's copy. One that nobody has read or debited is still lost, and has an expected failure in `tests/hub/test_restore_limits.py`. The rest of this entry is from the time of the bug.
+
 **Found by** an independent model tester of histories. Nothing is charged, and every exclusion has a record.
 
 **Cause.** A run is rebuilt from its signed document, which only a contributor keeps.

@@ -1,5 +1,7 @@
 # A hub leader that reached no other blob store stalled all runs
 
+**Today.** Fixed. Such a machine also reports a problem, which `test_a_machine_that_reaches_no_other_blob_store_reports_a_problem` checks. The rest of this entry is from the time of the bug.
+
 **Found by** an independent model tester of histories. With only the links to its peers' first port cut, 17 of 60 runs with a deadline of 5 s excluded healthy hospitals.
 
 **Cause.** A write waited up to 15 s for the other stores. Health checks and progress notices followed only the log, so they kept callers from trying another machine.

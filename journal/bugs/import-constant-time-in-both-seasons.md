@@ -1,5 +1,7 @@
 # A constant local 22:00 moved the dates of one season
 
+**Today.** Release 0.4 stopped inferring time zones, which deleted this rule and its tests. A time without a zone is local. The rest of this entry is from the time of the bug.
+
 **Found by** an independent model tester of the import fixes.
 
 **Symptom.** With `time_zone = "Europe/Berlin"`, a column whose every time is 22:00 had its summer dates moved by a day,

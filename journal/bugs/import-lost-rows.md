@@ -1,5 +1,7 @@
 # Rows were lost with exit code 0
 
+**Today.** Fixed. A plain file that is cut after a valid row equals a complete file, so only `--expected-rows` can detect it. A test of that option replaced the expected failure. The rest of this entry is from the time of the bug.
+
 **Found by.** Independent model testers of clients and of studies.
 
 **How it showed.** A truncated file replaced 10,000 rows with 2,524 under `skip`. Later xz streams, rows above a

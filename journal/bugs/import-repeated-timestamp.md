@@ -1,5 +1,7 @@
 # One repeated timestamp moved the dates of other rows
 
+**Today.** Release 0.4 stopped inferring time zones, which deleted this rule and its tests. A time without a zone is local. The rest of this entry is from the time of the bug.
+
 **Found by.** An independent model tester of the import fixes.
 
 **How it showed.** Beside 40 rows of `9999-12-31 23:59:59`, 90 Berlin midnights stored as UTC were a day early. Beside

@@ -1,5 +1,7 @@
 # After a hub restore, an approval without effect was shown
 
+**Today.** Release 0.4 deleted this recovery and its tests. A late approval now always shows as `approved`, so a restore does not change it. The rest of this entry is from the time of the bug.
+
 **Found by** an independent model tester of histories, in five requests of one random history.
 
 **Symptom.** An approval lost the race with a rejection or withdrawal, and read `pending`. After a restore of the hub it read `approved`, and after another `pending`.

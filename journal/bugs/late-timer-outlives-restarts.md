@@ -1,5 +1,7 @@
 # A lagging hub replica's timer extended a deadline when the others restarted
 
+**Today.** Both the bug and the early closure that its fix caused are fixed. Both tests below pass. The rest of this entry is from the time of the bug.
+
 **Found by** an independent model reviewer. With correct clocks, a hospital that answered 8 s late was included and charged.
 
 **Cause.** A follower that was cut off starts a whole deadline when it applies the admission. If the other replicas restart meanwhile, theirs are gone, and they adopt its timer instead of consulting the wall clocks.

@@ -1,4 +1,6 @@
-# After a hub restore, a status omits a removed hospital's revocation (open)
+# After a hub restore, a status omits a removed hospital's revocation
+
+**Today.** Fixed in release 0.4. The test is in `tests/hub/test_votes.py`, and passes. The rest of this entry is from the time of the bug.
 
 **Found by** seed 880176 of `hub_loss_campaign`. It was not tried on real processes.
 

@@ -1,5 +1,7 @@
 # A restored authority's revocation spared a key that it had no record of
 
+**Today.** [A counter](../revocation-counter.md) replaced the clock in release 0.4, and `tests/deploy/test_revocation_finality.py` has no expected failure. The rest of this entry is from the time of the bug.
+
 **Found by** an independent model tester of the clients' fixes.
 
 **Symptom.** After the authority's directory was restored from before `sign --new-key`, `certificate revoke` reported

@@ -1,4 +1,6 @@
-# A hub that is short of CPU time refuses runs that would fit (open)
+# A hub that is short of CPU time refuses runs that would fit
+
+**Today.** Fixed in release 0.4, in which each hospital reports its own queue. `test_a_saturated_hub_with_commits_below_a_second_refuses_no_run_that_fits` passes. The rest of this entry is from the time of the bug.
 
 The benchmark Thousand found it: 3 of 25,000 runs. They were refused uncharged, with a retry time.
 

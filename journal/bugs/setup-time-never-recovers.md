@@ -1,5 +1,7 @@
 # One wide run made most of a later burst fail, for the year
 
+**Today.** Fixed, also for a burst of short runs an hour after one of long runs. `tests/owner/test_padding_recovery.py` has no expected failure. The rest of this entry is from the time of the bug.
+
 Found by an independent model tester of the [fix that measures setup time](parts-multiply-setup-time.md).
 
 **How it showed.** After one run that selected 240,000 partitions of an index, runs that selected ten took 1.5 s where they took 0.07 s, and 455 of 500 failed.

@@ -1,5 +1,7 @@
 # Types and functions differed from DuckDB
 
+**Today.** [Text identifiers are now ordered as in DuckDB](../identifiers.md), and `tests/query/test_sql_known_differences.py` has no expected failure. The rest of this entry is from the time of the bug.
+
 **Found by** an independent model tester of SQL, and earlier reviews. `quantile_disc(age, 0.5) // 10 * 10` gave 46.0
 for 40. The rest were that tester's leads, or were listed as differences.
 

@@ -1,5 +1,7 @@
 # An unquoted "Last, First" shifted the columns of a CSV file
 
+**Today.** The remainder has the bytes of a valid file, so its expected failure was deleted in release 0.4. The rest of this entry is from the time of the bug.
+
 **Found by** an independent model tester of clients. With such a name in every row and an empty last column, `diagnosis_code` held the first name: 0 rows for 500.
 
 **Cause.** One extra empty field in every row was taken for a delimiter at the end of each line.
