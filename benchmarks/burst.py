@@ -11,7 +11,8 @@ import msgspec
 from benchmarks import options
 from benchmarks.deployment import run_cluster
 from benchmarks.faults import DEFAULT_DURATION_SECONDS, FAULT_KINDS, FaultPlan, plan_fault
-from benchmarks.measurement import print_result, summarize_bursts
+from benchmarks.imported_data import import_snapshots
+from benchmarks.measurement import describe_completion, print_result, summarize_bursts
 from benchmarks.rows_read import print_cpu_per_row
 from benchmarks.series import check_bursts, run_bursts
 from benchmarks.workload import SCHEMA_CATEGORIES
@@ -34,6 +35,11 @@ def _build_parser() -> argparse.ArgumentParser:
         "--cluster-directory",
         type=Path,
         help="create or reuse the cluster here, and leave it running until `cluster down`",
+    )
+    parser.add_argument(
+        "--from-files",
+        action="store_true",
+        help="export the rows to Parquet files and import those; requires --data-directory",
     )
     parser.add_argument(
         "--shares-cores",
@@ -62,15 +68,19 @@ def main(argument_list: Sequence[str] | None = None) -> int:
     arguments = options.parse_arguments(parser, argument_list)
     if arguments.schema != "visits" and arguments.preset.startswith(("mixed", "large-results")):
         parser.error(f"--preset {arguments.preset} requires --schema visits")
+    if arguments.from_files and not arguments.data_directory:
+        parser.error("--from-files requires --data-directory")
     schema = load_schema(arguments.schema)
     settings = msgspec.structs.replace(options.build_settings(arguments), schema=schema)
     edit_config = functools.partial(msgspec.structs.replace, shares_cores=arguments.shares_cores)
+    if arguments.from_files:
+        arguments.data_directory = import_snapshots(settings, arguments.data_directory)
     directories = arguments.cluster_directory, arguments.data_directory
     with run_cluster(settings, *directories, arguments.fsync_delay, edit_config) as cluster:
         records = run_bursts(cluster, arguments, _build_fault_plan(arguments))
         print_cpu_per_row(cluster, records)
         problems = check_bursts(cluster, arguments, records)
-    return print_result(summarize_bursts(records), problems)
+    return print_result(f"{describe_completion(records)} {summarize_bursts(records)}", problems)
 
 
 if __name__ == "__main__":

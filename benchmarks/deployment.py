@@ -33,6 +33,9 @@ _CALL_TIMEOUT_SECONDS = 120.0
 _PREPARATION_POLL_SECONDS, _PREPARATION_TIMEOUT_SECONDS = 1.0, 600.0
 _SNAPSHOT_PATTERN = "[0-9a-f]" * 64
 
+# A row count, a seed and an output directory.
+SnapshotJob = tuple[int, int, Path]
+
 
 def connect_user(cluster: LocalCluster, name: str) -> AsyncClient:
     """Return a client for untimed calls."""
@@ -49,18 +52,29 @@ def get_row_counts(cluster: LocalCluster) -> dict[str, int]:
     return dict(zip(cluster.datasets, cluster.settings.row_counts, strict=True))
 
 
-def generate_snapshots(
-    settings: ClusterSettings, hospitals: Sequence[str], data_directory: Path
-) -> dict[str, Path]:
-    """Return each hospital's snapshot, after generating those that data_directory lacks."""
+def list_snapshot_jobs(settings: ClusterSettings, data_directory: Path) -> dict[str, SnapshotJob]:
+    """Return the job that creates each hospital's snapshot below data_directory."""
     if settings.schema.name != "visits":
         data_directory /= settings.schema.name
     jobs = {}
     for index, hospital in enumerate(settings.get_hospital_names()):
-        if hospital in hospitals:
-            row_count, seed = settings.row_counts[index], get_data_seed(settings, index)
-            jobs[hospital] = (row_count, seed, data_directory / f"rows-{row_count}-seed-{seed}")
-    missing_jobs = [job for job in jobs.values() if not any(job[2].glob(_SNAPSHOT_PATTERN))]
+        row_count, seed = settings.row_counts[index], get_data_seed(settings, index)
+        jobs[hospital] = (row_count, seed, data_directory / f"rows-{row_count}-seed-{seed}")
+    return jobs
+
+
+def list_missing_jobs(jobs: Iterable[SnapshotJob]) -> list[SnapshotJob]:
+    """Return those of jobs whose output directory has no snapshot."""
+    return [job for job in jobs if not any(job[2].glob(_SNAPSHOT_PATTERN))]
+
+
+def generate_snapshots(
+    settings: ClusterSettings, hospitals: Sequence[str], data_directory: Path
+) -> dict[str, Path]:
+    """Return each hospital's snapshot, after generating those that data_directory lacks."""
+    all_jobs = list_snapshot_jobs(settings, data_directory)
+    jobs = {hospital: job for hospital, job in all_jobs.items() if hospital in hospitals}
+    missing_jobs = list_missing_jobs(jobs.values())
     if missing_jobs:
         started_at = time.monotonic()
         for _, _, directory in missing_jobs:

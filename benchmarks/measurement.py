@@ -212,6 +212,16 @@ def summarize_bursts(records: Sequence[BurstRecord]) -> str:
     )
 
 
+def describe_completion(records: Sequence[BurstRecord]) -> str:
+    """Return each burst's incomplete runs, and the debits and discrepancies of all ledgers."""
+    counts = (sum(map(math.isinf, record.list_latencies())) for record in records)
+    return (
+        f"incomplete_runs={','.join(map(str, counts))} "
+        f"settled_debits={sum(map(len, merge_debits(records).values()))} "
+        f"ledger_problems={sum(len(record.ledger_problems) for record in records)}"
+    )
+
+
 def merge_debits(records: Sequence[BurstRecord]) -> dict[str, list[Debit]]:
     """Return the settled debits of all the bursts, by hospital."""
     return {

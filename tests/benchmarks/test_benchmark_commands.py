@@ -168,6 +168,14 @@ def test_omop_burst_counts_the_rows_of_scanned_tables(tmp_path):
     assert "checked 20 of 20 partials (1 by DuckDB)" in output
 
 
+def test_burst_over_imported_files_ends_with_its_incomplete_runs_and_ledgers(tmp_path):
+    options = f"--from-files --data-directory {tmp_path} --sample-size 1"
+    output = run_benchmark(f"burst {SIZES} {TRAFFIC} {options}")
+    assert "exported and imported 6,000 rows" in output
+    assert "generated" not in output
+    assert " incomplete_runs=0 settled_debits=20 ledger_problems=0 " in output.splitlines()[-1]
+
+
 def test_cpu_per_row_is_reported_for_workers_and_in_total():
     description = describe_cpu_per_row({"workers": [1.0, 2.0], "clients": [5.0]}, 4 * 10**9)
     assert description.endswith("CPU ns per row: workers 0.750, total 2.000")
