@@ -387,6 +387,7 @@ BAD_HISTORIES = [
             "revoked",
             "budget_exhausted",
             "restored",
+            "hub_restored",
             "lost",
             "already_answered",
             "budget_unconfirmed",

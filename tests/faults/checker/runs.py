@@ -221,6 +221,8 @@ def check_exclusions(index):
             # After a double loss, an open run without a debit may have had a partial.
             is_restored = index.find_loss(get_owner(dataset), run.submitted_at, seen_at) < seen_at
             return is_restored or (log and _was_open_at_loss(index, log, run, seen_at))
+        if reason == "hub_restored":
+            return index.find_loss(HUB_GROUP, run.submitted_at, seen_at) < seen_at
         if reason in ("budget_unconfirmed", "needs_approval") and log:
             request_id = run.submission.request_id if reason == "needs_approval" else None
             stops = list_stops(index, log, request_id)
