@@ -9,7 +9,8 @@ version, and searched under the leader's.
 
 **Fix.** The version has two halves. The noise depends on both, and a question only on the software's, since a stored draw is never computed again.
 
-**Open.** A run that is split over replicas that round differently still gets a wholly random version, so its draw is not found again. Keeping the software's
-half there should fix it, and was not tried. `test_a_value_from_parts_of_machines_that_round_differently_can_be_reused` is expected to fail.
+**The first fix was incomplete.** A run that was split over replicas that round differently got a wholly random version, so its draw was not found again.
+It now keeps the software's half if all parts have it. The other half stays random, since another division of the parts could give other exact values.
 
-**Test.** `test_a_value_from_a_machine_that_rounds_otherwise_is_reused`, and `tests/engine/test_engine_version.py`.
+**Test.** `test_a_value_from_a_machine_that_rounds_otherwise_is_reused`, `test_a_value_from_parts_of_machines_that_round_differently_can_be_reused`, and
+`tests/engine/test_engine_version.py`.

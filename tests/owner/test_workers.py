@@ -183,7 +183,6 @@ def test_requests_with_equal_code_share_a_batch_and_every_split_gives_equal_valu
     asyncio.run(compute())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="mixed parts get a random version")
 def test_a_value_from_parts_of_machines_that_round_differently_can_be_reused(study):
     task = study.build_task()
 
@@ -199,6 +198,11 @@ def test_a_value_from_parts_of_machines_that_round_differently_can_be_reused(stu
             )
             (candidate,) = (await study.run_task(workers, total)).candidates
             assert get_software_version(candidate.engine_version) == software_version
+            (repeated,) = (await study.run_task(workers, total)).candidates
+            assert repeated.commitment != candidate.commitment
+            upgraded = replace(total, part_versions=[first.engine_version, bytes(32)])
+            (candidate,) = (await study.run_task(workers, upgraded)).candidates
+            assert get_software_version(candidate.engine_version) != software_version
 
     asyncio.run(compute())
 

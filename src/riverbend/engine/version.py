@@ -3,8 +3,10 @@
 import hashlib
 import importlib.metadata
 import math
+import os
 import platform
 from array import array
+from collections.abc import Sequence
 from pathlib import Path
 
 _PACKAGES = ("model", "privacy", "query", "storage", "engine")
@@ -34,6 +36,20 @@ def _compute_engine_version() -> bytes:
 def get_software_version(engine_version: bytes) -> bytes:
     """Return the part of engine_version that is equal on all machines with one installation."""
     return engine_version[:_PART_BYTES]
+
+
+def combine_engine_versions(part_versions: Sequence[bytes]) -> bytes:
+    """Return the version under which this process noises the sum of parts with part_versions.
+
+    Another division among unequal machines may give other exact values, which need other noise. So
+    each half of the version is random unless it and the half before it equal those of all parts.
+    """
+    if set(part_versions) <= {ENGINE_VERSION}:
+        return ENGINE_VERSION
+    software_version = get_software_version(ENGINE_VERSION)
+    if set(map(get_software_version, part_versions)) != {software_version}:
+        software_version = os.urandom(_PART_BYTES)
+    return software_version + os.urandom(_PART_BYTES)
 
 
 # Computed on import, so that it describes the loaded code even if an upgrade replaces the files.

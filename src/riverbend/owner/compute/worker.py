@@ -5,7 +5,6 @@ result is only a candidate, which the hospital's log may drop.
 """
 
 import logging
-import os
 import signal
 import socket
 import time
@@ -18,7 +17,7 @@ from numpy.typing import NDArray
 from riverbend.engine.memory import keep_freed_memory, reserve_memory
 from riverbend.engine.recovery import execute_with_recovery
 from riverbend.engine.scalars.binder import Parameters
-from riverbend.engine.version import ENGINE_VERSION
+from riverbend.engine.version import ENGINE_VERSION, combine_engine_versions
 from riverbend.model.request_file import validate_draft
 from riverbend.model.statistic import decode_parameters
 from riverbend.node.children import run_template
@@ -230,9 +229,7 @@ class _Worker:
         exact_part = np.concatenate(exact_values).tobytes() if is_returned else b""
         if task.part_count > 1:
             return tasks.Computed([], exact_part, *fields)
-        # Parts from other software may add up to other exact values, which need other noise.
-        is_repeatable = set(task.part_versions) <= {ENGINE_VERSION}
-        engine_version = ENGINE_VERSION if is_repeatable else os.urandom(len(ENGINE_VERSION))
+        engine_version = combine_engine_versions(task.part_versions)
         candidates = []
         inputs = task.noise_secret, plans.snapshot.row_digest, engine_version
         for run, values in zip(runs, exact_values, strict=True):
