@@ -123,17 +123,19 @@ class HospitalModel:
         return time - work.arrival_time if outcome == work.task.runs[0] else math.inf
 
     def run_for(self, seconds):
-        end_time = self.now + seconds
+        end_time, has_event = self.now + seconds, True
         while True:
-            self._advance_scheduler()
+            if has_event or self.schedule.wake_time <= self.now:
+                self._advance_scheduler()
             event_time = self._events[0][0] if self._events else math.inf
             if min(event_time, self.schedule.wake_time) > end_time:
                 self.now = end_time
                 return
-            self.now = min(event_time, self.schedule.wake_time)
+            self.now, has_event = min(event_time, self.schedule.wake_time), False
             while self._events and self._events[0][0] <= self.now:
                 _, _, function, arguments = heapq.heappop(self._events)
                 function(*arguments)
+                has_event |= function != self.scheduler.finish_attempt
 
     def _schedule(self, time, function, *arguments):
         heapq.heappush(self._events, (time, next(self._numbers), function, arguments))

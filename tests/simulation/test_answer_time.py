@@ -26,7 +26,7 @@ def add_scan_time(finish_attempt, scheduler, attempt, outcome, now):
 
 def free_worker(finish_attempt, scheduler, attempt, outcome, now):
     finish_attempt(scheduler, attempt, outcome, now)
-    scheduler.schedule.idle_times[attempt.worker] = now
+    scheduler.schedule.idle_times[attempt.worker] = scheduler.schedule.wake_time = now
 
 
 def cancel_hedge(finish_attempt, scheduler, attempt, outcome, now):

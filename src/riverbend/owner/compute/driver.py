@@ -445,7 +445,12 @@ class ComputeDriver:
                 case Release(work, outcome) if work in self._futures:
                     error = outcome if isinstance(outcome, RiverbendError) else None
                     complete_future(self._futures[work], outcome, error)
-        if (wake_time := self._schedule.wake_time) < math.inf:
+        self._schedule_wakeup()
+
+    def _schedule_wakeup(self) -> None:
+        if (wake_time := self._schedule.wake_time) <= self._loop.time():
+            self._timer.schedule_soon()
+        elif wake_time < math.inf:
             # The loop's clock counts whole milliseconds.
             self._timer.schedule_at(math.ceil(wake_time * 1000) / 1000)
 
@@ -495,4 +500,4 @@ class ComputeDriver:
         if isinstance(outcome, UnavailableError):
             self._peers.discard_status(attempt.worker.replica)
             self.update_workers()
-        self._timer.schedule_soon()
+        self._schedule_wakeup()

@@ -26,7 +26,7 @@ _MAX_COLLECTION_SECONDS, _MAX_COLLECTED_COUNT = 0.2, 16
 
 
 class Scheduler:
-    """After any event, and at schedule.wake_time, call advance."""
+    """Call advance at schedule.wake_time, and after any event but finish_attempt."""
 
     def __init__(self, padder: Padder) -> None:
         self.schedule = Schedule()
@@ -57,8 +57,13 @@ class Scheduler:
         work.has_ended = self._has_cancelled_work = True
 
     def finish_attempt(self, attempt: Attempt, outcome: object, now: float) -> None:
-        """Take a worker's reply or error. UnavailableError means that the attempt was lost."""
+        """Take a worker's reply or error. UnavailableError means that the attempt was lost.
+
+        This only lowers schedule.wake_time. Rules such as that for urgent runs read the clock, so
+        a call of advance at the reply could start a job at the scan's exact end.
+        """
         self._padder.add_reply(attempt, outcome, now)
+        self.schedule.wake_time = min(self.schedule.wake_time, self._padder.get_wake_time())
 
     def advance(self, now: float) -> list[Effect]:
         """Return what has to be done now, in order, and set schedule.wake_time."""
