@@ -1,14 +1,13 @@
 """No hospital pays for a step that another declines, and no run that can be paid is refused."""
 
 import asyncio
-import contextlib
+import concurrent.futures
 from decimal import Decimal
-from unittest import mock
 
 import pytest
 
-from riverbend import ConflictError, InvalidRequestError
-from riverbend.client.run_sender import RunSender
+from riverbend import ConflictError, InvalidRequestError, OverloadedError
+from riverbend.client import run_sender
 from riverbend.owner.state.cap_usage import MAX_LISTED_KEY_COUNT
 from tests.cli import conftest as cli_fixtures
 from tests.cli.test_interrupted_spending import LOGISTIC
@@ -151,10 +150,9 @@ def test_concurrent_fits_of_one_client_pay_only_for_whole_fits(cluster, rika, ow
     assert get_charge(owner, request) == 2
 
 
-def test_open_run_uses_no_cap_of_another_request(cluster, rika, owner, monkeypatch):
+def test_open_run_uses_no_cap_of_another_request(cluster, rika, owner):
     requests = [approve_request(cluster, rika) for _ in range(2)]
     set_request_cap(owner, rika, rika.quote_margin(requests[0].id, 50).epsilon)
-    monkeypatch.setattr(RunSender, "_wait_for_answers", mock.AsyncMock(side_effect=AssertionError))
     with stop_groups(cluster, "hospital-01"):
         runs = [rika.submit_run(item.id, margin=50, deadline_seconds=300) for item in requests]
     assert [rika.wait_for_result(run.id).state for run in runs] == ["complete"] * 2
@@ -169,31 +167,55 @@ def test_keyed_reuse_of_an_incomplete_run_charges_nobody(cli, cluster, rika, own
     assert get_charge(owner, request) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client knows only its open runs")
-def test_concurrent_margins_of_two_clients_stay_within_a_cap(cluster, rika, owner):
+def call_from_clients(cluster, names, function):
+    """Return the result or the refusal of function for a separate client of each of names."""
+
+    def call_function(name):
+        with cluster.connect(name) as client:
+            try:
+                return function(client)
+            except (ConflictError, InvalidRequestError) as error:
+                return error
+
+    with concurrent.futures.ThreadPoolExecutor(len(names)) as executor:
+        return list(executor.map(call_function, names))
+
+
+def test_concurrent_margins_of_several_clients_fill_a_cap_exactly(cluster, rika, owner):
     request = approve_request(cluster, rika)
-    set_request_cap(owner, rika, rika.quote_margin(request.id, 50).epsilon)
-    run_ids = []
+    set_request_cap(owner, rika, 3 * rika.quote_margin(request.id, 50).epsilon)
+    outcomes = call_from_clients(
+        cluster, ["rika"] * 8, lambda client: client.execute_run(request.id, margin=50)
+    )
+    assert [item.state for item in outcomes if not isinstance(item, Exception)] == ["complete"] * 3
+
+
+def test_concurrent_fits_of_several_clients_pay_only_for_whole_fits(cluster, rika, owner):
+    request = approve_request(cluster, rika, **LOGISTIC)
+    set_request_cap(owner, rika, "2.5")
+    fit_ids = ["a", "b", "c", "d"]
+    outcomes = call_from_clients(
+        cluster, ["rika"] * 4, lambda client: client.fit_model(request.id, fit_id=fit_ids.pop())
+    )
+    assert [item.excluded for item in outcomes if not isinstance(item, ConflictError)] == [{}, {}]
+    assert get_charge(owner, request) == 2
+
+
+@pytest.mark.parametrize("options", [{"margin": 50}, {}])
+def test_margin_is_checked_against_an_open_run_of_another_client(
+    cluster, rika, owner, monkeypatch, options
+):
+    request = approve_request(cluster, rika)
+    set_request_cap(owner, rika, rika.quote_margin(request.id, 50).epsilon if options else 1)
+    monkeypatch.setattr(run_sender, "RESERVATION_LEASE_SECONDS", 1)
     with cluster.connect("rika") as other_client, stop_groups(cluster, "hospital-01"):
-        for client in (rika, other_client):
-            call = client.asynchronous.submit_run(request.id, margin=50, deadline_seconds=120)
-            # A refusal, or a wait for the first run, is right.
-            with contextlib.suppress(ConflictError, InvalidRequestError, TimeoutError):
-                run_ids.append(client.run_coroutine(asyncio.wait_for(call, 60)).id)
-    assert "incomplete" not in [rika.wait_for_result(run_id).state for run_id in run_ids]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unchecked run is not counted")
-def test_margin_is_checked_against_an_open_plain_run(cluster, rika, owner):
-    request = approve_request(cluster, rika)
-    set_request_cap(owner, rika, "1")
-    with stop_groups(cluster, "hospital-01"):
-        run_ids = [rika.submit_run(request.id, deadline_seconds=120).id]
-        call = rika.asynchronous.submit_run(request.id, margin=50, deadline_seconds=120)
-        # A refusal, or a wait for the first run, is right.
-        with contextlib.suppress(ConflictError, InvalidRequestError, TimeoutError):
-            run_ids.append(rika.run_coroutine(asyncio.wait_for(call, 60)).id)
-    assert "incomplete" not in [rika.wait_for_result(run_id).state for run_id in run_ids]
+        options = options | {"deadline_seconds": 300, "idempotency_key": "first"}
+        run = rika.submit_run(request.id, **options)
+        with pytest.raises(OverloadedError, match="was not submitted"):
+            other_client.submit_run(request.id, margin=50, deadline_seconds=0.5)
+        assert other_client.submit_run(request.id, **options).id == run.id
+    assert rika.wait_for_result(run.id).state == "complete"
+    assert len(rika.list_runs(request_id=request.id)) == 1
 
 
 def test_preview_counts_the_last_run_while_it_is_open(cluster, rika, owner):

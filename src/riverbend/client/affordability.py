@@ -19,6 +19,7 @@ from riverbend.model.request_file import RequestDraft
 from riverbend.privacy import accountant, charges, pacing
 from riverbend.protocol.budgets import UNLISTED_KEY, BudgetStatus
 from riverbend.protocol.documents import RequestDocument
+from riverbend.protocol.reservations import OpenDebits
 from riverbend.system.errors import ConflictError
 from riverbend.views.formatting import format_amount
 
@@ -151,23 +152,40 @@ class RunPricing:
         return min(limits, key=lambda item: item.charge)
 
     def add_debit(
+        self, budget: BudgetStatus, debit: charges.Charge, *, is_worst_case: bool = False
+    ) -> BudgetStatus:
+        """Return budget after debit, with the use of each cap as list_cap_limits assumes it."""
+        scopes = [cap.scope for cap in self._list_caps(budget)]
+        return self._add_charge(budget, debit, scopes, self.is_paced(budget), is_worst_case)
+
+    def add_open_debits(self, budget: BudgetStatus, debits: OpenDebits) -> BudgetStatus:
+        """Return budget less the most that debits can take from it and from the caps that apply."""
+        charge = charges.Charge(debits.epsilon_sum)
+        if budget.policy.accountant != "basic":
+            shares = self._squared_shares if debits.is_same_request else 1
+            cost = accountant.compute_cost(budget.policy, debits.epsilon_norm, shares)
+            # The cost of each run is rounded up separately.
+            charge = charges.compute_charge(budget, cost + debits.run_count - 1)
+        is_paced = debits.is_paced and bool(budget.policy.paced_share)
+        scopes = ["request"] if debits.is_same_request else []
+        if debits.is_same_researcher:
+            scopes += ["researcher", "library", *("paced_today", "paced_researcher") * is_paced]
+        return self._add_charge(budget, charge, scopes, is_paced, is_worst_case=True)
+
+    def _add_charge(
         self,
         budget: BudgetStatus,
-        debit: charges.Charge,
-        *,
-        is_worst_case: bool = False,
-        source: "RunPricing | None" = None,
+        charge: charges.Charge,
+        scopes: Sequence[str],
+        is_paced: bool,
+        is_worst_case: bool,
     ) -> BudgetStatus:
-        """Return budget after debit, with the use of each cap as list_cap_limits assumes it.
-
-        source is the pricing of the debited run, if that is of another request of the researcher.
-        """
-        source, usage = source or self, dict(budget.cap_usage or {})
-        for _, _, scope in source._list_caps(budget):
-            if (key := self._get_usage_key(scope)) == source._get_usage_key(scope):
-                usage[scope] = {key: self._get_usage(budget, scope, is_worst_case) + debit.epsilon}
-        budget = replace(charges.add_charge(budget, debit, spent=1), cap_usage=usage)
-        return pacing.add_paced_charge(budget, debit.epsilon) if source.is_paced(budget) else budget
+        usage = dict(budget.cap_usage or {})
+        for scope in scopes:
+            amount = self._get_usage(budget, scope, is_worst_case) + charge.epsilon
+            usage[scope] = {self._get_usage_key(scope): amount}
+        budget = replace(charges.add_charge(budget, charge, spent=1), cap_usage=usage)
+        return pacing.add_paced_charge(budget, charge.epsilon) if is_paced else budget
 
     def find_decline(
         self, budget: BudgetStatus, epsilons: Sequence[int], *, is_worst_case: bool = False

@@ -296,7 +296,7 @@ class FittingClient(ResearcherClient):
         from riverbend.client.fit import read_rounds
         from riverbend.inference.newton import plan_round
 
-        request_id, parameters, datasets, round_count = question
+        request_id, parameters, datasets, _ = question
         key = format_round_key(parameters[FIT_ID], len(results) + 1)
         request = await self.get_request_document(request_id)
         design = build_design(request.draft.statistic)
@@ -306,12 +306,11 @@ class FittingClient(ResearcherClient):
         arguments = {**parameters, **values}, datasets, epsilon, deadline_seconds, key
         if stack:
             run = await self._complete_run(self._build_run(request_id, *arguments), arguments[0])
-            last_key = format_round_key(parameters[FIT_ID], round_count)
-            last_id = compute_run_id(self.name, request_id, last_key)
-            reservation = self._reserve_debits(run, epsilons, last_id)
-            budgets, _ = await stack.enter_async_context(reservation)
-            # A fit that ends early never has its last round.
-            stack.callback(self._open_runs.record_answers, last_id, datasets)
+            epsilons_by_key = {
+                format_round_key(parameters[FIT_ID], number): item
+                for number, item in enumerate(epsilons, len(results) + 1)
+            }
+            budgets, _ = await stack.enter_async_context(self._reserve_debits(run, epsilons_by_key))
             if not results:
                 await self._check_fit(replace(run, reuse="never"), epsilons, budgets, is_id_new)
         return await self.submit_run(request_id, *arguments, reuse=False, _is_key_new=is_id_new)

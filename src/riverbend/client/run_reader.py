@@ -23,7 +23,6 @@ from riverbend.client.base import (
     check_timeout,
     normalize_id,
 )
-from riverbend.client.open_runs import OpenRuns
 from riverbend.client.result import Result
 from riverbend.client.result_store import ResultStore, build_status, index_partials
 from riverbend.client.revoked_signers import check_partial_signers
@@ -82,10 +81,6 @@ class RunReader(BaseClient):
     def _own_run_ids(self) -> set[str]:
         """The runs that this client has submitted and not yet read."""
         return set()
-
-    @functools.cached_property
-    def _open_runs(self) -> OpenRuns:
-        return OpenRuns()
 
     @functools.cached_property
     def _submitter(self) -> RunSubmitter:
@@ -344,7 +339,6 @@ class RunReader(BaseClient):
         if run.state in FINAL_RUN_STATES:
             self._own_runs.pop(run_id, None)
             self._own_run_ids.discard(run_id)
-            self._open_runs.record_answers(run_id, run.datasets)
         if not is_own_run and verifier.verify("run", signed_part).name != self.name:
             raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
         signed_request, limits = await self._load_request(run.request_id)

@@ -1,27 +1,25 @@
 """Sends runs, after a check that no hospital would decline what the others pay for."""
 
+import asyncio
 import collections
 import contextlib
-import itertools
+import functools
 import time
 from collections.abc import AsyncIterator, Sequence
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from riverbend.client.affordability import Decline
-from riverbend.client.base import WAIT_HEDGE_SECONDS
-from riverbend.client.open_runs import OpenRun, add_open_debits, sum_debits
-from riverbend.client.run_reader import RunReader, read_run
+from riverbend.client.affordability import Decline, RunPricing
+from riverbend.client.run_reader import RunReader
 from riverbend.model.request_file import (
     parse_dataset_names,
 )
 from riverbend.protocol import documents, hub_calls
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import RunDocument
-from riverbend.system.errors import (
-    NotFoundError,
-)
+from riverbend.protocol.reservations import RESERVATION_LEASE_SECONDS, Reservation, ReserveDebits
+from riverbend.system.errors import OverloadedError, RiverbendError
 
 if TYPE_CHECKING:
     from riverbend.client.accuracy_plans import MarginQuote
@@ -31,6 +29,22 @@ _MAX_OWN_RUN_COUNT = 1000
 _CHECK_DEADLINE_MILLISECONDS = 5000
 _LIMIT_REASONS = ("budget_exhausted", "pace_limit", "request_cap", "researcher_cap", "library_cap")
 _BLOCKED_STATES = ("rejected", "revoked")
+_MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.05, 1.0
+_RELEASE_TIMEOUT_SECONDS = 1.0
+
+
+def list_contested_datasets(
+    pricing: RunPricing, reservation: Reservation, epsilons: Sequence[int]
+) -> list[str]:
+    """Return the datasets that can pay for epsilons now, but may not after the earlier runs."""
+    names = []
+    for budget in (status.budget for status in reservation.datasets):
+        debits = [item for item in reservation.open_debits if item.dataset == budget.dataset]
+        if debits and not pricing.find_decline(budget, epsilons):
+            remainder = functools.reduce(pricing.add_open_debits, debits, budget)
+            if pricing.find_decline(remainder, epsilons):
+                names.append(budget.dataset)
+    return names
 
 
 class RunSender(RunReader):
@@ -72,7 +86,7 @@ class RunSender(RunReader):
         self, run: RunDocument, started_at: float, is_key_new: bool, quote: "MarginQuote | None"
     ) -> hub_calls.RunStatus:
         """Raise an error if a hospital would decline a run that the others would pay for."""
-        reservation = self._reserve_debits(run, [run.epsilon], run.compute_id())
+        reservation = self._reserve_debits(run, {run.idempotency_key: run.epsilon})
         async with reservation as (budgets, wait_end_time):
             if declines := await self._list_declines(run, [run.epsilon], budgets, is_key_new):
                 if quote and not quote.is_affordable:
@@ -83,56 +97,53 @@ class RunSender(RunReader):
 
     @contextlib.asynccontextmanager
     async def _reserve_debits(
-        self, run: RunDocument, epsilons: Sequence[int], last_run_id: str
+        self, run: RunDocument, epsilons: dict[str, int]
     ) -> AsyncIterator[tuple[list[BudgetStatus], float | None]]:
-        """Count the debits of epsilons as open: those of run and of any later rounds.
+        """Make later checks count epsilons, by idempotency key: of run and of any later rounds.
 
-        First wait for each open run that could leave too little for them. Yield the budgets, and
+        First wait for the earlier runs that could leave too little for them. Yield the budgets, and
         the monotonic time at which such a wait ended.
         """
-        pricing, wait_end_time = await self._load_pricing(run.request_id), None
-        async with contextlib.AsyncExitStack() as stack:
-            for attempt_index in itertools.count():
-                read_time = time.monotonic()
-                budgets = await self._list_budgets(run.datasets)
-                payers = [item for item in budgets if not pricing.find_decline(item, epsilons)]
-                open_runs = self._open_runs.list_runs(read_time)
-                open_runs.pop(last_run_id, None)
-                contested = [
-                    budget.dataset
-                    for budget in payers
-                    if (rest := add_open_debits(pricing, budget, open_runs, read_time))
-                    is not budget
-                    and pricing.find_decline(rest, epsilons)
-                ]
-                if not contested:
-                    break
-                if not attempt_index:
-                    await stack.enter_async_context(self._open_runs.wait_lock)
-                # Only the reports after those runs tell whether this one fits too.
-                for other_id, other in open_runs.items():
-                    await self._wait_for_answers(other_id, other, contested)
-                wait_end_time = time.monotonic()
-        debits = {
-            budget.dataset: sum_debits([pricing.compute_debit(budget, item) for item in epsilons])
-            for budget in payers
-        }
-        run_seconds = run.deadline_milliseconds / 1000 + self._timeout_seconds
-        with self._open_runs.add_run(last_run_id, pricing, debits, len(epsilons) * run_seconds):
-            yield budgets, wait_end_time
+        call = ReserveDebits(run.request_id, epsilons, list(run.datasets))
+        reservation = await self.call_hub(call)
+        renewal = asyncio.create_task(self._renew_reservation(call))
+        # The admission of a run ends its reservation, but a fit can end before its last round.
+        needs_release = True
+        try:
+            yield await self._wait_for_earlier_runs(run, call, reservation)
+            needs_release = len(epsilons) > 1
+        finally:
+            renewal.cancel()
+            if needs_release:
+                with contextlib.suppress(RiverbendError):
+                    await self._hub.call(replace(call, datasets=[]), _RELEASE_TIMEOUT_SECONDS)
 
-    async def _wait_for_answers(self, run_id: str, run: OpenRun, datasets: list[str]) -> None:
-        await run.is_sent.wait()
-        call = hub_calls.GetRunStatus(run_id, wait=True, omits_partials=True)
-        while any(run.is_unreported(name, time.monotonic()) for name in datasets):
-            awaited_owners = []
-            with contextlib.suppress(NotFoundError):
-                status = await self.call_hub(call, WAIT_HEDGE_SECONDS)
-                if status.state == "running":
-                    awaited_owners = read_run(run_id, status).list_awaited_owners()
-            run.record_answers(
-                [name for name in run.debits if documents.get_owner(name) not in awaited_owners]
-            )
+    async def _renew_reservation(self, call: ReserveDebits) -> None:
+        while True:
+            await asyncio.sleep(RESERVATION_LEASE_SECONDS / 4)
+            with contextlib.suppress(RiverbendError):
+                await self.call_hub(call)
+
+    async def _wait_for_earlier_runs(
+        self, run: RunDocument, call: ReserveDebits, reservation: Reservation
+    ) -> tuple[list[BudgetStatus], float | None]:
+        """Only the reports after those runs tell whether this one fits too."""
+        pricing, epsilons = await self._load_pricing(run.request_id), list(call.epsilons.values())
+        # An earlier run with the same deadline ends in time, and so does a crashed client's lease.
+        timeout_seconds = run.deadline_milliseconds / 1000 + RESERVATION_LEASE_SECONDS
+        progress_time, wait_end_time = time.monotonic(), None
+        while names := list_contested_datasets(pricing, reservation, epsilons):
+            if (idle_seconds := time.monotonic() - progress_time) > timeout_seconds:
+                raise OverloadedError(
+                    f"earlier runs that {names[0]} has not answered could leave too little budget "
+                    "for this one, which was not submitted; submit it again once they have ended"
+                )
+            await asyncio.sleep(min(_MIN_POLL_SECONDS + idle_seconds / 2, _MAX_POLL_SECONDS))
+            previous_debits, reservation = reservation.open_debits, await self.call_hub(call)
+            wait_end_time = time.monotonic()
+            if reservation.open_debits != previous_debits:
+                progress_time = wait_end_time
+        return [status.budget for status in reservation.datasets], wait_end_time
 
     async def _list_active_datasets(
         self, request_id: str, datasets: Sequence[str] | None

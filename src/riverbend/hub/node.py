@@ -21,6 +21,7 @@ from riverbend.hub.network_api import NetworkApi
 from riverbend.hub.pacing import BatchPacer
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.request_api import RequestApi
+from riverbend.hub.reservations import ReservationTable
 from riverbend.hub.silence import SilenceMonitor
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Phase, Run
@@ -33,6 +34,7 @@ from riverbend.node.service import Service
 from riverbend.node.store import Command
 from riverbend.protocol import calls
 from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.reservations import ReserveDebits
 from riverbend.system.configuration import Member, NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import UnavailableError
@@ -95,6 +97,9 @@ class HubNode(Node):
         request_api = RequestApi(replica, state, commit)
         request_api.register_calls(self.service)
         NetworkApi(replica, state, commit, self.commit_revocations).register_calls(self.service)
+        self._reservations = ReservationTable(replica, state, self._proposer, commit)
+        self.service.register(ReserveDebits, ["researcher"], self._reservations.reserve_debits)
+        state.on_reservation = self._reservations.handle_command
         self._maintenance_child: Connection | None = None
         self._opening: asyncio.Task[None] | None = None
         self._sync_window: asyncio.Task[None] | None = None
@@ -253,6 +258,7 @@ class HubNode(Node):
         elif run.id in self._deadlines.expiry_times and run.id not in self.state.runs.running:
             self._run_durations.record_duration(self._deadlines.get_age_seconds(run))
             self._deadlines.forget_run(run.id)
+        self._reservations.record_run_change(run)
         self._feed.record_run_change(run)
 
     async def _add_member(self, caller: Identity, call: calls.AddMember) -> None:

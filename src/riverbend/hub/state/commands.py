@@ -168,6 +168,15 @@ class ShareDeadlines(FencedCommand, frozen=True):
     remaining_milliseconds: list[tuple[Count, Count]]
 
 
+class ReserveRuns(Command, frozen=True):
+    """Order a ReserveDebits, whose epsilons are here by run id. It changes no table."""
+
+    researcher: Name
+    request_id: Name
+    epsilons: dict[Name, Count]
+    datasets: list[Name]
+
+
 class ArchivedRun(_Record, frozen=True):
     """The location of an encoded Run."""
 
@@ -284,6 +293,7 @@ HubCommand = (
     | ConfirmOutcomes
     | OpenStore
     | ShareDeadlines
+    | ReserveRuns
     | CommitArchive
     | AddRequest
     | RefuseRunAttempts

@@ -1,0 +1,44 @@
+"""The call that orders the checks of runs against one budget, across all clients."""
+
+from typing import Annotated
+
+import msgspec
+
+from riverbend.protocol.calls import Call
+from riverbend.protocol.encoding import Count, Name
+from riverbend.protocol.hub_calls import DatasetStatus
+
+# A reservation expires this long after its last renewal, so a crashed client blocks nobody.
+RESERVATION_LEASE_SECONDS = 15.0
+
+
+class OpenDebits(msgspec.Struct, frozen=True, array_like=True):
+    """The total of some runs whose debits a dataset's reported budget may not show yet."""
+
+    dataset: Name
+    is_same_request: bool
+    is_same_researcher: bool
+    is_paced: bool
+    run_count: Count
+    epsilon_sum: Count
+    # The square root of the sum of their squared epsilons, rounded up.
+    epsilon_norm: Count
+
+
+class Reservation(msgspec.Struct, frozen=True, array_like=True):
+    """The datasets as reported, and the open or reserved runs that precede the caller's."""
+
+    datasets: list[DatasetStatus]
+    open_debits: list[OpenDebits]
+
+
+class ReserveDebits(Call[Reservation], frozen=True):
+    """Make later reservations count the caller's runs until their admission, or renew that.
+
+    epsilons is by idempotency key: that of one run, or those of the unpaid rounds of a fit.
+    """
+
+    request_id: Name
+    epsilons: Annotated[dict[Name, Count], msgspec.Meta(min_length=1, max_length=100)]
+    # Empty ends the reservation.
+    datasets: list[Name]
