@@ -8,8 +8,6 @@
 
 **Fix.** Runs and fits share one reservation. A fit's unpaid rounds count as one open run until the fit ends.
 
-**Cost.** Near a limit, a run or a fit waits for the end of the same client's other fit.
-
-**What remains.** A run without a check, which is one with a plain epsilon of a request that is not paced, does not count as open. Its submission loads neither the request nor the budgets.
+**Cost.** Near a limit, a run or a fit waits for the end of an earlier fit. The hub now [orders those of all clients](steps-pass-a-limit.md).
 
 **Test.** `test_concurrent_fits_of_one_client_pay_only_for_whole_fits` in `tests/promises/test_wasted_charges.py`.

@@ -13,13 +13,22 @@ limit of one run, and took an unlisted use of a cap as 0. No check knew of open 
 margin applies each step's new draw before it plans the next, and each step has the check of a paced run. A fit is
 checked as its sequence of rounds. If an unlisted use of a cap decides, a check run asks the hospital for the price of
 the whole fit; such a run is never debited, so it need not have a round's key or epsilon. A run that fits only without
-the client's own open runs waits for them, which refuses nothing that can be paid.
+the runs that precede it waits for them, which refuses nothing that can be paid.
 
-**Cost.** Near a limit, `submit_run` can wait for the deadline of earlier runs. Runs of different clients can still pass
-a limit together: only the hub could order them, and it cannot know what a hospital will reuse.
+The first version knew only the checked runs of its own client. Now a check commits a reservation at the hub, whose log
+orders all of them. The reply has the reported budgets and the totals of the earlier reservations and open runs, plain
+ones included. The hub need not know what a hospital will reuse: the totals are full prices, and only cause a wait. A
+fit reserves all of its unpaid rounds. Replicas keep reservations in memory, with a lease of 15 s that the client renews.
+
+**Cost.** A checked run takes one more commit at the hub, and a fit two. Near a limit, `submit_run` waits for earlier
+runs of any researcher, and raises `OverloadedError` if none is answered for its deadline plus one lease.
+
+**What remains.** A plain run has no check, so one that is submitted later can be debited first. A hub replica that has
+just restarted lacks the reservations until their renewal, within 4 s.
 
 **Rejected.** Subtracting the open runs without waiting counts a run twice once its debit is reported, and refuses runs
-that fit.
+that fit. A check inside the admission needs no further commit, but cannot cover a fit between two rounds, and would
+make stored log commands depend on the pricing rule.
 
 **Test.** `tests/promises/test_wasted_charges.py`. `tests/owner/test_affordability.py` compares the rule with the
 hospital's on random policies and histories.

@@ -1,7 +1,9 @@
 """The client's rule of affordability, against the hospital's on random policies and histories."""
 
 import datetime
+import functools
 import itertools
+import math
 import random
 
 import pytest
@@ -12,6 +14,7 @@ from riverbend.client.affordability import RunPricing
 from riverbend.client.models import build_spending
 from riverbend.model.epsilon import to_decimal
 from riverbend.protocol.owner_calls import SpendingRows
+from riverbend.protocol.reservations import OpenDebits
 from tests.owner.state_harness import UNIT, OwnerHarness, build_request
 
 RESEARCHERS = ("rika", "researcher-1", "researcher-2")
@@ -93,6 +96,27 @@ def test_declines_and_charges_are_those_of_the_hospital(seed):
             assert 0 <= pricing.compute_charge(budget, *epsilons) - charge < len(epsilons)
         if limit:
             assert not pricing.find_decline(budget, [limit])
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_run_that_fits_after_the_open_debits_is_not_declined_after_their_runs(seed):
+    history = History(seed)
+    budget = history.report_budget()
+    for _ in range(15):
+        pricing, request_id, researcher = history.choose_pricing()
+        owner, open_debits = history.owner.copy(), []
+        for _ in range(history.random.choice([1, 3])):
+            other, *key = history.choose_pricing()
+            epsilons = [other.find_max_epsilon(budget) // count + 1 for count in (5, 9, 20)]
+            for epsilon in epsilons:
+                history.submit_run(owner, *key, epsilon)
+            flags = key[0] == request_id, key[1] == researcher, bool(other.request.draft.paced)
+            totals = len(epsilons), sum(epsilons), math.ceil(math.hypot(*epsilons))
+            open_debits.append(OpenDebits(budget.dataset, *flags, *totals))
+        remainder = functools.reduce(pricing.add_open_debits, open_debits, budget)
+        epsilon = pricing.find_max_epsilon(remainder)
+        if epsilon and not pricing.find_decline(remainder, [epsilon], is_worst_case=True):
+            assert not history.submit_run(owner, request_id, researcher, epsilon)
 
 
 @pytest.mark.parametrize("seed", range(40))

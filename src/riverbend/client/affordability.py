@@ -164,8 +164,9 @@ class RunPricing:
         if budget.policy.accountant != "basic":
             shares = self._squared_shares if debits.is_same_request else 1
             cost = accountant.compute_cost(budget.policy, debits.epsilon_norm, shares)
-            # The cost of each run is rounded up separately.
+            # The cost and the charge of each run are rounded up separately.
             charge = charges.compute_charge(budget, cost + debits.run_count - 1)
+            charge = charges.Charge(charge.epsilon + debits.run_count - 1, charge.rho)
         is_paced = debits.is_paced and bool(budget.policy.paced_share)
         scopes = ["request"] if debits.is_same_request else []
         if debits.is_same_researcher:

@@ -35,6 +35,12 @@ class _Debit(NamedTuple):
     datasets: frozenset[str]
 
 
+class _RequestTerms(NamedTuple):
+    epsilon: int
+    datasets: frozenset[str]
+    is_paced: bool
+
+
 class _ReservedRun(NamedTuple):
     rank: int
     expiry_time: float
@@ -64,10 +70,9 @@ class ReservationTable:
         self._running_debits: dict[str, _Debit] = {}
         self._load_terms = functools.lru_cache(8192)(self._read_terms)
 
-    def _read_terms(self, request_id: str) -> tuple[int, bool]:
-        """Return the epsilon of a request, and whether it is paced."""
+    def _read_terms(self, request_id: str) -> _RequestTerms:
         draft = decode(self._listings.load_document(request_id).payload, RequestDocument).draft
-        return draft.epsilon, bool(draft.paced)
+        return _RequestTerms(draft.epsilon, frozenset(draft.datasets), bool(draft.paced))
 
     def record_run_change(self, run: Run) -> None:
         """Note that run has entered a phase."""
@@ -103,12 +108,13 @@ class ReservationTable:
             compute_run_id(caller.name, call.request_id, key): epsilon
             for key, epsilon in call.epsilons.items()
         }
-        command = ReserveRuns(caller.name, call.request_id, epsilons, call.datasets)
+        command = ReserveRuns(caller.name, call.request_id, epsilons, sorted(set(call.datasets)))
         # Otherwise the submission is refused, with its precise cause.
         if state.requests.find_state(call.request_id) == "integrated":
             self._listings.find_request(caller, call.request_id)
-            if max(epsilons.values()) > self._load_terms(call.request_id)[0]:
-                raise InvalidRequestError("epsilons has an item above the request's epsilon")
+            terms = self._load_terms(call.request_id)
+            if max(epsilons.values()) > terms.epsilon or set(call.datasets) - terms.datasets:
+                raise InvalidRequestError("epsilons and datasets must be within the request's")
             if self._needs_commit(command):
                 await self._proposer.open_store()
                 await self._commit_command(command)
@@ -152,7 +158,7 @@ class ReservationTable:
         groups = collections.defaultdict[tuple[str, bool, bool, bool], list[int]](list)
         for dataset, debit in self._iterate_debits(reserved.rank, reserved.debit.datasets):
             is_same_request = debit.request_id == command.request_id
-            is_paced = self._load_terms(debit.request_id)[1]
+            is_paced = self._load_terms(debit.request_id).is_paced
             key = dataset, is_same_request, debit.researcher == command.researcher, is_paced
             groups[key].append(debit.epsilon)
         return [
