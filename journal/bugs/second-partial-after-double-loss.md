@@ -13,8 +13,27 @@ the run released other values than the first time.
 
 **Cost.** A run that was open at such a loss excludes the hospital, even if it had never answered.
 
-**Open.** A run that the hub has lost too, and that comes back only after the hospital's sync, cannot be told from a new one. That takes a
-repeated idempotency key without the client's stored result, or another hospital's copy of the run without a closure.
-
 **Test.** `test_a_run_whose_debit_both_copies_lost_gets_no_second_partial`, and `test_a_hospital_declines_a_run_that_both_copies_may_have_answered`,
 which replaces a test that required the repetition.
+
+## A run that returned later
+
+That list missed a run which the hub had lost too, and which another hospital returned after the sync. Resuming it gave a second partial.
+Now no run that is resumed after a known loss of the hub gets a new debit; [the fix for lost closures](resumption-replaces-lost-closure.md) has the rule.
+It needs no order between the return and the sync, and also covers a later restore of the hub to another backup that has the run.
+The test is `test_a_returned_run_gets_no_second_partial_from_a_hospital_that_lost_its_debit`.
+
+## What no fix can remove
+
+It takes all of these: the hub has lost the run, every hospital with a debit has lost that debit or is removed and revoked, and a client that has no stored
+result submits the same idempotency key. If any other hospital has a debit, the hub refuses the key until that hospital has returned the run.
+
+Take two histories with the same backups. In the first, the researcher submits a request and a run with the key `k` after the backups, and the hospital answers.
+In the second, she submits nothing. Both groups are then restored, the data owner confirms the budget, and the researcher submits that request and the key `k`.
+Every disk and every message is now equal. The run must be answered in the second history, and must not be in the first.
+
+Refusing in both means refusing every chosen key for good, and so every fit. Refusing only for the requests from before the loss does not help, since the request
+can be lost too, and has the same id when it is submitted again. A time or a generation in the signed run does not help either: the client signs it anew.
+
+The new partial has its own debit, from the budget that the data owner has confirmed, so it reveals no more than a run under another key. The case of
+`test_a_run_whose_debit_both_copies_lost_gets_no_second_partial` without a trace at the hub is the expected failure.

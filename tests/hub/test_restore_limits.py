@@ -36,6 +36,7 @@ def test_a_failed_run_that_nobody_has_read_or_debited_is_not_computed_again(netw
 
 @mark_limit(NO_HOLDER)
 def test_a_resumed_run_has_the_contributors_of_a_closure_that_nobody_has_stored(network):
+    """The envelope of b was late, and b has no verdict on it."""
     run, expected = finish_run(network, "deadline")
     network.restore("answered")
     network.sync("abc")

@@ -141,6 +141,25 @@ def test_after_a_loss_only_the_researcher_resumes_and_gets_the_paid_partials(
     assert decode_closure(status.closure, run).publication_ids == ["first", "first"]
 
 
+@pytest.mark.parametrize("loss", [None, *LOSSES, "late proof of a rollback"])
+def test_hospitals_are_told_that_a_resumed_run_follows_a_loss(network, loss):
+    run = network.start_run()
+    backup = network.hub.create_backup()
+    if loss:
+        network.b.append_record(None)
+    is_proof_late = loss == "late proof of a rollback"
+    network.restore(backup, loss)
+    network.sync("ac" if is_proof_late else "abc")
+    network.resume_run(run)
+    network.sync("b")
+    for _ in range(2):
+        network.restart_process()
+        assert [item.follows_loss for item in fetch_work(network.b).runs] == [bool(loss)]
+        network.reboot()
+        network.sync("abc")
+        network.resume_run(run, is_automatic=True)
+
+
 def test_a_resumption_waits_in_the_sync_window_for_a_hospital_that_shows_a_rollback(network):
     network.a.claim(run := network.start_run())
     image = network.hub.create_backup()

@@ -270,6 +270,9 @@ class HubLogChecker:
             elif answer == "restored":
                 is_listed = (owner, run.id) in self._checker.ledgers.lost_runs
                 assert self._checker.losses.counts[owner] or is_listed, "a committed value was lost"
+            elif answer == "hub_restored":
+                has_loss = run.is_resumed and self._checker.losses.counts[HUB_GROUP]
+                assert has_loss, "a run was declined for a loss that the hub never had"
             elif answer == DELIVERED:
                 assert owner not in attempt.refused_owners, "a refused claim was accepted"
                 assert is_new or owner in self.synced_owners, "an unsynced owner has delivered"

@@ -41,3 +41,16 @@ def test_a_closure_is_stored_long_before_the_deadline(monkeypatch, fault):
         for node in scenario.deployment.list_nodes(OWNER):
             assert expected and node.state.debits.run_records.find_closure(run_id) == expected
         assert bool(fetches) == bool(fault)
+
+
+@pytest.mark.parametrize("deadline_seconds", [5, 5.1])
+def test_a_pulled_closure_is_stored_although_the_deadline_has_started_the_polling(deadline_seconds):
+    with open_scenario(1) as scenario:
+        scenario.is_lost = fetches_records
+        for replica in scenario.list_replicas(scenario.deployment.owners[1]):
+            replica.pause()
+        run_id = scenario.submit_run(deadline_seconds, owner_count=2)
+        scenario.simulation.run_for(deadline_seconds + 1)
+        expected = scenario.get_status(run_id).closure
+        state = scenario.deployment.get_leader_state(OWNER)
+        assert expected and state.debits.run_records.find_closure(run_id) == expected

@@ -207,7 +207,7 @@ class FeedPublisher:
     def describe_run(self, run: Run) -> messages.OpenedRun:
         """Return what owners pull of a running run."""
         expiry_time = self._deadlines.expiry_times[run.id]
-        return messages.OpenedRun(run.sequence, expiry_time, run.signed)
+        return messages.OpenedRun(run.sequence, expiry_time, run.signed, run.follows_loss)
 
 
 def _list_pending_owners(run: Run) -> list[str]:

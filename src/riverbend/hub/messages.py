@@ -91,6 +91,7 @@ class OpenedRun(msgspec.Struct, array_like=True, gc=False):
     sequence: int
     expiry_time: float
     signed: bytes
+    follows_loss: bool = False
 
 
 def take_page(

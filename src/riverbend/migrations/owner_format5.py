@@ -5,7 +5,7 @@ import collections
 import apsw
 
 from riverbend.migrations.format4.owner.machine import OwnerState as Format4State
-from riverbend.owner.state.debits import get_lost_verdict_key
+from riverbend.owner.state.debits import CONVERTED_POSITION_SETTING, get_lost_verdict_key
 from riverbend.owner.state.machine import OwnerState
 from riverbend.privacy.charges import add_unresolved
 
@@ -16,6 +16,7 @@ def convert_tables(old: Format4State, database: apsw.Connection, _epoch: int) ->
     new = OwnerState()
     new.open(database)
     _derive_unresolved_charges(new)
+    new.store.set_setting(CONVERTED_POSITION_SETTING, new.ledger.position)
     new.flush()
 
 

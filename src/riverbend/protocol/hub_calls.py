@@ -41,6 +41,8 @@ PublicationId = Annotated[str, msgspec.Meta(max_length=64)]
 Digest = Annotated[bytes, msgspec.Meta(max_length=32)]
 # The decline of an owner that has recovered a run's debit from a receipt, without its value.
 RESTORED_REASON = "restored"
+# The decline of a run with OpenRun.follows_loss, whose lost closure would exclude the owner.
+HUB_RESTORED_REASON = "hub_restored"
 # The ConflictError of a SetMembership that must start again.
 STALE_MEMBERSHIP_MESSAGE = "a restore of the hub overtook this change"
 # The ConflictError of a SubmitRun that must be sent again after RefuseAttempts.
@@ -412,6 +414,8 @@ class OpenRun(msgspec.Struct, frozen=True, array_like=True):
     sequence: Count
     remaining_seconds: float
     run: Signed
+    # True if the run was resumed after a known loss, which may have taken a closure of it.
+    follows_loss: bool = False
 
 
 class Cancellation(msgspec.Struct, frozen=True, array_like=True):

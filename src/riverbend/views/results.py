@@ -55,6 +55,7 @@ _EXCLUSION_DESCRIPTIONS = {
     "max_runs": "It has already answered the request's maximum number of runs.",
     "already_answered": "It has an earlier debit for this run, and never answers twice.",
     "restored": "It was restored from a backup, and no longer has this run's values.",
+    "hub_restored": "It had not contributed when the hub lost the run's history.",
     "budget_unconfirmed": "It has lost records, and its data owner must confirm the budget.",
     "needs_approval": "It has lost records, and its data owner must approve the request again.",
     "lost": "It was restored or removed before it delivered, and it stays charged.",

@@ -175,6 +175,7 @@ class PullStreams:
                 run.sequence,
                 run.expiry_time - now,
                 cast(Signed, msgspec.Raw(run.signed)),
+                run.follows_loss,
             )
             for run in page
         ]

@@ -102,6 +102,8 @@ class Run(msgspec.Struct, array_like=True, gc=False):
     charges: list[int | None] = []
     # The owners whose partial a resumption has kept, and which it has therefore not asked.
     kept_owners: list[str] = []
+    # As in OpenRun. It stays set in later resumptions.
+    follows_loss: bool = False
 
     @property
     def state(self) -> RunState:

@@ -82,10 +82,14 @@ class RecordFetcher:
             return
         self._closure_number = page.first_number + len(page.items)
         self._pulled_runs.update((item.sequence, item.run) for item in work.runs)
+        now = self._link.get_time()
         for item in page.items:
             run = self._pulled_runs.pop(item.sequence, None)
             record = RunRecord(run, item.closure) if run and item.closure else None
             self._ended_runs[item.run_id] = record
+            # A closure at the deadline can arrive after its run has moved to the schedule.
+            if record and self._link.expiry_times.get(item.run_id, now) <= now:
+                self._awaited_ids.add(item.run_id)
         if page.items:
             self._resolve_awaited_runs()
 

@@ -31,7 +31,7 @@ from riverbend.protocol.documents import (
 )
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.envelope import read_draws
-from riverbend.protocol.hub_calls import RESTORED_REASON, OpenRun
+from riverbend.protocol.hub_calls import HUB_RESTORED_REASON, RESTORED_REASON, OpenRun
 from riverbend.system.errors import (
     InvalidRequestError,
     NeedsImportError,
@@ -63,7 +63,7 @@ RUN_RESULTS = (
     *("budget_unconfirmed", "expired", "library_cap", "needs_approval", "pace_limit"),
     NEEDS_IMPORT,
     YEAR_NOT_OPEN,
-    *("needs_zcdp", AFFORDABLE),
+    *("needs_zcdp", AFFORDABLE, HUB_RESTORED_REASON),
     *("already_answered", "budget_exhausted", "deadline", "failed", "invalid_run", "max_runs"),
     *("needs_revision", "request_cap", "researcher_cap", "restored", "revoked", "unknown_dataset"),
 )
@@ -131,6 +131,7 @@ class RunServer:
                 run.researcher,
                 run.epsilon,
                 previous_run_id=run.compute_previous_id(),
+                follows_loss=open_run.follows_loss,
             )
             offer = _Offer(open_run.run, run, terms, deadline, expiry_time)
             self._link.tasks.create_task(self._serve_run(offer))
@@ -277,7 +278,7 @@ class RunServer:
     async def _prepare_resume(self, offer: _Offer, debit: Debit) -> Resume | str:
         """Return the command for a run that has debit, or the obstacle to it."""
         state, terms, candidate, publication_id = self._state, offer.terms, None, ""
-        if obstacle := state.release.find_resumption_obstacle(debit, offer.signed, terms.day):
+        if obstacle := state.release.find_resumption_obstacle(debit, offer.signed, terms):
             return obstacle
         signer = self._credentials.verifier.verify("run", extract_signed_part(offer.signed))
         if state.release.needs_recomputation(debit):

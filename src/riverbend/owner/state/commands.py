@@ -166,6 +166,8 @@ class RunTerms(msgspec.Struct, frozen=True, array_like=True):
     previous_run_id: str = ""
     # The latest UTC day that the leader cannot rule out. Only a request's expiry reads it.
     day: Count = 0
+    # As in OpenRun.
+    follows_loss: bool = False
 
     def get_new_epsilon(self) -> int:
         """Return the epsilon of the noise that has to be drawn, or 0 if the run needs no scan."""

@@ -58,6 +58,8 @@ _MULTIPLES: dict[State, _Multiples] = {
     "refunded": _Multiples(),
 }
 ANY_SENDER, NO_SENDER = b"", b"none"
+# The setting with the ledger's position at the conversion to format 5.
+CONVERTED_POSITION_SETTING = "converted_position"
 # Keeps an entry that lists runs far below the size of a receipt.
 _MAX_LISTED_RUN_COUNT = 1000
 
@@ -151,6 +153,14 @@ class Debits:
     def is_unresolved(self, debit: Debit) -> bool:
         """Tell whether debit is reserved although a researcher may have read its partial."""
         return debit.state == "reserved" and self._is_verdict_lost(debit)
+
+    def may_be_in_closure(self, debit: Debit) -> bool:
+        """Return False if the envelope of debit was refused, or has never existed."""
+        if debit.state != "reserved":
+            return debit.sender != NO_SENDER
+        # Format 4 did not record whether a reserve followed a refusal or an interruption.
+        is_converted = debit.position <= self._store.get_setting(CONVERTED_POSITION_SETTING)
+        return is_converted or self._is_verdict_lost(debit)
 
     def _is_verdict_lost(self, debit: Debit) -> bool:
         return get_lost_verdict_key(debit.entry.run_id) in self._ledger.values

@@ -33,7 +33,7 @@ from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.closures import DELIVERED, RunRecord, decode_closure, matches_commitment
 from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.hub_calls import RESTORED_REASON, Answer
+from riverbend.protocol.hub_calls import HUB_RESTORED_REASON, RESTORED_REASON, Answer
 from riverbend.protocol.ledger import CommitmentEntry, DebitEntry, DebitOptions, VerdictEntry
 from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import RevocationList
@@ -152,6 +152,9 @@ class ReleaseRule:
             run.run_id
         ):
             return RESTORED_REASON
+        # A lost closure excludes this hospital, or else lists a debit that it has lost too.
+        if run.follows_loss:
+            return HUB_RESTORED_REASON
         if not request.integration_position:
             return NOT_INTEGRATED
         if not 0 < run.epsilon <= request.epsilon:
@@ -307,16 +310,18 @@ class ReleaseRule:
         values = (candidate.partial, candidate.plaintext, question)
         self._debits.run_records.store_partial(entry, run, *values)
 
-    def find_resumption_obstacle(self, debit: Debit, run: Signed, day: int) -> str | None:
+    def find_resumption_obstacle(self, debit: Debit, run: Signed, terms: RunTerms) -> str | None:
         """Return why run cannot get the partial of debit, even if that is computed again."""
         if not self._ledger.is_confirmed:
             return NOT_READY
-        if prohibition := self.find_prohibition(debit, day):
+        if prohibition := self.find_prohibition(debit, terms.day):
             return prohibition
         # The budget of a refunded debit is free again, so its value must never leave.
         is_other_run = debit.entry.run_digest and not is_debited_run(debit.entry, run)
         if debit.state == "refunded" or is_other_run:
             return ANSWERED
+        if terms.follows_loss and not self._debits.may_be_in_closure(debit):
+            return HUB_RESTORED_REASON
         lacks_rows = self.needs_recomputation(debit) and self.has_lost_rows(debit)
         return RESTORED_REASON if lacks_rows else None
 
@@ -347,7 +352,7 @@ class ReleaseRule:
         return self._attach_partial(debit, resume)
 
     def _attach_partial(self, debit: Debit, command: Hold | Resume) -> str:
-        if obstacle := self.find_resumption_obstacle(debit, command.run, command.terms.day):
+        if obstacle := self.find_resumption_obstacle(debit, command.run, command.terms):
             return obstacle
         if self.needs_recomputation(debit):
             entry, candidate = debit.entry, command.candidate

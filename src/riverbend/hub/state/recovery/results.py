@@ -94,6 +94,10 @@ class ResultRecovery:
             if run.phase == Phase.INTERRUPTED and run.may_resume:
                 run.may_resume = False
                 self._runs.mark_changed(run)
+            elif run.phase == Phase.RUNNING and run.is_resumed and not run.follows_loss:
+                # It was resumed while a rollback still looked like a power loss.
+                run.follows_loss = True
+                self._runs.mark_changed(run)
 
     def resume_run(
         self,
@@ -124,6 +128,7 @@ class ResultRecovery:
             raise ConflictError(f"{MAX_RUNS_MESSAGE}, {quota.max_runs}")
         reset_answers(run)
         run.generation, run.opened_at, run.waited_milliseconds = generation, command.clock, 0
+        run.follows_loss |= not run.may_resume
         run.is_resumed = run.may_resume = True
         run.signed, run.kept_owners = encode(signed), run.list_owners(DELIVERED)
         self._runs.apply_event(run, Event.RESUME)
