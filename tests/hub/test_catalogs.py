@@ -232,7 +232,7 @@ def test_a_resumed_run_replaces_no_later_refresh(create_cluster, tmp_path):
         for name in absent_names:
             cluster.start(name)
         # The hub has given the old run the time of its return.
-        assert rika.wait_for_result(rika.resume_run(old_id).id).state == "complete"
+        assert rika.wait_for_result(rika.resume_run(old_id).id).contributors == ["hospital-01"]
         rika.resume_run(refresh.run.id)
         assert rika.get_catalog(request_id).run_id == refresh.run.id
         latest = rika.execute_run(request_id)

@@ -79,8 +79,9 @@ def test_the_hospitals_return_every_result_and_an_absent_one_blocks_only_its_own
         assert undecided_id in [item.id for item in first_owner.list_requests()]
         with pytest.raises(ConflictError, match="interrupted"):
             rika.wait_for_result(open_id)
-        assert rika.wait_for_result(rika.resume_run(open_id).id).state == "complete"
+        resumed_result = rika.wait_for_result(rika.resume_run(open_id).id)
+        assert resumed_result.excluded == {"hospital-02": "hub_restored"}
         assert rika.get_request(request_id).run_count == 102
         # A debit that was reserved at the loss is settled once its hospital has the closure.
         wait_until(lambda: first_owner.get_budget(DATASETS[0]).spent == Decimal("1.03"))
-        assert second_owner.get_budget(DATASETS[1]).spent == Decimal("1.01")
+        assert second_owner.get_budget(DATASETS[1]).spent == Decimal("1.00")
