@@ -1,10 +1,12 @@
 """Scripted faults between a hold and its envelope, which random histories reach too rarely."""
 
+import asyncio
 import functools
 
 import pytest
 from msgspec.structs import replace
 
+from riverbend.hub.gateway.reports import ReportApi
 from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.state.release import ReleaseRule
@@ -154,7 +156,58 @@ def check_crash_after_envelope(scenario):
     assert scenario.finish() == ("deadline", True)
 
 
+def check_full_window(scenario):
+    """A slow hub has two reports outstanding, and answers a later receipt before an envelope."""
+
+    async def delay_verdicts(commit_input, api, logged):
+        outcomes = await commit_input(api, logged)
+        await asyncio.sleep(1.5 if any(getattr(logged, "partials", ())) else 0.3)
+        return outcomes
+
+    policy = {"accountant": "basic", "request_cap": None, "researcher_cap": None}
+    scenario.set_policy(escrow_allowance=scenario.workload.epsilon, **policy)
+    with inject_bug(Injection(ReportApi, "commit_input", delay_verdicts)):
+        for _ in range(6):
+            scenario.run_id = scenario.submit_run()
+        scenario.wait_for_answer(scenario.run_id)
+    assert scenario.finish() == ("delivered", False)
+
+
+def check_absent_hospital(scenario):
+    for replica in scenario.list_replicas():
+        replica.pause()
+    assert scenario.wait_for_answer(scenario.submit_run(2)) == "deadline"
+
+
+def check_jump_of_every_clock(scenario):
+    deployment = scenario.deployment
+    for name in (name for group in deployment.groups.values() for name in group.replicas):
+        deployment.clock_offsets[name] = 400 * 86_400
+    assert scenario.execute_run() == "delivered"
+    scenario.simulation.run_for(10)
+
+
+def check_unreachable_receipts(scenario):
+    """No disk of the hub can read the receipt of a debit when a restored hospital asks for it."""
+    deployment = scenario.deployment
+    backup = deployment.create_backup(OWNER)
+    # Only the receipt in a report with an envelope is stored in a blob.
+    for _ in range(4):
+        scenario.run_id = scenario.submit_run(DEADLINE_SECONDS)
+        scenario.simulation.run_for(0.01)
+    scenario.simulation.run_for(5)
+    deployment.blob_outage_end_time = scenario.simulation.now + 10
+    deployment.restore_backup(OWNER, backup)
+    scenario.simulation.run_for(10)
+    assert scenario.finish() == ("delivered", False)
+    assert scenario.simulation.path_counts["item unreachable"]
+
+
 SCENARIOS = {
+    "absent hospital": check_absent_hospital,
+    "jump of every clock": check_jump_of_every_clock,
+    "full window": check_full_window,
+    "unreachable receipts": check_unreachable_receipts,
     "revocation before the hold": check_revocation_before_hold,
     "crash after the envelope": check_crash_after_envelope,
     "refused envelope and exhausted budget": check_exhausted_budget,
@@ -186,6 +239,16 @@ def _claim_as_first_sender(build_claim, rule, debit, receipted_position, _sender
 
 # For each bug: its scenario, the violation, and its injections.
 BUGS = {
+    "ignoring the escrow window": ("full window", *RELEASE_BUGS["ignoring the escrow window"]),
+    "opening a year on wall clocks alone": (
+        "jump of every clock",
+        *RELEASE_BUGS["opening a year on wall clocks alone"],
+    ),
+    "closing runs late": ("absent hospital", *HUB_BUGS["closing runs late"]),
+    "reading an unreachable receipt as none": (
+        "unreachable receipts",
+        *HUB_BUGS["reading an unreachable receipt as none"],
+    ),
     "checking revocation at proposal": (
         "revocation before the hold",
         *RELEASE_BUGS["checking revocation at proposal"],
@@ -240,6 +303,11 @@ def test_scenario_catches_deliberate_bug(bug):
     name, violation, *injections = BUGS[bug]
     with inject_bug(*injections), pytest.raises(AssertionError, match=violation):
         run_seeds(name)
+
+
+def test_the_commitment_stops_a_second_value_from_other_rows():
+    with inject_bug(*SCAN_CURRENT_ROWS):
+        run_seeds("undelivered claim and import")
 
 
 def test_a_repeated_report_omits_its_envelope_after_a_revocation():
