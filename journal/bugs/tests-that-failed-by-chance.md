@@ -33,5 +33,19 @@ A full run at 554fc039, at load averages of 100 to 200 on 32 cores, had five fai
 | The deliberate bug of a recomputed partial | A new guard stopped it before the one that it disabled | It disables both. |
 | `test_a_jump_of_every_wall_clock_opens_no_year` | The checker did not know the new reason `year_not_open` | That reason needs the cause of `budget_exhausted`. This test requires it, and the one with a minority of wrong clocks forbids it. |
 | `test_a_fault_during_the_commit_of_holds_costs_no_allowance[pause]` | By reading, no hold had begun 0.4 s after the submissions | It runs alone, with its timing unchanged. It passed 2 of 2 at a load of about 35. |
-| `test_fit_equals_the_pooled_fit_and_costs_one_epsilon[cox]` | A hospital missed a round's deadline of 30 s, as in earlier runs at such loads | Unchanged. Its logs were not kept, so overload is an inference. |
-| The deliberate bug "keeping an unreferenced chunk" | None of its 1,000 seeds exposed it at that commit | Unchanged, and a seed exposes it at c32d01fe. Each change of the product draws the histories again, so it can fail again until it has a scripted scenario. |
+| `test_fit_equals_the_pooled_fit_and_costs_one_epsilon[cox]` | A hospital missed a round's deadline of 30 s, as in earlier runs at such loads | The first round waits for the statistic's compilation, which takes 2.7 s of CPU time, against 0.3 s for a logistic model. At a load average of 65 that round took 11.4 s, and each other one 0.5 to 0.7 s. The test checks estimates and charges, so it now gives its rounds 300 s. |
+| The deliberate bug "keeping an unreferenced chunk" | None of its 1,000 seeds exposed it at that commit | Each change of the product draws the histories again. It now has a scripted scenario, as have the bugs below. |
+
+## Deliberate bugs that few seeds exposed
+
+Each bug of the network's campaigns was run until two or three seeds had exposed it, or for 100 seeds and more. These have a scripted scenario now. It
+exposed the bug in each of 3 to 8 seeds, and passed in each without the bug.
+
+| Bug | Seeds that exposed it |
+|---|--:|
+| Ignoring the escrow window | 0 of 100 |
+| Keeping a refused envelope, opening a year on wall clocks alone | 1 of 100 each |
+| Reading an unreachable receipt as none | 2 of 100 |
+| Counting the copy of an earlier incarnation | 3 of 148 |
+| Closing runs late | 3 of 88 |
+| Keeping an unreferenced blob or chunk, collecting without a fence | Not measured |

@@ -32,6 +32,8 @@ from tests.query.harness import load_plain_database
 HOSPITALS = ["hospital-01", "hospital-02", "hospital-03"]
 DATASETS = [f"{name}/visits" for name in HOSPITALS]
 EPSILON, PARAMETERS = 100_000, {"min_age": 25}
+# The first round of a Cox model waits for its compilation, of about 3 s of CPU time per replica.
+DEADLINE_SECONDS = 300
 # Dies when the given round has been admitted, before it has read that round's result.
 CRASHING_CLIENT = """
 import os, sys, riverbend
@@ -103,7 +105,7 @@ def assert_equals_pooled(cluster, fit, hospitals):
 @pytest.mark.parametrize("family", RESPONSES)
 def test_fit_equals_the_pooled_fit_and_costs_one_epsilon(cluster, rika, family):
     request = approve_model(cluster, rika, family)
-    fit = rika.fit_model(request.id, PARAMETERS)
+    fit = rika.fit_model(request.id, PARAMETERS, deadline_seconds=DEADLINE_SECONDS)
     assert_equals_pooled(cluster, fit, HOSPITALS)
     assert rika.get_request(request.id).run_count == 1
     with pytest.raises(riverbend.ConflictError, match="max_runs"):
@@ -186,7 +188,7 @@ def test_commands(cluster, rika, cli, tmp_path):  # noqa: F811
     review = cli.run("request", "show", request.id, "--profile", profile).stdout
     assert "A Cox regression" in review and "5 rounds" in review and "_fit_" not in review
     options = "--param", "min_age=25", "--profile", profile
-    fit = cli.read_json("model", "fit", request.id, *options)
+    fit = cli.read_json("model", "fit", request.id, "--deadline", DEADLINE_SECONDS, *options)
     assert list(fit["coefficients"]) == ["age", "female", "usage[mid]", "usage[top]"]
     for command in ("show", "report"):
         output = cli.run("run", command, fit["run_ids"][1], *options[2:]).stdout
