@@ -65,6 +65,23 @@ def test_a_refund_after_the_move_buys_no_rho_under_a_lowered_budget():
     assert compute_loss([("zcdp", 0.1)] * count_admitted_runs(owner)) <= 2
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_reserve_after_the_move_buys_no_rho_under_a_lowered_budget(is_restored):
+    harness = create_harness()
+    harness.owner.hold("reserved", 2 * UNIT)
+    backup = harness.owner.copy()
+    harness.owner.set_policy(accountant="zcdp")
+    harness.owner.answer_claims(Outcome.REFUSED)
+    assert "reserved" in str(harness.owner.set_policy(budget=2 * UNIT - 1))
+    assert harness.owner.set_policy(budget=4 * UNIT) is None
+    if is_restored:
+        harness.send_receipts()
+        harness.restore_hospital(backup)
+        harness.run_session()
+    run_count = count_admitted_runs(harness.owner)
+    assert 3.9 < compute_loss([("basic", 2), *[("zcdp", 0.1)] * run_count]) <= 4
+
+
 def test_voided_escrow_at_the_largest_amounts_leaves_a_state_that_opens():
     owner = create_harness().owner
     key = (owner.request_id, DATASET)
