@@ -16,12 +16,19 @@
 | The simulator's settled debit without a closure | Only if the hub had accepted its partial. Such a partial may have been read, so it must stay charged. |
 | The simulator's lapsed data owner | Only at a hospital that has logged a loss |
 | The fuzzers' recovery commands | `MergeNetworkRecords` is mutated. Returned results are mutated before the gateway's own verification. `DiscardRecords` gets any part of the chain, whose bytes a receipt's signature protects. |
+| The wait of 3 s before a restore of the hub | The tests wait until the closure is in the log of each contributor's replicas, and restore at once. Simulated time holds that to 1 s. |
+| Refusals within 8 s | The first call may start in the hub's sync window of 5 s, and keeps that allowance. The same call must then be refused within the earlier 3 s. |
+| A run beside a hospital that is absent after a restore | The test had gained a removal. It also requires the refusal before that. |
+| A revocation with a stolen certificate before a sync | It stands, by design, if the hospital cannot know of the theft. A new test requires its refusal if the hospital knows. |
+| The removals after the authority's confirmation | The test had gained a publication of the revocation list, and passes without it. |
+| A recomputed partial with another value | Its deliberate bug disables two guards. A new test disables only the first, so that the commitment must stop the value. |
 | Rare paths of the delayed calls | Within 120 seeds, not 1,000 |
 
 These stay as they are:
 
 - **Rare paths of the other campaigns.** The rarest are reached by 2 of 240 and by 4 of 300 seeds. The earlier limits of 80 and 200 seeds passed by luck, and would
   fail for about half and a sixth of all changes of the product.
-- **Refusals within 8 s.** Calls wait for the hub's sync window of 5 s.
-- **A declined run that needs its client's copy, and the wait of 3 s for a hospital's copy of a closure.** Both are the second exception in `docs/guarantees.md`, and
-  `tests/hub/test_restore_limits.py` has their expected failures. No call shows when a hospital has stored a closure.
+- **A declined run that needs its client's copy.** That is the second exception in `docs/guarantees.md`, and `tests/hub/test_restore_limits.py` has its expected failure.
+
+Strict release is gone, so the tests of its bugs have counterparts for reserved debits. `tests/simulation/test_reserved_debits.py` restores a hospital after a
+removal has refunded or reserved a debit, and pauses one just after its envelope. `tests/owner/test_charges.py` lowers a budget under a reserve after the move to zCDP.

@@ -14,8 +14,6 @@ from tests.faults.scenario import run_scenario
 from tests.faults.soak import DEADLINE_SECONDS, GroupFaults
 from tests.faults.workload import Workload, retry_call
 
-# A hospital fetches a closure well within this time.
-CLOSURE_FETCH_SECONDS = 3
 _BACKUP_AGE_SECONDS = (0.0, 8.0)
 _RECONNECTION_GAP_SECONDS = (0.0, 2.0)
 _REUSED_BACKUP_SHARE = 0.3

@@ -6,19 +6,19 @@ import itertools
 import os
 import shutil
 import signal
-import time
 
 import pytest
 
-from riverbend import ConflictError, PermissionDeniedError, UnavailableError, connect
+from riverbend import ConflictError, PermissionDeniedError, UnavailableError, connect, connect_async
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.deploy.backup import create_backup, restore_backup
 from tests.deploy.waiting import wait_until
-from tests.faults.restore_soak import CLOSURE_FETCH_SECONDS
+from tests.faults.stored_closures import build_status_call, is_closure_stored
 from tests.result_copies import connect_with_copies
 
 HUB_NODES = ("hub-1", "hub-2", "hub-3")
 A, B = "hospital-01", "hospital-02"
+REFUSAL_SECONDS = 3
 _revisions = itertools.count()
 
 
@@ -63,23 +63,33 @@ class Network:
             for pid in pids:
                 os.killpg(pid, signal.SIGCONT)
 
-    @contextlib.contextmanager
-    def expect_absence(self, hospital):
-        """Yield a researcher's client, whose timeout outlasts the hub's sync window."""
-        with (
-            connect(self.cluster.get_profile_path("rika"), timeout_seconds=8) as client,
-            pytest.raises(UnavailableError, match=f"{hospital} has not connected since"),
-        ):
-            yield client
+    def assert_absence(self, hospital, call):
+        """Require that call, which gets a researcher's client, is refused with hospital's name.
+
+        The first call can start within the hub's sync window of 5 s. The second one follows it.
+        """
+        path = self.cluster.get_profile_path("rika")
+        for timeout_seconds in (5 + REFUSAL_SECONDS, REFUSAL_SECONDS):
+            with (
+                connect(path, timeout_seconds=timeout_seconds) as client,
+                pytest.raises(UnavailableError, match=f"{hospital} has not connected since"),
+            ):
+                call(client)
 
     def wait_until_synced(self, hospital):
         """A change of policy returns once the hub has its receipt, and so all earlier ones."""
         self.owners[hospital].set_policy(f"{hospital}/visits", request_cap="default")
 
-    def wait_until_settled(self):
+    def wait_until_settled(self, run_id):
         owners = self.owners.items()
         wait_until(lambda: not any(item.get_budget(f"{name}/visits").held for name, item in owners))
-        time.sleep(CLOSURE_FETCH_SECONDS)
+
+        async def get_status():
+            async with connect_async(self.cluster.get_profile_path("rika")) as client:
+                return await client.call_hub(build_status_call(run_id))
+
+        status = asyncio.run(get_status())
+        wait_until(lambda: is_closure_stored(self.cluster, status))
 
     def get_spent(self):
         return [owner.get_budget(f"{name}/visits").spent for name, owner in self.owners.items()]
@@ -133,8 +143,7 @@ def test_a_restored_hub_keeps_an_outcome_although_b_reconnects_first(network, st
         network.wait_until_synced(B)
         if outcome == "rejected":
             # A may hold the veto of an earlier withdrawal.
-            with network.expect_absence(A) as client:
-                client.get_request(request.id)
+            network.assert_absence(A, lambda client: client.get_request(request.id))
         else:
             assert rika.get_request(request.id).state == outcome
     network.wait_until_synced(A)
@@ -151,8 +160,7 @@ def test_a_lost_request_waits_for_the_only_hospital_that_knows_its_withdrawal(ne
     with network.pause_hospital(A):
         network.restore_hub(backup_paths)
         network.wait_until_synced(B)
-        with network.expect_absence(A) as rika:
-            rika.submit_request(source)
+        network.assert_absence(A, lambda client: client.submit_request(source))
     assert network.rika.get_request(request.id).state == "withdrawn"
     with pytest.raises(ConflictError, match="withdrawn"):
         network.owners[A].approve_request(request.id)
@@ -168,7 +176,7 @@ def test_a_complete_run_never_becomes_failed(network, is_run_in_backup):
     result = rika.wait_for_result(run.id)
     assert result.state == "complete"
     spent = network.get_spent()
-    network.wait_until_settled()
+    network.wait_until_settled(run.id)
     network.restore_hub(backup_paths)
     assert rika.wait_for_result(run.id).partials == result.partials
     assert rika.submit_run(request_id, idempotency_key="key").state == "complete"
@@ -179,7 +187,7 @@ def test_a_complete_run_never_becomes_failed(network, is_run_in_backup):
 def test_a_request_and_its_result_since_the_backup_survive(network):
     rika, backup_paths = network.rika, network.back_up_hub()
     result = rika.wait_for_result(rika.submit_run(network.integrate_request(), epsilon=0.01).id)
-    network.wait_until_settled()
+    network.wait_until_settled(result.run.id)
     for _ in range(2):
         network.restore_hub(backup_paths)
         assert rika.wait_for_result(result.run.id).rows == result.rows
@@ -216,12 +224,11 @@ def test_a_repeated_key_waits_for_the_only_hospital_that_contributed(network):
     for name in names:
         network.cluster.start(name)
     spent = network.get_spent()
-    network.wait_until_settled()
+    network.wait_until_settled(run.id)
     with network.pause_hospital(B):
         network.restore_hub(backup_paths)
         network.wait_until_synced(A)
-        with network.expect_absence(B) as rika:
-            rika.submit_run(request_id, **options)
+        network.assert_absence(B, lambda client: client.submit_run(request_id, **options))
     assert network.rika.submit_run(request_id, **options).owners == {A: "deadline", B: "delivered"}
     assert network.get_spent() == spent
 
@@ -290,8 +297,7 @@ def test_a_lost_revocation_never_reads_as_an_approval(network):
         network.restore_hub(backup_paths)
         network.wait_until_synced(B)
         assert list_decision_states() == ["unknown", "approved"]
-        with network.expect_absence(A) as client:
-            client.list_requests()
+        network.assert_absence(A, lambda client: client.list_requests())
     network.wait_until_synced(A)
     assert list_decision_states() == ["revoked", "approved"]
 
@@ -315,8 +321,9 @@ def test_after_a_restore_an_absent_hospital_blocks_only_the_runs_of_its_requests
         run = rika.submit_run(own_request.id, epsilon=0.01)
         assert rika.wait_for_result(run.id).state == "complete"
         # B may hold lost runs that have used max_runs.
-        with network.expect_absence(B) as client:
-            client.submit_run(request_id, datasets=[f"{A}/visits"], epsilon=0.01)
+        network.assert_absence(
+            B, lambda client: client.submit_run(request_id, datasets=[f"{A}/visits"], epsilon=0.01)
+        )
     run = rika.submit_run(request_id, epsilon=0.01)
     assert rika.wait_for_result(run.id).state == "complete"
     assert rika.get_request(request_id).run_count == 1
@@ -348,8 +355,7 @@ def test_the_removal_of_the_only_hospital_that_knows_a_rejection_integrates_noth
                 pytest.raises(UnavailableError, match="has recorded your approval"),
             ):
                 owner.approve_request(request.id)
-            with network.expect_absence(A) as rika:
-                rika.submit_run(request.id)
+            network.assert_absence(A, lambda client: client.submit_run(request.id))
         finally:
             admin.set_hospital_removed(A, is_removed=False)
     request = network.rika.get_request(request.id)

@@ -82,6 +82,9 @@ def test_a_hospital_declines_a_run_that_both_copies_may_have_answered(create_clu
     with cluster.connect(f"{HOSPITAL}-operator") as operator:
         for name in cluster.get_node_names(HOSPITAL):
             cluster.wait_until_reachable(name)
+        other_id = create_synthetic_snapshot(load_default_schema(), 100, 98, tmp_path)
+        with pytest.raises(riverbend.UnavailableError, match="cannot finish an upload"):
+            operator.upload_snapshot(tmp_path / other_id)
         with pytest.raises(riverbend.UnavailableError, match="out of date"):
             operator.publish_dataset(DATASET, snapshot_id, allow_shrink=True)
     assert read_outcome(is_confirmed=False) == ({}, {HOSPITAL: "budget_unconfirmed"}, 0)

@@ -1,10 +1,11 @@
 """The hub loses every disk without a backup, and any group returns to any backup, under load."""
 
 import asyncio
+import functools
 
 from riverbend.system.configuration import HUB_GROUP
+from tests.faults.injector import wait_until
 from tests.faults.restore_soak import (
-    CLOSURE_FETCH_SECONDS,
     Backup,
     back_up_group,
     restore_group,
@@ -12,8 +13,17 @@ from tests.faults.restore_soak import (
     run_restore_scenario,
 )
 from tests.faults.scenario import RUNS_PER_SECOND
+from tests.faults.stored_closures import build_status_call, is_closure_stored
 
 ABSENT = "hospital-03"
+
+
+async def wait_for_closures(scenario, runs):
+    for run in runs:
+        client = scenario.recorder.get_client(run.researcher)
+        status = await client.call_hub(build_status_call(run.id))
+        is_stored = functools.partial(is_closure_stored, scenario.cluster, status)
+        await wait_until(is_stored, f"stored closure of run {run.id}")
 
 
 async def test_the_hospitals_rebuild_an_erased_hub_and_an_absent_one_blocks_only_its_work(tmp_path):
@@ -26,7 +36,7 @@ async def test_the_hospitals_rebuild_an_erased_hub_and_an_absent_one_blocks_only
                 present_request_id = await workload.integrate_request(present_datasets)
                 present_runs = await scenario.complete_runs(request_id, 20, present_datasets)
                 other_runs = await scenario.complete_runs(request_id, 20)
-                await asyncio.sleep(CLOSURE_FETCH_SECONDS)
+                await wait_for_closures(scenario, [*present_runs, *other_runs])
                 await faults.kill(*hub_names)
                 faults.pause(*faults.list_nodes(ABSENT))
                 await restore_group(faults, Backup(HUB_GROUP))

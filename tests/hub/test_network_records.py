@@ -145,7 +145,6 @@ def test_the_admin_lets_users_in_without_most_hospitals_by_a_list_of_this_genera
     with pytest.raises(UnavailableError, match="b is removed"):
         network.set_membership("b", is_removed=True)
     network.set_membership("c", is_removed=True)
-    network.publish_revocations()
     network.reboot()
     network.sync("a")
     assert network.get_request_state() == "integrated"

@@ -213,6 +213,8 @@ def test_one_hospitals_integration_lets_runs_start_without_the_other(network):
     assert network.get_decision_states() == ["approved", "unknown"]
     integration = network.a.call(hub_calls.GetIntegration(network.request_id))
     assert integration.endorsements == [network.a.ledger[1], network.b.ledger[1]]
+    with pytest.raises(UnavailableError, match="b has not connected"):
+        network.start_run(names="a")
     network.set_membership("b", is_removed=True)
     network.a.claim(run := network.start_run(names="a"))
     assert network.read_run(run).state == "complete"

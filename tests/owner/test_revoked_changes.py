@@ -114,6 +114,16 @@ def test_a_deferred_revocation_stands_after_the_replacement_of_its_key(is_restor
     check_audit(harness.owner)
 
 
+@pytest.mark.parametrize("is_restored", [True, False], ids=["restore", "reboot"])
+def test_a_certificate_that_is_known_as_revoked_defers_no_revocation(is_restored):
+    harness = RestoreHarness()
+    store_revocation(harness.owner)
+    harness.restore_hospital(harness.owner, is_restored)
+    harness.owner.decide(harness.owner.request_id, "revoke", STOLEN_DATA_OWNER)
+    harness.run_session()
+    assert harness.owner.hold("run") == "held"
+
+
 def test_a_key_that_was_replaced_before_a_restore_revokes_nothing():
     harness = RestoreHarness()
     backup = harness.owner.copy()
