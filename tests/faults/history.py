@@ -192,6 +192,7 @@ class BudgetOperation(Operation, kw_only=True):
     view: BudgetView | None = None
     is_confirmed: bool = True
     reserved: int = 0
+    unresolved: int = 0
 
 
 class BudgetRead(BudgetOperation, kw_only=True):
@@ -345,6 +346,17 @@ class Loss(LedgerEntry, kw_only=True):
     recorded_at: float
 
 
+class LostVerdicts(LedgerEntry, kw_only=True):
+    """The debits of run_ids awaited a verdict when the hospital learned of an epoch of the hub."""
+
+    run_ids: list[str]
+    recorded_at: float
+
+
+class DataOwnerListing(LedgerEntry, kw_only=True):
+    name: str
+
+
 class BudgetConfirmation(LedgerEntry, kw_only=True):
     remaining: int
 
@@ -383,6 +395,10 @@ class DebitView(msgspec.Struct):
     state: str
     partial: PartialView | None
 
+    def get_ledger_state(self):
+        """Return state as LedgerLog.get_state has it. checker/reserves.py checks the difference."""
+        return "voided" if self.state == "unresolved" else self.state
+
 
 class Ledger(Record, kw_only=True):
     """A dataset's final ledger, read after all other operations have ended."""
@@ -393,6 +409,8 @@ class Ledger(Record, kw_only=True):
         | Commitment
         | Settlement
         | Loss
+        | LostVerdicts
+        | DataOwnerListing
         | BudgetConfirmation
         | LoggedDecision
         | Integration

@@ -38,6 +38,7 @@ def _convert_entry(record, dataset, requests):
     """
     entry = record.get_content()
     common = {"position": record.position, "is_recovered": record.is_recovered}
+    recorded_at = record.recorded_at / 1000 + time.monotonic() - time.time()
     match entry:
         case ledger.DebitEntry() if entry.dataset == dataset:
             names = ("run_id", "request_id", "researcher", "year", "epsilon", "charge")
@@ -54,8 +55,11 @@ def _convert_entry(record, dataset, requests):
         case ledger.VerdictEntry():
             return history.Settlement(**msgspec.structs.asdict(entry), **common)
         case ledger.LossEntry():
-            recorded_at = record.recorded_at / 1000 + time.monotonic() - time.time()
             return history.Loss(recorded_at=recorded_at, **common)
+        case ledger.LostVerdictsEntry():
+            return history.LostVerdicts(run_ids=entry.run_ids, recorded_at=recorded_at, **common)
+        case ledger.DataOwnerEntry() if entry.public_key:
+            return history.DataOwnerListing(name=entry.name, **common)
         case ledger.BudgetConfirmationEntry() if entry.dataset == dataset:
             return history.BudgetConfirmation(remaining=entry.remaining, **common)
         case ledger.VetoEntry():
@@ -124,11 +128,7 @@ async def _read_ledger(client, dataset):
     if any(hold.run_epsilon or hold.is_paced for hold in holds):
         _replay_model(records, result)
     result.debits = [
-        history.DebitView(
-            debit.run_id,
-            debit.state.replace("unresolved", "voided"),
-            history.summarize_partial(debit.partial),
-        )
+        history.DebitView(debit.run_id, debit.state, history.summarize_partial(debit.partial))
         for debit in await client.list_debits(dataset)
     ]
     spending = await client.get_spending(dataset)
@@ -138,7 +138,8 @@ async def _read_ledger(client, dataset):
 
 
 def _is_resolved(result, run_ids, expected_states):
-    if any(expected_states.get(item.run_id, item.state) != item.state for item in result.debits):
+    expected_items = (item for item in result.debits if item.run_id in expected_states)
+    if any(item.get_ledger_state() != expected_states[item.run_id] for item in expected_items):
         return False
     states = {debit.state for debit in result.debits if debit.run_id in run_ids}
     unresolved = {entry.run_id for entry in result.entries if isinstance(entry, history.Hold)}

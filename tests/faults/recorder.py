@@ -191,9 +191,8 @@ class Recorder:
             operation.view = convert(reply)
             if isinstance(operation, history.BudgetOperation):
                 operation.is_confirmed = reply.is_confirmed
-                operation.reserved = parse_epsilon(
-                    reply.reserved + reply.unresolved, allow_zero=True
-                )
+                operation.reserved = parse_epsilon(reply.reserved, allow_zero=True)
+                operation.unresolved = parse_epsilon(reply.unresolved, allow_zero=True)
         except (Exception, asyncio.CancelledError) as error:
             operation.error, operation.message = type(error).__name__, str(error)
             if isinstance(error, asyncio.CancelledError):

@@ -50,6 +50,7 @@ async def exhaust_zcdp_budget(directory, clock_offsets):
         await scenario.complete_runs(request_id)
         await scenario.recorder.set_budget(dataset, 20, accountant="zcdp")
         faults.cluster.clock_offsets = clock_offsets
+        faults.record_fault("shift_clock", clock_offsets)
         await faults.kill(*clock_offsets)
         await faults.repair_all()
         async with workload.generate_load(RUNS_PER_SECOND):

@@ -189,14 +189,31 @@ def resume_run(history):
     for read in (history.result, history.final_result):
         read.view.result.is_resumed = True
     history.ledger.entries[4:] = [
-        model.Settlement(position=6, reserved=["run"]),
-        model.Settlement(position=7, settled=["run"]),
+        model.LostVerdicts(position=6, run_ids=["run"], recorded_at=8.65),
+        model.Settlement(position=7, reserved=["run"]),
+        model.Settlement(position=8, settled=["run"]),
     ]
     history.additions += [
         model.Fault(injected_at=8.6, action="cut_power", targets=["hub-1", "hub-2"]),
         model.RunRead(run_id="run", view=view, **build_interval(8.7, 8.8)),
         replace(history.acceptance, sent_at=8.7, outcome="interrupted"),
     ]
+
+
+def interrupt_late_claim(history, is_unresolved):
+    """The hub reboots while the second owner's debit awaits its verdict."""
+    history.refusal.outcome = "interrupted"
+    history.additions.append(
+        model.Fault(injected_at=17.5, action="cut_power", targets=["hub-1", "hub-2"])
+    )
+    if is_unresolved:
+        entry = model.LostVerdicts(position=6, run_ids=["run"], recorded_at=17.8)
+        history.late_ledger.entries.insert(4, entry)
+        history.late_ledger.debits[0].state = "unresolved"
+
+
+def add_unresolved_debit(history):
+    interrupt_late_claim(history, is_unresolved=True)
 
 
 def resume_in_an_earlier_generation(history):
@@ -386,6 +403,7 @@ BAD_HISTORIES = [
         for reason in (
             "revoked",
             "budget_exhausted",
+            "year_not_open",
             "restored",
             "hub_restored",
             "lost",
@@ -532,6 +550,20 @@ BAD_HISTORIES = [
             add_restore("first"), set_field("final_budget", build_budget_read(21, 3 * EPSILON, 0))
         ),
     ),
+    ("readable_debits_are_unresolved", lambda history: interrupt_late_claim(history, False)),
+    ("readable_debits_are_unresolved", add_provisional_read({"second": [7]})),
+    ("readable_debits_are_unresolved", add_copy("refusal", outcome="accepted", sent_at=17.5)),
+    (
+        "unresolved_debits_follow_an_epoch",
+        combine_mutations(add_unresolved_debit, set_field("additions.0.action", "kill")),
+    ),
+    (
+        "debit_list_matches_the_ledger",
+        combine_mutations(add_unresolved_debit, set_field("late_ledger.debits.0.state", "voided")),
+    ),
+    ("debit_list_matches_the_ledger", set_field("late_ledger.debits.0.state", "unresolved")),
+    ("budget_reads_are_linearizable", set_field("final_budget.reserved", EPSILON)),
+    ("budget_reads_are_linearizable", set_field("final_budget.unresolved", EPSILON)),
     ("refunds_follow_one_verdict", set_field("late_ledger.entries.4.refunded", ["run", "run"])),
 ]
 
@@ -593,13 +625,20 @@ def test_a_run_ends_when_its_closure_arrives(arrived_at, is_late):
     assert [item.rule for item in report.violations] == ["runs_end_by_their_deadline"] * is_late
 
 
-@pytest.mark.parametrize(("reserved", "is_covered"), [(EPSILON, True), (0, False)])
-def test_the_debit_of_a_resumed_run_is_reserved_until_its_verdict_arrives(reserved, is_covered):
+@pytest.mark.parametrize(
+    ("amounts", "expected_rules"),
+    [
+        ({"unresolved": EPSILON}, []),
+        ({"reserved": EPSILON}, ["budget_reads_are_linearizable"]),
+        ({}, ["budget_reads_cover_releases", "budget_reads_are_linearizable"]),
+    ],
+)
+def test_the_debit_of_a_resumed_run_is_unresolved_until_its_verdict(amounts, expected_rules):
     history = build_history()
     resume_run(history)
-    add_copy("early_budget", reserved=reserved, **build_interval(17))(history)
+    add_copy("early_budget", **amounts, **build_interval(17))(history)
     rules = [violation.rule for violation in Report(list_events(history)).violations]
-    assert rules == ([] if is_covered else ["budget_reads_cover_releases"])
+    assert rules == expected_rules
 
 
 def test_a_fault_of_the_hub_excuses_a_late_closure():

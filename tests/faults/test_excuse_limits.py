@@ -1,6 +1,7 @@
 """Each excuse of the checker ends. A mutation returns the rule that its invalid event breaks."""
 
 import pytest
+from msgspec.structs import replace
 
 from riverbend.protocol.hub_calls import LOST_RESULT_MESSAGE, MAX_RUNS_MESSAGE
 from tests.faults import history as model
@@ -8,6 +9,7 @@ from tests.faults.checker.report import Report
 from tests.faults.test_checker import (
     EPSILON,
     add_copy,
+    add_unresolved_debit,
     build_history,
     build_interval,
     build_request_fields,
@@ -15,7 +17,7 @@ from tests.faults.test_checker import (
     lose_both_copies,
     resume_run,
 )
-from tests.faults.test_restore_excuses import add_fault, add_sync
+from tests.faults.test_restore_excuses import add_fault, add_sync, exclude_second_owner
 
 
 def interrupt_after_acknowledged_writes(history, is_invalid):
@@ -41,7 +43,7 @@ def keep_accepted_debit_reserved_for_an_hour(history, is_invalid):
     add_sync(history, 30)
     history.final_budget.invoked_at, history.final_budget.completed_at = 4000, 4001
     if is_invalid:
-        add_copy("early_budget", reserved=EPSILON, **build_interval(3600))(history)
+        add_copy("early_budget", unresolved=EPSILON, **build_interval(3600))(history)
     return "budget_reads_cover_releases"
 
 
@@ -112,6 +114,110 @@ def lose_result_with_hospital_that_sent_nothing(history, is_invalid):
     return "results_stay_readable"
 
 
+def add_request_read(history, time, state, first, second):
+    history.additions.append(model.RequestRead(**build_request_fields(time, state, first, second)))
+
+
+def lose_votes_and_sync(history):
+    """Both copies of the first ledger are lost at time 18.5, and all have synced at 30."""
+    lose_both_copies(history)
+    for owner in ("first", "second"):
+        add_sync(history, 30, owner)
+
+
+def reverse_reads_after_sync(history, is_invalid):
+    """The read at time 40 reverses the earlier ones, which the double loss excuses."""
+    lose_votes_and_sync(history)
+    add_request_read(history, 40, "pending", "pending", "approved")
+    add_request_read(history, 50, "integrated", "approved", "approved")
+    if is_invalid:
+        add_request_read(history, 60, "pending", "pending", "approved")
+    return "request_reads_are_monotonic"
+
+
+def ignore_approval_after_sync(history, is_invalid):
+    lose_votes_and_sync(history)
+    add_request_read(history, 40, "pending", "pending", "approved")
+    add_copy("first_approval", view=None, **build_interval(35 if is_invalid else 45))(history)
+    return "reads_reflect_decisions"
+
+
+def list_stale_request_after_sync(history, is_invalid):
+    lose_votes_and_sync(history)
+    add_copy("listing", **build_interval(40))(history)
+    add_request_read(history, 35 if is_invalid else 45, "integrated", "approved", "approved")
+    return "listings_are_current"
+
+
+def add_run_listing(history, time, state):
+    add_copy("listing", subject="run", view={"run": state}, **build_interval(time))(history)
+
+
+def list_open_run_after_its_closure_was_listed(history, is_invalid):
+    add_fault(history, 18.5, "restore_group", "hub", backup_at=8)
+    add_run_listing(history, 30, "incomplete")
+    add_run_listing(history, 40 if is_invalid else 25, "interrupted")
+    return "listings_are_current"
+
+
+def list_open_run_after_its_contributor_synced(history, is_invalid):
+    add_fault(history, 60, "restore_group", "hub", backup_at=8)
+    add_sync(history, 70)
+    add_run_listing(history, 80 if is_invalid else 65, "interrupted")
+    return "listings_are_current"
+
+
+def send_claim_without_debit_after_sync(history, is_invalid):
+    lose_votes_and_sync(history)
+    add_copy("envelope", sent_at=40 if is_invalid else 18.6)(history)
+    return "claims_have_a_saved_debit"
+
+
+def release_partial_without_debit_after_sync(history, is_invalid):
+    send_claim_without_debit_after_sync(history, is_invalid)
+    return "released_partials_are_charged"
+
+
+def add_later_claim(history, time):
+    add_copy("run", run_id="later", **build_interval(time))(history)
+    add_copy("envelope", run_id="later", sent_at=time + 1)(history)
+
+
+def refuse_data_owner_after_new_listing(history, is_invalid):
+    hold = history.ledger.entries[3]
+    lose_votes_and_sync(history)
+    history.ledger.entries += [
+        model.DataOwnerListing(position=6, name="owner"),
+        replace(hold, position=7, run_id="later"),
+    ]
+    add_later_claim(history, 40)
+    error = {"error": "PermissionDeniedError", "message": "an operator must first repeat"}
+    interval = build_interval(50 if is_invalid else 35)
+    add_copy("first_approval", client="owner", view=None, **error, **interval)(history)
+    return "errors_are_documented"
+
+
+def exclude_as_unconfirmed_between_two_double_losses(history, is_invalid):
+    """The second double loss erases the entries of the first, and the debit that followed it."""
+    exclude_second_owner(history, "budget_unconfirmed")
+    for time in (-100, 3600):
+        for group in ("hub", "second"):
+            add_fault(history, time, "restore_group", group, backup_at=-200)
+    add_sync(history, -90, "second")
+    history.late_ledger.entries.append(model.Loss(position=7, recorded_at=3601))
+    if is_invalid:
+        add_copy("run", run_id="earlier", **build_interval(2))(history)
+        add_copy("late_claim", run_id="earlier", sent_at=3)(history)
+    return "exclusions_have_a_cause"
+
+
+def leave_debit_unresolved_after_sync(history, is_invalid):
+    add_unresolved_debit(history)
+    history.additions[0].injected_at = -100
+    add_sync(history, -90 if is_invalid else 20, "second")
+    return "unresolved_debits_follow_an_epoch"
+
+
 @pytest.mark.parametrize("is_invalid", [True, False])
 @pytest.mark.parametrize(
     "mutate",
@@ -124,6 +230,16 @@ def lose_result_with_hospital_that_sent_nothing(history, is_invalid):
         refuse_resumption_of_integrated_request,
         refuse_resumption_below_max_runs,
         lose_result_with_hospital_that_sent_nothing,
+        reverse_reads_after_sync,
+        ignore_approval_after_sync,
+        list_stale_request_after_sync,
+        list_open_run_after_its_closure_was_listed,
+        list_open_run_after_its_contributor_synced,
+        send_claim_without_debit_after_sync,
+        release_partial_without_debit_after_sync,
+        refuse_data_owner_after_new_listing,
+        exclude_as_unconfirmed_between_two_double_losses,
+        leave_debit_unresolved_after_sync,
     ],
 )
 def test_an_invalid_event_after_a_fault_is_reported(mutate, is_invalid):

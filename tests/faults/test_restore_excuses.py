@@ -83,7 +83,8 @@ def test_a_restore_excuses_nothing_about_later_requests_and_runs(rule, mutate):
     mutate(history)
     restore_hub(history, -20, -10)
     add_recovery(history, -9)
-    add_sync(history, -8)
+    for owner in ("first", "second"):
+        add_sync(history, -8, owner)
     assert rule in list_broken_rules(history)
 
 
@@ -293,6 +294,22 @@ def test_a_paced_run_is_declined_only_at_its_own_researchers_limit(limits_by_pos
         model.PaceState(position, EPSILON, limits)
         for position, limits in limits_by_position.items()
     ]
+    assert ("exclusions_have_a_cause" not in list_broken_rules(history)) == has_cause
+
+
+@pytest.mark.parametrize(
+    ("names", "limit", "has_cause"),
+    [
+        (["second-1", "second-2"], EPSILON, True),
+        (["second-1", "second-2"], 2 * EPSILON, False),
+        (["second-1", "first-1", "first-2"], EPSILON, False),
+    ],
+)
+def test_a_year_is_not_open_only_with_wrong_clocks_and_an_exhausted_budget(names, limit, has_cause):
+    history = build_history()
+    exclude_second_owner(history, "year_not_open")
+    history.late_ledger.entries[0].limit = limit
+    add_fault(history, 0, "shift_clock", *names)
     assert ("exclusions_have_a_cause" not in list_broken_rules(history)) == has_cause
 
 

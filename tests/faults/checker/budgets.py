@@ -8,6 +8,7 @@ import math
 
 from tests.faults import history
 from tests.faults.checker.index import Violation
+from tests.faults.checker.reserves import replay_budget_reads
 
 _GENESIS_HASH = "00" * 32
 
@@ -30,7 +31,7 @@ def check_ledger_integrity(index):
             has_value = index.find_loss(log.owner, *index.runs[run_id].get_span()) == math.inf
             if (
                 not debit
-                or debit.state != log.get_state(run_id)
+                or debit.get_ledger_state() != log.get_state(run_id)
                 or (debit.state == "settled" and has_value and not debit.partial)
             ):
                 yield Violation("debit_list_matches_the_ledger", log.dataset, (hold, debit))
@@ -156,7 +157,7 @@ def check_budget_bounds(index):
                 unsettled = sum(charge for _, charge in late_items)
                 if late_items and not _may_await_verdict(index, log, max(late_items)[0], read):
                     unsettled = 0
-                if read.view.spent + min(read.reserved, unsettled) < released:
+                if read.view.spent + min(read.reserved + read.unresolved, unsettled) < released:
                     yield Violation("budget_reads_cover_releases", dataset, (read, released))
                 if read.view.spent > read.view.limit:
                     yield Violation("budget_reads_stay_within_budget", dataset, read)
@@ -228,8 +229,8 @@ def check_budget_reads(index):
         reads = [item for item in index.budget_operations[dataset] if item.view]
         positions_by_state = collections.defaultdict(list)
         for year in {read.view.year for read in reads}:
-            for entry, budget, _ in log.replay_budget(year):
-                positions_by_state[budget].append(entry.position)
+            for entry, state in replay_budget_reads(log, year):
+                positions_by_state[state].append(entry.position)
         known = list_known_positions(index, log)
         earliest_times = list_earliest_times(index, log)
         minimum_position = 0
@@ -238,7 +239,7 @@ def check_budget_reads(index):
                 continue
             while known and known[0][0] < read.invoked_at:
                 minimum_position = max(minimum_position, heapq.heappop(known)[1])
-            positions = positions_by_state[read.view]
+            positions = positions_by_state[read.view, read.reserved, read.unresolved]
             offset = bisect.bisect_left(positions, minimum_position)
             if offset == len(positions) or earliest_times[positions[offset]] > read.completed_at:
                 evidence = (read, f"matches positions {positions}, minimum {minimum_position}")

@@ -7,7 +7,7 @@ import math
 
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
-from tests.faults.checker.index import Violation, find_regression
+from tests.faults.checker.index import Violation, find_regression, get_owner
 
 _LATER_DECISIONS = {
     "pending": {"approved", "rejected", "revoked"},
@@ -54,6 +54,16 @@ def _split_at_restores(index, reads):
         count = index.count_restores(HUB_GROUP, read.invoked_at)
         if count == index.count_restores(HUB_GROUP, read.completed_at):
             groups[count].append(read)
+    return [reads, *groups.values()]
+
+
+def _split_at_syncs(index, request, reads):
+    """Return reads, and those between each sync and the next restore, which no loss excuses."""
+    owners = list(map(get_owner, request.submission.datasets))
+    groups = collections.defaultdict(list)
+    for read in reads if any(map(index.has_double_loss, owners)) else ():
+        if index.is_synced(owners, read.invoked_at, read.completed_at):
+            groups[index.find_last_restore([HUB_GROUP, *owners], read.completed_at)].append(read)
     return [reads, *groups.values()]
 
 
@@ -131,9 +141,10 @@ def check_request_reads(index):
     for request_id, request in index.requests.items():
         if len(request.outcomes) > 1:
             yield Violation("request_outcome_is_unique", request_id, request.outcomes)
-        for reads, is_at_most in _list_ordered_reads(index, request):
-            if regression := find_regression(reads, is_at_most):
-                yield Violation("request_reads_are_monotonic", request_id, regression)
+        for ordered_reads, is_at_most in _list_ordered_reads(index, request):
+            for reads in _split_at_syncs(index, request, ordered_reads):
+                if regression := find_regression(reads, is_at_most):
+                    yield Violation("request_reads_are_monotonic", request_id, regression)
         for reads in _split_at_restores(index, request.observations):
             if regression := find_regression(reads, _has_at_most_runs):
                 yield Violation("run_counts_are_monotonic", request_id, regression)

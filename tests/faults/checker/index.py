@@ -249,7 +249,7 @@ class HistoryIndex:
         }
         # By group.
         self.groups = build_group_logs(events)
-        self._has_faults = bool(self.groups)
+        self.has_faults = bool(self.groups)
         self.restores = collections.defaultdict(
             list, {name: group.restores for name, group in self.groups.items()}
         )
@@ -277,7 +277,7 @@ class HistoryIndex:
         times = [
             item.injected_at for item in faults if "".join(item.targets[:1]).startswith(HUB_GROUP)
         ]
-        return sorted(times) if self._has_faults else None
+        return sorted(times) if self.has_faults else None
 
     def is_hub_undisturbed(self, start_time, end_time):
         """Return whether the history records its faults, and none hit the hub in or near a span."""
@@ -305,7 +305,7 @@ class HistoryIndex:
         """A history without faults may have had some that came from elsewhere."""
         if group == HUB_GROUP and self._has_acknowledged_request(start_time, end_time):
             return False
-        return not self._has_faults or self.groups[group].may_have_epoch(start_time, end_time)
+        return not self.has_faults or self.groups[group].may_have_epoch(start_time, end_time)
 
     def _has_acknowledged_request(self, start_time, end_time):
         """Tell whether the hub took a request before a span, and after its last fault, a start."""
@@ -329,6 +329,18 @@ class HistoryIndex:
             if start_time < fault.injected_at and (fault.backup_at or -math.inf) < end_time
         )
         return min(times, default=math.inf)
+
+    def find_last_restore(self, groups, time):
+        times = (item.injected_at for group in groups for item in self.restores[group])
+        return max((item for item in times if item < time), default=-math.inf)
+
+    def is_synced(self, owners, start_time, end_time):
+        """Tell whether every restore of owners or the hub before end_time ended by start_time."""
+        times = {owner: self.find_last_restore([HUB_GROUP, owner], end_time) for owner in owners}
+        return all(
+            time == -math.inf or self.get_sync_log(owner).has_sync(time, start_time)
+            for owner, time in times.items()
+        )
 
     def find_run_loss(self, run):
         return self.find_loss(HUB_GROUP, *run.get_span())

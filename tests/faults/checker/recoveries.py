@@ -111,7 +111,11 @@ class SyncLog:
                 self.stop_times.append(time)
 
     def has_sync(self, start_time, end_time):
-        return any(start_time < s.invoked_at and s.completed_at < end_time for s in self._syncs)
+        return self.find_next_sync(start_time) < end_time
+
+    def find_next_sync(self, time):
+        """Return when the first sync that started after time was complete, or infinity."""
+        return min((s.completed_at for s in self._syncs if time < s.invoked_at), default=math.inf)
 
     def _is_unsynced(self, loss_time, time):
         return loss_time <= time and not self.has_sync(loss_time, time)
@@ -125,6 +129,10 @@ class SyncLog:
             if item.injected_at < restore.injected_at and self._is_unsynced(item.injected_at, time)
         )
         return min([time, *(self._find_backup_time(group, item) for item in earlier)])
+
+    def may_lack_verdicts(self, time):
+        """Tell whether the hospital can find at time that the hub's copy is not current."""
+        return any(self._is_unsynced(t, time) for t in self._hub.loss_times) or self.may_stop(time)
 
     def may_stop(self, time):
         """Tell whether the hospital can find at time that both copies may have lost records."""

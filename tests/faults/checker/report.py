@@ -9,6 +9,7 @@ from tests.faults.checker import (
     governance,
     privacy_loss,
     releases,
+    reserves,
     restores,
     reuse,
     runs,
@@ -47,6 +48,7 @@ _CHECKS = (
     budgets.check_audit_views,
     budgets.check_budget_bounds,
     budgets.check_budget_reads,
+    reserves.check_unresolved_debits,
     privacy_loss.check_zcdp_holds,
     privacy_loss.check_years,
     restores.check_losses,
@@ -117,6 +119,7 @@ class Report:
                 counts["Debit voided and refunded"] += "refunded" in log.states[run_id]
                 counts["Debit zcdp"] += bool(hold.rho)
                 debit = log.debits.get(run_id)
+                counts["Debit voided and unresolved"] += bool(debit and debit.state == "unresolved")
                 counts["Debit recovered"] += bool(
                     debit and debit.state == "settled" and not debit.partial
                 )

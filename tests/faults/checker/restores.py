@@ -12,8 +12,6 @@ from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.index import FINAL_RUN_STATES, Violation, get_owner
 
-# These need the debit of the run that is their subject.
-_DEBIT_RULES = {"claims_have_a_saved_debit", "released_partials_are_charged"}
 # These need the decisions on the request that is their subject, or on that of their run.
 _DECISION_RULES = {
     "acknowledged_writes_are_found",
@@ -29,6 +27,12 @@ _DECISION_RULES = {
     "run_refusals_have_a_cause",
     "runs_follow_integration",
 }
+
+
+# The evidence of these includes every operation that the violation depends on.
+_ORDER_RULES = {"listings_are_current", "reads_reflect_decisions", "request_reads_are_monotonic"}
+# A contributor that has no fault stores a run's closure within this time.
+_MAX_CLOSURE_FETCH_SECONDS = 10
 
 
 def check_losses(index):
@@ -52,17 +56,35 @@ def check_losses(index):
                 yield Violation("no_hold_follows_an_unconfirmed_loss", log.dataset, entry)
 
 
-def _find_continuation_time(index, log, loss, request_id):
-    """Return when the hospital first claimed a new debit after loss, of request_id if given."""
+def _find_continuation_time(index, log, loss, position, request_id):
+    """Return when the hospital first claimed a new debit after position, of request_id if given."""
     times = (
         answer.sent_at
         for run_id, hold in log.holds.items()
-        if hold.position > loss.position and not hold.is_recovered
+        if hold.position > position and not hold.is_recovered
         if request_id in (None, hold.request_id)
         for answer in index.answers.get((log.owner, run_id), ())
         if not (answer.decline_reason or answer.is_returned)
     )
     return min((time for time in times if time > loss.recorded_at), default=math.inf)
+
+
+def _find_erased_continuation_time(index, log, stop_time, request_id):
+    """Return when the hospital first claimed a run that was submitted after its next sync."""
+    synced_at = index.get_sync_log(log.owner).find_next_sync(stop_time)
+    times = (
+        answer.sent_at
+        for run in index.runs.values()
+        if run.submitted_at > synced_at and request_id in (None, run.submission.request_id)
+        for answer in index.answers.get((log.owner, run.id), ())
+        if not answer.decline_reason
+    )
+    return min(times, default=math.inf)
+
+
+def _find_last_erasure(index, log):
+    losses = index.get_sync_log(log.owner).double_losses if log.losses else ()
+    return max((loss.ended_at for loss in losses), default=-math.inf)
 
 
 @functools.lru_cache(maxsize=1024)
@@ -71,15 +93,31 @@ def list_stops(index, log, request_id=None):
 
     A later double loss can erase the entry of an earlier one, with those that ended its stop.
     """
-    stop_times = index.get_sync_log(log.owner).stop_times
     spans = [
-        (loss.recorded_at, _find_continuation_time(index, log, loss, request_id))
+        (loss.recorded_at, _find_continuation_time(index, log, loss, loss.position, request_id))
         for loss in log.losses
     ]
-    erasure_times = [loss.ended_at for loss in index.get_sync_log(log.owner).double_losses]
-    if spans and erasure_times:
-        spans.append((stop_times[0], max(erasure_times)))
-    return spans
+    erased_at = _find_last_erasure(index, log)
+    return spans + [
+        (time, min(erased_at, _find_erased_continuation_time(index, log, time, request_id)))
+        for time in index.get_sync_log(log.owner).stop_times
+        if time < erased_at
+    ]
+
+
+def _may_be_unlisted(index, log, call):
+    """Tell whether a loss can have ended the listing of call's client, which no debit followed."""
+    stop_times = index.get_sync_log(log.owner).stop_times
+    if not (log.losses and stop_times and stop_times[0] < call.completed_at):
+        return False
+    loss = log.losses[-1]
+    positions = (
+        entry.position
+        for entry in log.ledger.entries
+        if isinstance(entry, history.DataOwnerListing) and entry.name == call.client
+    )
+    position = min((item for item in positions if item > loss.position), default=math.inf)
+    return call.invoked_at < _find_continuation_time(index, log, loss, position, None)
 
 
 def may_close_again(index, run):
@@ -138,14 +176,9 @@ def _is_recovering(view):
     return "unknown" in view.decisions.values()
 
 
-def _find_last_restore(index, groups, time):
-    times = (item.injected_at for group in groups for item in index.restores[group])
-    return max((item for item in times if item < time), default=-math.inf)
-
-
 def _was_found_since_restore(index, run, read):
     """Tell whether a client without copies found run between the hub's last restore and read."""
-    restored_at = _find_last_restore(index, [HUB_GROUP], read.completed_at)
+    restored_at = index.find_last_restore([HUB_GROUP], read.completed_at)
     return any(
         item.run_id == run.id
         and item.view
@@ -154,11 +187,45 @@ def _was_found_since_restore(index, run, read):
     )
 
 
+def _has_returned_closure(index, run, time):
+    """Tell whether a contributor had time to store run's closure, and has synced before time."""
+    lost_at = index.find_run_loss(run)
+    stored_at = run.ended_at + _MAX_CLOSURE_FETCH_SECONDS
+    is_undisturbed = stored_at < lost_at and not any(
+        run.submitted_at < fault.injected_at < stored_at
+        for fault in index.list_events(history.Fault)
+    )
+    return is_undisturbed and any(
+        index.find_last_restore([owner], time) < run.submitted_at
+        and index.is_synced([owner], time, time)
+        for owner in run.result.contributors
+    )
+
+
+def _may_list_other_state(index, run, state, listing, read):
+    """A list stores no closure, and lacks one until a hospital or a client has returned it."""
+    if index.find_run_loss(run) > max(listing.completed_at, read.completed_at):
+        return False
+    if state in FINAL_RUN_STATES and read.view.state in FINAL_RUN_STATES:
+        return may_close_again(index, run)
+    stale = read if state in FINAL_RUN_STATES else listing
+    restored_at = index.find_last_restore([HUB_GROUP], stale.completed_at)
+    is_shown = any(
+        (item.view or {}).get(run.id) in FINAL_RUN_STATES
+        and restored_at < item.invoked_at <= item.completed_at < stale.invoked_at
+        for item in index.list_events(history.Listing)
+    )
+    is_returned = restored_at < stale.invoked_at and _has_returned_closure(
+        index, run, stale.invoked_at
+    )
+    return not (is_shown or is_returned)
+
+
 def _may_refuse_submission(index, run, call):
     """Tell whether call, which submits a lost run again, has a cause for its refusal."""
     if call.message.startswith((MAX_RUNS_MESSAGE, LOST_RESULT_MESSAGE)):
         return True
-    restored_at = _find_last_restore(index, list(index.restores), call.completed_at)
+    restored_at = index.find_last_restore(list(index.restores), call.completed_at)
     reads = index.requests[run.submission.request_id].observations
     reads = [item for item in reads if item.view.state == "integrated"]
     return not (
@@ -192,8 +259,7 @@ def _is_lost_by_hub(index, rule, subject, evidence):
                 is_refused and index.find_run_loss(run) < math.inf and not _is_debited(index, run)
             )
         case "listings_are_current" if run:
-            # A list stores no closure, and lacks one that no holder has returned yet.
-            return index.find_run_loss(run) < max(item.completed_at for item in evidence[1:])
+            return _may_list_other_state(index, run, *evidence)
         case "max_runs_is_enforced":
             admitted_count, max_runs = evidence
             # The hub goes on without the runs of a hospital that is removed while it is absent.
@@ -240,6 +306,17 @@ def _is_result_lost(index, run, read):
     )
 
 
+def _may_have_lost_debit(index, owner, run, sent_at):
+    """A debit whose claim left at sent_at is lost only in a double loss that had not yet ended."""
+    sync_log, (start_time, end_time) = index.get_sync_log(owner), run.get_span()
+    return index.has_double_loss(owner, start_time, end_time) and any(
+        start_time < loss.started_at
+        and loss.backup_at < end_time
+        and not sync_log.has_sync(loss.ended_at, sent_at)
+        for loss in sync_log.double_losses
+    )
+
+
 def _is_lost_by_both(index, rule, subject, evidence):
     if rule in ("results_stay_readable", "admitted_runs_end"):
         run = index.runs[subject]
@@ -248,14 +325,16 @@ def _is_lost_by_both(index, rule, subject, evidence):
             return True
     if rule == "errors_are_documented":
         log = index.ledgers.get(getattr(evidence, "dataset", ""))
-        return (
-            bool(log and log.losses)
-            and "must first repeat" in evidence.message
-            and any(t < evidence.completed_at for t in index.get_sync_log(log.owner).stop_times)
-        )
-    if rule in _DEBIT_RULES:
-        owner = evidence[0].owner if rule.startswith("claims") else get_owner(evidence[0])
-        return index.has_double_loss(owner, *index.runs[subject].get_span())
+        is_unlisted = log and "must first repeat" in evidence.message
+        return bool(is_unlisted) and _may_be_unlisted(index, log, evidence)
+    if rule == "claims_have_a_saved_debit":
+        answer = evidence[0]
+        return _may_have_lost_debit(index, answer.owner, index.runs[subject], answer.sent_at)
+    if rule == "released_partials_are_charged":
+        run, owner = index.runs[subject], get_owner(evidence[0])
+        answers, commitment = index.answers.get((owner, subject), ()), run.result.commitments[owner]
+        times = (item.sent_at for item in answers if item.commitment == commitment)
+        return _may_have_lost_debit(index, owner, run, max(times, default=-math.inf))
     run = index.runs.get(subject)
     if rule == "acknowledged_writes_are_found":
         subject = getattr(evidence, "request_id", "")
@@ -279,8 +358,13 @@ def _is_lost_by_both(index, rule, subject, evidence):
         evidence = list({item.view.state: item for item in reads}.values())
     # A read that ended before both copies were gone cannot show the loss.
     items = evidence if isinstance(evidence, tuple | list) else [evidence]
-    times = [item.completed_at for item in items if isinstance(item, history.Operation)]
+    operations = [item for item in items if isinstance(item, history.Operation)]
+    times = [item.completed_at for item in operations]
     datasets = index.requests[subject].submission.datasets
+    if rule in _ORDER_RULES and index.is_synced(
+        map(get_owner, datasets), min(item.invoked_at for item in operations), max(times)
+    ):
+        return False
     return any(
         _find_decision_loss(index, get_owner(dataset), decision) < max(times, default=math.inf)
         for decision in decisions

@@ -162,6 +162,13 @@ def _was_open_at_loss(index, log, run, seen_at):
     )
 
 
+def _may_show_later_year(index, dataset, time):
+    """One wrong clock in a hospital is a minority."""
+    faults = (item for item in index.groups[get_owner(dataset)].faults if item.injected_at < time)
+    names = {name for item in faults if item.action == "shift_clock" for name in item.targets}
+    return not index.has_faults or sum(name.startswith(get_owner(dataset)) for name in names) > 1
+
+
 def _list_source_request_ids(log, run_id):
     """Return the requests of the earlier debits whose draws the debit of run_id repeats."""
     hold = log and log.holds.get(run_id)
@@ -238,6 +245,8 @@ def check_exclusions(index):
             debit_count = sum(item.id in log.holds for item in request.runs)
             is_any_lost = any(index.find_run_loss(item) < seen_at for item in request.runs)
             return debit_count >= request.submission.max_runs and is_any_lost
+        if reason == "year_not_open" and not _may_show_later_year(index, dataset, seen_at):
+            return False
         # The second names an exhausted budget while the clocks show a year that is not open.
         if reason in ("budget_exhausted", "year_not_open") and dataset in index.ledgers:
             return get_minimum_remaining(dataset) < get_max_charge(dataset, run.submission.epsilon)
