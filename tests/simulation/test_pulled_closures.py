@@ -59,9 +59,9 @@ def test_a_pulled_closure_is_stored_although_the_deadline_has_started_the_pollin
 @pytest.mark.parametrize("seed", range(3))
 def test_the_closure_of_a_complete_run_is_stored_within_a_second(seed):
     with open_scenario(seed) as scenario:
-        assert scenario.wait_for_answer(run_id := scenario.submit_run()) == "delivered"
+        run_id = scenario.submit_run()
+        assert scenario.wait_for_answer(run_id) == "delivered"
         scenario.simulation.run_for(1)
-        closure = scenario.deployment.get_leader_state(OWNER).debits.run_records.find_closure(
-            run_id
-        )
+        state = scenario.deployment.get_leader_state(OWNER)
+        closure = state.debits.run_records.find_closure(run_id)
         assert closure and closure == scenario.get_status(run_id).closure
