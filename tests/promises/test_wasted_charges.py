@@ -6,7 +6,9 @@ from decimal import Decimal
 
 import pytest
 
-from riverbend import ConflictError, InvalidRequestError, OverloadedError
+from riverbend import AsyncClient, ConflictError, InvalidRequestError, OverloadedError
+from riverbend.audit.export import export_ledger
+from riverbend.audit.verify import verify_export
 from riverbend.client import run_sender
 from riverbend.owner.state.cap_usage import MAX_LISTED_KEY_COUNT
 from tests.cli import conftest as cli_fixtures
@@ -246,11 +248,33 @@ def test_unfinished_fit_is_previewed_and_reported(cluster, rika, owner):
     assert not preview.has_runs and preview.charge == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a missed round is never repeated")
-def test_hospital_that_misses_one_round_has_not_paid_in_vain(cluster, rika):
+def test_hospital_that_misses_one_round_has_not_paid_in_vain(cluster, rika, owner, tmp_path):
     request = approve_request(cluster, rika, **LOGISTIC)
     interrupt_fit(rika, request, 1)
     with stop_groups(cluster, "hospital-01"):
         interrupt_fit(rika, request, 2, deadline_seconds=5)
     fit = rika.fit_model(request.id)
-    assert "hospital-01" in fit.contributors or not fit.charges["hospital-01"]
+    assert fit.contributors == cluster.hospitals and not fit.excluded
+    assert len(fit.retry_run_ids) == 1 and set(fit.charges.values()) == {1}
+    assert rika.get_fit(fit.retry_run_ids[0]).to_dict() == fit.to_dict()
+    assert rika.fit_model(request.id, fit_id=fit.id).to_dict() == fit.to_dict()
+    assert get_charge(owner, request) == 1
+    export_ledger(owner, tmp_path / "ledger.jsonl")
+    verify_export(tmp_path / "ledger.jsonl", owner.asynchronous.profile.ca_certificate)
+
+
+@pytest.mark.parametrize("missed_round", [1, 2, 5])
+def test_round_that_all_hospitals_miss_is_retried_unless_it_is_the_first(
+    cluster, rika, monkeypatch, missed_round
+):
+    request, submit_run = approve_request(cluster, rika, **LOGISTIC), AsyncClient.submit_run
+
+    async def submit_late_run(client, *arguments, **options):
+        *question, deadline_seconds, key = arguments
+        deadline_seconds = 0.001 if key == f"a/{missed_round}" else deadline_seconds
+        return await submit_run(client, *question, deadline_seconds, key, **options)
+
+    monkeypatch.setattr(AsyncClient, "submit_run", submit_late_run)
+    fit = rika.fit_model(request.id, fit_id="a")
+    assert fit.charges == ({} if missed_round == 1 else dict.fromkeys(cluster.hospitals, 1))
+    assert fit.contributors == list(fit.charges) and fit.is_finished

@@ -528,11 +528,13 @@ class LedgerRules:
 
     def _check_round(self, run: ledger.DebitEntry, epsilons: list[int]) -> None:
         compute_id = functools.partial(compute_run_id, run.researcher, run.request_id)
-        key = fits.check_round(run.parameters, run.epsilon, epsilons)
-        previous_key = fits.find_previous_key(run.parameters)
+        run_ids = set(map(compute_id, fits.check_round(run.parameters, run.epsilon, epsilons)))
+        alternates = filter(None, map(self._debits.get, run_ids - {run.run_id}))
+        previous_ids = set(map(compute_id, fits.list_previous_keys(run.parameters)))
         require_condition(
-            run.run_id == compute_id(key)
-            and (not previous_key or compute_id(previous_key) in self._debits),
+            run.run_id in run_ids
+            and all(debit.state == "refunded" for debit in alternates)
+            and (not previous_ids or any(run_id in self._debits for run_id in previous_ids)),
             f"run {run.run_id} repeats or skips a round of its fit",
         )
 

@@ -1,7 +1,8 @@
 """A model's fit, computed from the results of its rounds."""
 
+import itertools
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from riverbend.client.result import Result, compose_epsilons, list_charge_notices, sum_charges
 from riverbend.inference.coefficients import exponentiate_coefficients, tabulate_coefficients
@@ -9,6 +10,7 @@ from riverbend.inference.regression import ModelEstimate, estimate_model
 from riverbend.inference.rounds import Round, build_round, list_noise_variances
 from riverbend.model.design import FIT_ID, build_design
 from riverbend.model.epsilon import parse_epsilon, to_decimal
+from riverbend.protocol.fits import get_round_number
 from riverbend.views.blocks import Block, Fields
 from riverbend.views.markup import render_notebook
 from riverbend.views.results import Caveats
@@ -21,23 +23,56 @@ if TYPE_CHECKING:
 _OBJECT_NAMES = ("request", "table", "effects", "_charge_notices")
 
 
+class _RoundResult(NamedTuple):
+    """The results of a round's run, and of its retry if it has one."""
+
+    results: list[Result]
+
+    @property
+    def partials(self) -> dict[str, list[int]]:
+        return {name: item for result in self.results for name, item in result.partials.items()}
+
+    @property
+    def data_versions(self) -> dict[str, str]:
+        return {name: item for r in self.results for name, item in r.data_versions.items()}
+
+    @property
+    def excluded(self) -> dict[str, str]:
+        reasons, partials = {}, self.partials
+        for result in self.results:
+            reasons |= {
+                name: text for name, text in result.excluded.items() if name not in partials
+            }
+        return reasons
+
+
+def _group_rounds(results: Sequence[Result]) -> list[_RoundResult]:
+    groups = itertools.groupby(results, lambda result: get_round_number(result.run.parameters))
+    return [_RoundResult(list(group)) for _, group in groups]
+
+
 def read_rounds(results: Sequence[Result]) -> list[Round]:
-    """Return the rounds, each summed over only the hospitals that contributed to all of them."""
-    owners = _list_common_contributors(results)
+    """Return the rounds, each summed over only the hospitals that contributed to all of them.
+
+    In results, a retry follows the first run of its round.
+    """
+    owners = list_common_contributors(results)
     rounds: list[Round] = []
-    for result in results:
-        design, run = build_design(result.request.draft.statistic), result.run
-        totals = list(map(sum, zip(*(result.partials[name] for name in owners), strict=True)))
-        epsilon = parse_epsilon(run.epsilon)
-        variances = list_noise_variances(result.request.release, epsilon, len(owners))
-        versions = [result.data_versions.get(name) for name in owners]
+    for item in _group_rounds(results):
+        request, run, partials = item.results[0].request, item.results[0].run, item.partials
+        design = build_design(request.draft.statistic)
+        totals = list(map(sum, zip(*(partials[name] for name in owners), strict=True)))
+        variances = list_noise_variances(request.release, parse_epsilon(run.epsilon), len(owners))
+        versions = list(map(item.data_versions.get, owners))
         rounds.append(build_round(design, run.parameters, totals, variances, rounds, versions))
     return rounds
 
 
-def _list_common_contributors(results: Sequence[Result]) -> list[str]:
-    owners = results[-1].contributors if results else []
-    return [name for name in owners if all(name in result.partials for result in results)]
+def list_common_contributors(results: Sequence[Result]) -> list[str]:
+    """Return the hospitals that have answered every round in results."""
+    partials = [item.partials for item in _group_rounds(results)]
+    owners = results[0].contributors if results else []
+    return [name for name in owners if all(name in item for item in partials)]
 
 
 class Fit:
@@ -47,38 +82,44 @@ class Fit:
     """
 
     def __init__(self, results: Sequence[Result]) -> None:
-        last, draft = results[-1], results[-1].request.draft
+        last, draft, rounds = results[-1], results[-1].request.draft, _group_rounds(results)
         design = build_design(draft.statistic)
         self.id = str(last.run.parameters[FIT_ID])
         self.request_id, self.request = last.run.request_id, last.request
-        self.run_ids = [result.run.id for result in results]
+        self.run_ids = [item.results[0].run.id for item in rounds]
+        self.retry_run_ids = [result.run.id for item in rounds for result in item.results[1:]]
         self.family, self.formula = design.model.family, design.model.formula
         self.parameters = {
             name: last.run.parameters[name] for name in draft.statistic.own_parameters
         }
         self.datasets = results[0].run.datasets
         self.epsilon = to_decimal(draft.epsilon)
-        self.contributors = _list_common_contributors(results)
-        self.excluded = {name: text for item in results for name, text in item.excluded.items()}
-        self.data_versions = last.data_versions
+        self.contributors = list_common_contributors(results)
+        self.excluded = {name: text for item in rounds for name, text in item.excluded.items()}
+        self.data_versions = rounds[-1].data_versions
         # A hospital that a later round excluded has paid for the earlier ones.
         self.charges = sum_charges(results)
         self._charge_notices = list_charge_notices(results, "Its rounds")
         # What the rounds so far have released of epsilon.
-        epsilons = [result.run.epsilon for result in results]
+        epsilons = [item.results[0].run.epsilon for item in rounds]
         self.spent_epsilon = self.epsilon
-        if len(results) < design.model.round_count:
+        if len(rounds) < design.model.round_count:
             self.spent_epsilon = compose_epsilons(epsilons, last.request.release.is_gaussian)
-        cutoff_notices = last.cutoff_notices
+        last_results = rounds[-1].results
+        cutoff_notices = list(
+            dict.fromkeys(text for r in last_results for text in r.cutoff_notices)
+        )
         if not self.contributors:
-            estimate = ModelEstimate({}, f"no hospital contributed to round {len(results)}")
-        elif len(results) < design.model.round_count:
+            estimate = ModelEstimate({}, f"no hospital contributed to round {len(rounds)}")
+        elif len(rounds) < design.model.round_count:
             failure = (
-                f"the fit stopped after round {len(results)}; continue it with its id {self.id}"
+                f"the fit stopped after round {len(rounds)}; continue it with its id {self.id}"
             )
             estimate = ModelEstimate({}, failure)
         elif draft.statistic.version != 4 and any(
-            count.cause == "rows" and count.is_detected for count in last.cutoff_counts
+            count.cause == "rows" and count.is_detected
+            for r in last_results
+            for count in r.cutoff_counts
         ):
             # A stored fit of version 4 keeps its estimate, with the notice of its cut-off.
             failure = "sql gives several rows for some patients: group its rows by patient"

@@ -33,7 +33,7 @@ from riverbend.protocol.documents import (
     get_owner,
 )
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.fits import format_round_key, get_round_number
+from riverbend.protocol.fits import format_round_key, get_round_number, is_counted_run
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES, GetRunStatus, RunRow
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.system.text import quote_value
@@ -41,6 +41,8 @@ from riverbend.system.text import quote_value
 if TYPE_CHECKING:
     from riverbend.client.fit import Fit
     from riverbend.client.report import Report
+
+_RETRIED_REASONS = ("deadline", "failed")
 
 
 class _Question(NamedTuple):
@@ -60,6 +62,16 @@ class _Question(NamedTuple):
         """Tell whether run has these parameters and datasets."""
         has_values = all(run.parameters.get(name) == item for name, item in self.parameters.items())
         return has_values and list(run.datasets) == self.datasets
+
+
+def _list_missed_datasets(result: Result) -> list[str]:
+    """Return the datasets that have paid for earlier rounds, and may answer a retry of this one."""
+    if is_counted_run(result.run.parameters):
+        return []
+    reasons = result.excluded
+    return [
+        name for name in result.run.datasets if reasons.get(get_owner(name)) in _RETRIED_REASONS
+    ]
 
 
 class FittingClient(ResearcherClient):
@@ -91,7 +103,7 @@ class FittingClient(ResearcherClient):
         _is_id_new is the second value of choose_fit_id. Without _is_delivered, the caller calls
         mark_fit_delivered after its output, and until then a call with equal arguments joins it.
         """
-        from riverbend.client.fit import Fit
+        from riverbend.client.fit import Fit, list_common_contributors
 
         question = await self._build_question(request_id, parameters, datasets)
         if fit_id is None:
@@ -100,16 +112,17 @@ class FittingClient(ResearcherClient):
         results: list[Result] = []
         if _is_delivered:
             self._taken_fit_ids.add((question.request_id, fit_id))
+        was_open = fit_id in self._store.list_open_fits(question.compute_id())
         self._store.save_open_fit(question.compute_id(), fit_id)
         run: models.Run | None = None
         try:
             async with contextlib.AsyncExitStack() as stack:
                 stack.enter_context(advise_repetition(f"fit_id={fit_id!r}"))
                 names, is_reserved = question.datasets, False
-                while names and len(results) < question.round_count:
-                    if on_progress:
-                        on_progress(len(results), question.round_count)
-                    values = {FIT_ID: fit_id, FIT_ROUND: str(len(results) + 1)}
+                if on_progress:
+                    on_progress(0, question.round_count)
+                for number in range(1, question.round_count + 1):
+                    values = {FIT_ID: fit_id, FIT_ROUND: str(number)}
                     step = question._replace(
                         parameters=question.parameters | values, datasets=names
                     )
@@ -119,7 +132,15 @@ class FittingClient(ResearcherClient):
                         is_reserved = True
                     run = found
                     results.append(result := await self.wait_for_result(run.id))
-                    names = [name for name in names if get_owner(name) in result.contributors]
+                    if on_progress and number < question.round_count:
+                        on_progress(number, question.round_count)
+                    # A fit that the user has received keeps its contributors.
+                    is_open = is_reserved or was_open or number < question.round_count
+                    if retry := await self._retry_round(step, result, deadline_seconds, is_open):
+                        results.append(await self.wait_for_result(retry.id))
+                    owners = list_common_contributors(results)
+                    if not (names := [name for name in names if get_owner(name) in owners]):
+                        break
             fit = await asyncio.to_thread(Fit, results)
         except BaseException as error:
             self._taken_fit_ids.discard((question.request_id, fit_id))
@@ -183,7 +204,12 @@ class FittingClient(ResearcherClient):
             key = format_round_key(run.parameters[FIT_ID], number)
             if not (item := await self._find_keyed_run(run.request_id, key)):
                 break
-            results.append(await self.wait_for_result(item.id))
+            results.append(result := await self.wait_for_result(item.id))
+            key = format_round_key(run.parameters[FIT_ID], number, is_retry=True)
+            if _list_missed_datasets(result) and await self.is_key_used(run.request_id, key):
+                results.append(
+                    await self.wait_for_result(compute_run_id(self.name, run.request_id, key))
+                )
         if not results:
             raise NotFoundError(f"the fit of run {run.id} has no first round")
         return await asyncio.to_thread(Fit, results)
@@ -240,7 +266,9 @@ class FittingClient(ResearcherClient):
             fit_id, number = str(run.parameters[FIT_ID]), get_round_number(run.parameters)
             if number == 1 and question.is_asked_by(run):
                 start_times[fit_id] = row.admitted_at
-            if number > last_rounds.get(fit_id, (0,))[0]:
+            # A round has failed only if its retry has failed too.
+            last_number, last_row = last_rounds.get(fit_id, (0, row))
+            if (number, row.state != "failed") > (last_number, last_row.state != "failed"):
                 last_rounds[fit_id] = number, row
         open_ids = self._store.list_open_fits(question.compute_id())
         started_ids = sorted(start_times, key=start_times.__getitem__, reverse=True)
@@ -272,10 +300,28 @@ class FittingClient(ResearcherClient):
         record = self._store.load_record(run_id)
         return bool(record and record.partials)
 
-    async def _resume_round(self, question: _Question) -> models.Run | None:
+    async def _retry_round(
+        self, question: _Question, result: Result, deadline_seconds: float, may_start: bool
+    ) -> models.Run | None:
+        """Return the second run of a round, for the hospitals that have missed the first."""
+        if not (datasets := _list_missed_datasets(result)):
+            return None
+        request_id, parameters = question.request_id, result.run.parameters
+        fit_id, number = parameters[FIT_ID], get_round_number(parameters)
+        retry = question._replace(parameters=parameters, datasets=datasets)
+        if (run := await self._resume_round(retry, is_retry=True)) or not may_start:
+            return run
+        # Release 0.4 went on without them.
+        if await self.is_key_used(request_id, format_round_key(fit_id, number + 1)):
+            return None
+        key = format_round_key(fit_id, number, is_retry=True)
+        arguments = parameters, datasets, result.run.epsilon, deadline_seconds, key
+        return await self.submit_run(request_id, *arguments, reuse=False)
+
+    async def _resume_round(self, question: _Question, is_retry: bool = False) -> models.Run | None:
         """Return the round that question names, if it exists. It keeps its signed coefficients."""
         request_id, parameters = question.request_id, question.parameters
-        key = format_round_key(parameters[FIT_ID], get_round_number(parameters))
+        key = format_round_key(parameters[FIT_ID], get_round_number(parameters), is_retry)
         # A read of an unknown id would wait for absent hospitals that the request does not name.
         if not await self.is_key_used(request_id, key):
             return None
@@ -297,10 +343,11 @@ class FittingClient(ResearcherClient):
         from riverbend.inference.newton import plan_round
 
         request_id, parameters, datasets, _ = question
-        key = format_round_key(parameters[FIT_ID], len(results) + 1)
+        round_number = get_round_number(parameters)
+        key = format_round_key(parameters[FIT_ID], round_number)
         request = await self.get_request_document(request_id)
         design = build_design(request.draft.statistic)
-        epsilons = split_epsilon(request.draft.statistic, request.draft.epsilon)[len(results) :]
+        epsilons = split_epsilon(request.draft.statistic, request.draft.epsilon)[round_number - 1 :]
         values = await asyncio.to_thread(lambda: plan_round(design, read_rounds(results)))
         epsilon = to_decimal(epsilons[0])
         arguments = {**parameters, **values}, datasets, epsilon, deadline_seconds, key
@@ -308,7 +355,7 @@ class FittingClient(ResearcherClient):
             run = await self._complete_run(self._build_run(request_id, *arguments), arguments[0])
             epsilons_by_key = {
                 format_round_key(parameters[FIT_ID], number): item
-                for number, item in enumerate(epsilons, len(results) + 1)
+                for number, item in enumerate(epsilons, round_number)
             }
             budgets, _ = await stack.enter_async_context(self._reserve_debits(run, epsilons_by_key))
             if not results:

@@ -51,12 +51,12 @@ _UNAPPROVED = """sequence IN (
     WHERE owner = :group AND state = :decision AND state != 'approved'
 )"""
 
-# A run with a contributor is a distinct round of a counted fit.
+# A run to which the hospital has contributed is a distinct round of a counted fit.
 _APPROVALS_QUERY = """
 SELECT id, dataset, epsilon, max(max_runs - run_count, 0), is_library, ifnull((
     SELECT min(run_count, run_count * round_count - (
         SELECT count(DISTINCT run) FROM runs CROSS JOIN closures ON run = runs.sequence
-        WHERE runs.request = requests.sequence AND contributors != :no_contributors
+        WHERE runs.request = requests.sequence AND instr(contributors, :contributor)
     )) FROM model_requests WHERE model_requests.request = requests.sequence AND round_count > 1
 ), 0) AS open_fit_count FROM decisions CROSS JOIN requests ON request = sequence
 WHERE owner = :group AND request < :last AND decisions.state = 'approved'
@@ -206,7 +206,7 @@ class Listings:
             "last": last,
             "limit": hub_calls.MAX_PAGE_SIZE,
             "open_ids": msgspec.json.encode(list(open_counts)).decode(),
-            "no_contributors": encode([]),
+            "contributor": encode(caller.group),
         }
         rows = self._query_known_decisions(_APPROVALS_QUERY, parameters)
         return [

@@ -147,10 +147,15 @@ class RunDocument(Document, frozen=True, kw_only=True):
         """Return the run id, which only the researcher, request and idempotency key determine."""
         return compute_run_id(self.researcher, self.request_id, self.idempotency_key)
 
-    def compute_previous_id(self) -> str:
-        """Return the run id of the preceding round of a fit, or "" if max_runs counts this run."""
-        key = fits.find_previous_key(self.parameters)
-        return compute_run_id(self.researcher, self.request_id, key) if key else ""
+    def list_previous_ids(self) -> list[str]:
+        """Return the run ids of the preceding round of a fit, or none if max_runs counts this."""
+        keys = fits.list_previous_keys(self.parameters)
+        return [compute_run_id(self.researcher, self.request_id, key) for key in keys]
+
+    def compute_alternate_id(self) -> str:
+        """Return the id of the other run of this round of a fit, or "" if it can have none."""
+        keys = [key for key in fits.list_round_keys(self.parameters) if key != self.idempotency_key]
+        return compute_run_id(self.researcher, self.request_id, keys[0]) if keys else ""
 
     def compute_fingerprint(self) -> bytes:
         """Return a digest that is equal for runs that ask the same question."""
@@ -233,10 +238,9 @@ class RunLimits:
         # A check is never debited. It asks for the price of a whole fit.
         if draft.statistic.model and not run.is_check:
             epsilons = split_epsilon(draft.statistic, draft.epsilon)
-            if run.idempotency_key != (
-                key := fits.check_round(run.parameters, run.epsilon, epsilons)
-            ):
-                raise InvalidRequestError(f"this round must have the idempotency key {key!r}")
+            keys = fits.check_round(run.parameters, run.epsilon, epsilons)
+            if run.idempotency_key not in keys:
+                raise InvalidRequestError(f"this round must have the idempotency key {keys[0]!r}")
         return decode_parameters(draft.statistic.parameters, run.parameters)
 
 

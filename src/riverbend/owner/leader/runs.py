@@ -124,14 +124,17 @@ class RunServer:
         if len(datasets) == 1 and run_id not in self._run_ids and deadline > self._link.get_time():
             self._run_ids.add(run_id)
             self._queue.expects_holds = True
+            previous_id, previous_retry_id, *_ = *run.list_previous_ids(), "", ""
             terms = RunTerms(
                 run_id,
                 run.request_id,
                 datasets[0],
                 run.researcher,
                 run.epsilon,
-                previous_run_id=run.compute_previous_id(),
                 follows_loss=open_run.follows_loss,
+                previous_run_id=previous_id,
+                previous_retry_id=previous_retry_id,
+                alternate_run_id=run.compute_alternate_id(),
             )
             offer = _Offer(open_run.run, run, terms, deadline, expiry_time)
             self._link.tasks.create_task(self._serve_run(offer))

@@ -168,6 +168,9 @@ class RunTerms(msgspec.Struct, frozen=True, array_like=True):
     day: Count = 0
     # As in OpenRun.
     follows_loss: bool = False
+    # The retry of previous_run_id, and the other run of this round.
+    previous_retry_id: str = ""
+    alternate_run_id: str = ""
 
     def get_new_epsilon(self) -> int:
         """Return the epsilon of the noise that has to be drawn, or 0 if the run needs no scan."""

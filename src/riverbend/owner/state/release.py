@@ -160,8 +160,8 @@ class ReleaseRule:
         if not 0 < run.epsilon <= request.epsilon:
             return "invalid_run"
         debit_count = self._governance.get_debit_count(run.request_id, run.dataset, run.researcher)
-        if run.previous_run_id and not self._debits.find_debit(run.previous_run_id):
-            return "invalid_run"
+        if run.previous_run_id and (obstacle := self._find_round_obstacle(run)):
+            return obstacle
         if debit_count >= request.max_runs and not run.previous_run_id:
             return "max_runs"
         if (
@@ -170,6 +170,18 @@ class ReleaseRule:
         ):
             return "needs_zcdp"
         return self.find_exceeded_limit(run)
+
+    def _find_round_obstacle(self, run: RunTerms) -> str | None:
+        """A later round follows the previous one, and at most one of its two runs has a value."""
+        debits = self._debits
+        if not any(map(debits.find_debit, (run.previous_run_id, run.previous_retry_id))):
+            return "invalid_run"
+        if not run.alternate_run_id:
+            return None
+        if not (alternate := debits.find_debit(run.alternate_run_id)):
+            return RESTORED_REASON if debits.may_have_lost_debit(run.alternate_run_id) else None
+        # The verdict on a held debit may yet refund it.
+        return {"held": NOT_READY, "refunded": None}.get(alternate.state, ANSWERED)
 
     def has_debit(self, run: RunTerms) -> bool:
         """Tell whether run was ever debited, even if that was refunded."""
