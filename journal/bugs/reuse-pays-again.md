@@ -10,8 +10,12 @@ its run was repeated at 0.9. Refining a table of 250,000 cells from 0.1 to 0.12 
 **Fix.** Every run that will draw announces its question, and a run with reuse waits for those that came first. A run takes over a more precise reserve of
 its own researcher and request, whose caps already count it. Another researcher pays her smaller price, since the reserve could use up her cap.
 
-**Open.** The large table. Sending the earlier draws merged would change the partial's format, and the audit could no longer compare each reused draw with
-the debit that paid for it. That was not attempted. The guide now states the limit.
+The partial of a table of over 62,500 values now has the weighted mean of its reused draws once, with the id and the epsilon of each, and then the new draw.
+So it has at most two lists of values, and may use eight draws like any other. The audit keeps the draws of such tables, compressed, and computes the mean again.
 
-**Test.** `test_a_run_waits_for_the_scan_of_an_equal_run_without_reuse` and `test_a_more_precise_reserve_goes_to_the_researcher_whose_caps_count_it`.
-`test_the_refinement_of_a_large_table_pays_only_the_difference` is expected to fail.
+**Cost.** The mean is rounded twice, which adds a variance of at most 1/12. The leader computes it in a thread. An audit holds each large Gaussian draw in memory.
+
+**What remains.** A result has at most 16 million values. If two lists from each dataset pass that, as with 33 datasets of 250,000 values, the run pays in full.
+
+**Test.** `test_a_run_waits_for_the_scan_of_an_equal_run_without_reuse`, `test_a_more_precise_reserve_goes_to_the_researcher_whose_caps_count_it`,
+`test_refinements_of_the_largest_table_pay_only_the_difference` and `tests/audit/test_merged_draws.py`.

@@ -302,7 +302,6 @@ def test_a_more_precise_reserve_goes_to_the_researcher_whose_caps_count_it(
     assert get_totals(owner) == tuple(count * EPSILON // 2 for count in expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="earlier draws are sent unmerged")
 def test_the_refinement_of_a_large_table_pays_only_the_difference():
     plan = plan_draws(True, 5, [3], count_max_draws(250_001, dataset_count=1))
     assert plan.fresh_epsilon == 4

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import secrets
+import statistics
 from decimal import Decimal
 
 import pytest
@@ -250,3 +251,31 @@ def test_nobody_pays_for_concurrent_runs_that_pass_one_cap_together(cluster, rik
     finally:
         owner.set_policy(cluster.datasets[0], request_cap=None)
     assert states == ["complete"]
+
+
+def test_refinements_of_the_largest_table_pay_only_the_difference(cluster, rika, owner):
+    """The fixture of the cluster audits the merged draws."""
+    dataset = cluster.datasets[0]
+    source = {
+        "title": "Visits by age and pressure",
+        "purpose": "Refining a large table",
+        "datasets": [dataset],
+        "epsilon": "0.2",
+        "max_runs": 5,
+        "max_rows_per_patient": 3,
+        "noise": "gaussian",
+        "sql": "SELECT age, systolic_bp * 8 AS pressure, COUNT(*) AS n FROM visits GROUP BY ALL",
+        "keys": {"age": {"min": 0, "max": 99}, "pressure": {"min": 0, "max": 2499}},
+    }
+    owner.approve_request(request_id := rika.submit_request(source).id)
+    full_price = owner.get_budget(dataset).compute_charge(Decimal("0.13"))
+    results = [
+        rika.execute_run(request_id, epsilon=epsilon, deadline_seconds=120, reuse=True)
+        for epsilon in ("0.1", "0.12", "0.13")
+    ]
+    total = sum(result.charges["hospital-01"] for result in results)
+    assert total == pytest.approx(full_price, rel=Decimal("1e-6"))
+    assert [draw.id for draw in results[-1].draws["hospital-01"]] == [r.run.id for r in results]
+    # Nearly all cells are empty, so their deviation is that of the noise.
+    deviations = [statistics.median(map(abs, r.partials["hospital-01"])) for r in results]
+    assert deviations[2] / deviations[0] == pytest.approx(0.1 / 0.13, abs=0.08)

@@ -147,7 +147,7 @@ def write_plaintext(plaintext: bytes) -> Line:
 
 
 def _write_draw(draw: Draw, fields: Line) -> Line:
-    line = {"values": draw.values} | fields
+    line = {"values": draw.values} | fields | ({"is_merged": True} if draw.is_merged else {})
     count = draw.omitted_count
     return line if count is None else line | {"noised_omitted_count": count}
 
@@ -158,9 +158,12 @@ def read_plaintext(line: Line) -> bytes:
     if "draws" not in line:
         return salt + pack_values(*_read_numbers(line))
     items = msgspec.convert(line["draws"], list[Line])
-    return salt + pack_draws(
-        [Draw(item["id"], parse_epsilon(item["epsilon"]), *_read_numbers(item)) for item in items]
-    )
+    return salt + pack_draws(list(map(_read_draw, items)))
+
+
+def _read_draw(line: Line) -> Draw:
+    is_merged = msgspec.convert(line.get("is_merged", False), bool)
+    return Draw(line["id"], parse_epsilon(line["epsilon"]), *_read_numbers(line), is_merged)
 
 
 def _read_numbers(line: Line) -> tuple[list[int], int | None]:

@@ -2,12 +2,19 @@
 
 import dataclasses
 import hashlib
+import zlib
 
 from riverbend.audit.lines import require_condition
 from riverbend.protocol.documents import normalize_parameters
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.ledger import DebitEntry
-from riverbend.protocol.values import Draw
+from riverbend.protocol.values import (
+    MAX_UNMERGED_VALUE_COUNT,
+    Draw,
+    pack_draws,
+    share_mean,
+    unpack_draws,
+)
 
 
 @dataclasses.dataclass(slots=True)
@@ -23,6 +30,8 @@ class AuditedDebit:
     question: bytes
     # That of the draw which it paid for, or no bytes.
     draw_digest: bytes
+    # The result of store_draw.
+    stored_draw: bytes = b""
     state: str = "held"
     is_transferred: bool = False
     # Whether a lost history of the hub may have accepted its partial.
@@ -39,6 +48,24 @@ def compute_question(entry: DebitEntry, shared_code_digest: bytes) -> bytes:
 def compute_draw_digest(draw: Draw) -> bytes:
     """Return a digest of the id, the epsilon and the values of draw."""
     return hashlib.sha256(encode(draw)).digest()
+
+
+def store_draw(draw: Draw, is_gaussian: bool) -> bytes:
+    """Return a compressed draw if later partials can merge it, and otherwise no bytes."""
+    is_large = len(draw.values) > MAX_UNMERGED_VALUE_COUNT
+    return zlib.compress(pack_draws([draw]), 1) if is_gaussian and is_large else b""
+
+
+def _check_merged_draws(draws: list[Draw], debits: dict[str, AuditedDebit]) -> None:
+    is_large = len(draws[0].values) > MAX_UNMERGED_VALUE_COUNT
+    require_condition(is_large, "the draws of a small table are merged")
+    stored = [debits[draw.id].stored_draw if draw.id in debits else b"" for draw in draws]
+    # A restore may have lost the values of a source.
+    if all(stored):
+        sources = [unpack_draws(zlib.decompress(item))[0] for item in stored]
+        require_condition(
+            share_mean(sources) == draws, "the merged values are not their runs' mean"
+        )
 
 
 def check_source(source: AuditedDebit, state: str, question: bytes) -> None:
@@ -60,7 +87,12 @@ def check_draws(entry: DebitEntry, draws: list[Draw], debits: dict[str, AuditedD
     require_condition(is_listed, "the released draws are not those that the debit lists")
     is_paid = entry.epsilon in (0, draws[-1].epsilon)
     require_condition(is_paid, "the debit does not pay for the epsilon of its draw")
-    for draw in draws[: len(entry.options.reused_run_ids)]:
+    reused_draws = draws[: len(entry.options.reused_run_ids)]
+    if merged_draws := [draw for draw in draws if draw.is_merged]:
+        require_condition(merged_draws == reused_draws, "the merged draws are not the reused ones")
+        _check_merged_draws(merged_draws, debits)
+        return
+    for draw in reused_draws:
         digest = debits[draw.id].draw_digest if draw.id in debits else b""
         is_equal = digest in (b"", compute_draw_digest(draw))
         require_condition(is_equal, f"the reused values are not those of run {draw.id}")

@@ -424,7 +424,7 @@ class LedgerRules:
             if source := self._debits.get(entry.options.reserved_run_id):
                 self._add_to_totals(source, -1)
                 source.is_transferred, budget = True, self._get_budget(entry.dataset, entry.year)
-        draw_digest = b""
+        draw_digest = stored_draw = b""
         if plaintext is not None:
             if is_early:
                 self._expected_commitments[entry.run_id] = hashlib.sha256(plaintext).digest()
@@ -433,13 +433,22 @@ class LedgerRules:
             draws = read_draws(plaintext, entry.run_id, entry.epsilon)
             reuse.check_draws(entry, draws, self._debits)
             draw_digest, value_count = reuse.compute_draw_digest(draws[-1]), len(draws[0].values)
+            if entry.epsilon:
+                stored_draw = reuse.store_draw(
+                    draws[-1], bool(state.limits and state.limits.is_gaussian)
+                )
             expected = state.limits.value_count if state.limits else value_count
             require_condition(
                 value_count == expected, f"{value_count} values were released, not {expected}"
             )
         flags = (plaintext is not None, self._may_lack_values(record))
         debit = AuditedDebit(
-            record.position, replace(entry, parameters={}), *flags, question, draw_digest
+            record.position,
+            replace(entry, parameters={}),
+            *flags,
+            question,
+            draw_digest,
+            stored_draw,
         )
         source = None if record.is_recovered else self._debits.get(entry.options.reserved_run_id)
         debit.is_verdict_lost = bool(source and source.is_verdict_lost)

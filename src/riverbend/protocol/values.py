@@ -8,6 +8,8 @@ After the version byte, with each number a little-endian signed 64-bit integer:
 1  the values
 2  the values, and the noised number of omitted patients (privacy/omissions.py)
 3  the number of draws in one byte, and for each its 16-byte id, its epsilon and the numbers of 2
+4  as 3, with the number of merged draws in a second byte. Those come first, and all but the first
+   omit the numbers that they share.
 
 Versions 1 and 2 hold one draw, with the id and the epsilon of their run.
 """
@@ -24,9 +26,9 @@ from riverbend.system.errors import InvalidRequestError
 # A result is one message, with 8 bytes for each value of each draw.
 MAX_RESULT_VALUE_COUNT = 16_000_000
 MAX_DRAW_COUNT = 8
-# A partial has several draws only while they hold at most this many values.
-_MAX_REFINED_VALUE_COUNT = 500_000
-_VERSION_1, _VERSION_2, _VERSION_3 = 1, 2, 3
+# The partial of a larger table has the mean of its reused draws in place of their values.
+MAX_UNMERGED_VALUE_COUNT = 62_500
+_VERSION_1, _VERSION_2, _VERSION_3, _VERSION_4 = 1, 2, 3, 4
 _VALUE_BYTES = 8
 _DRAW_HEADER = struct.Struct("<16sq")
 
@@ -38,12 +40,16 @@ class Draw(NamedTuple):
     epsilon: int
     values: list[int]
     omitted_count: int | None
+    # True if values and omitted_count are the mean of all merged draws of the partial.
+    is_merged: bool = False
 
 
 def count_max_draws(value_count: int, dataset_count: int) -> int:
     """Return how many draws each partial of a run may have, so that its result stays readable."""
-    max_value_count = min(MAX_RESULT_VALUE_COUNT // dataset_count, _MAX_REFINED_VALUE_COUNT)
-    return max(min(max_value_count // value_count, MAX_DRAW_COUNT), 1)
+    list_count = MAX_RESULT_VALUE_COUNT // dataset_count // value_count
+    if value_count > MAX_UNMERGED_VALUE_COUNT and list_count >= 2:
+        return MAX_DRAW_COUNT
+    return max(min(list_count, MAX_DRAW_COUNT), 1)
 
 
 def pack_values(values: Sequence[int], omitted_count: int | None = None) -> bytes:
@@ -56,11 +62,14 @@ def pack_values(values: Sequence[int], omitted_count: int | None = None) -> byte
 def pack_draws(draws: Sequence[Draw]) -> bytes:
     """Return the encoding of draws with their ids and epsilons."""
     _check_draws(draws)
-    return bytes([_VERSION_3, len(draws)]) + b"".join(
-        _DRAW_HEADER.pack(bytes.fromhex(draw.id), draw.epsilon)
-        + pack_values(draw.values, draw.omitted_count)[1:]
-        for draw in draws
-    )
+    merged_count = sum(draw.is_merged for draw in draws)
+    header = [_VERSION_4, len(draws), merged_count] if merged_count else [_VERSION_3, len(draws)]
+    items = [bytes(header)]
+    for index, draw in enumerate(draws):
+        items.append(_DRAW_HEADER.pack(bytes.fromhex(draw.id), draw.epsilon))
+        if not (index and draw.is_merged):
+            items.append(pack_values(draw.values, draw.omitted_count)[1:])
+    return b"".join(items)
 
 
 def _check_draws(draws: Sequence[Draw]) -> None:
@@ -71,11 +80,15 @@ def _check_draws(draws: Sequence[Draw]) -> None:
         validate_epsilon(draw.epsilon, f"the epsilon of draw {draw.id}")
         if len(draw.values) != len(draws[0].values) or draw.omitted_count is None:
             raise InvalidRequestError(f"draw {draw.id} has the wrong number of values")
+    # The numbers and the flag of the first draw.
+    expected = [draws[0][2:]] * sum(draw.is_merged for draw in draws)
+    if [draw[2:] for draw in draws[: len(expected)]] != expected:
+        raise InvalidRequestError("merged draws must come first, and have equal values")
 
 
 def has_draw_list(data: bytes) -> bool:
     """Tell whether data comes from pack_draws."""
-    return data[:1] == bytes([_VERSION_3])
+    return data[:1] in (bytes([_VERSION_3]), bytes([_VERSION_4]))
 
 
 def unpack_draws(data: bytes, run_id: str = "", run_epsilon: int = 0) -> list[Draw]:
@@ -86,16 +99,11 @@ def unpack_draws(data: bytes, run_id: str = "", run_epsilon: int = 0) -> list[Dr
         if data[0] == _VERSION_1 or numbers:
             omitted_count = numbers.pop() if data[0] == _VERSION_2 else None
             return [Draw(run_id, run_epsilon, numbers, omitted_count)]
-    if has_draw_list(version) and byte_count > 2 and data[1]:
-        size, remainder = divmod(byte_count - 2, data[1])
-        if size > _DRAW_HEADER.size and not remainder and not size % _VALUE_BYTES:
-            draws = [
-                _unpack_draw(data[start : start + size]) for start in range(2, byte_count, size)
-            ]
-            _check_draws(draws)
-            return draws
+    if has_draw_list(version) and byte_count > 2 and (draws := _unpack_draw_list(data)):
+        _check_draws(draws)
+        return draws
     raise InvalidRequestError(
-        f"a partial of {byte_count} bytes is not in value format {_VERSION_1} to {_VERSION_3}"
+        f"a partial of {byte_count} bytes is not in value format {_VERSION_1} to {_VERSION_4}"
     )
 
 
@@ -103,10 +111,25 @@ def _unpack_numbers(data: bytes) -> list[int]:
     return list(struct.unpack(f"<{len(data) // _VALUE_BYTES}q", data))
 
 
-def _unpack_draw(data: bytes) -> Draw:
-    draw_id, epsilon = _DRAW_HEADER.unpack_from(data)
-    *values, omitted_count = _unpack_numbers(data[_DRAW_HEADER.size :])
-    return Draw(draw_id.hex(), epsilon, values, omitted_count)
+def _unpack_draw_list(data: bytes) -> list[Draw]:
+    """Return no draws if data is malformed."""
+    has_merged_draws = data[0] == _VERSION_4
+    draw_count, merged_count, offset = data[1], data[2] * has_merged_draws, 2 + has_merged_draws
+    if not draw_count or (has_merged_draws and not 1 <= merged_count <= draw_count):
+        return []
+    list_count = draw_count - max(merged_count - 1, 0)
+    size, remainder = divmod(len(data) - offset - draw_count * _DRAW_HEADER.size, list_count)
+    if size <= 0 or remainder or size % VALUE_BYTES:
+        return []
+    draws = []
+    for index in range(draw_count):
+        draw_id, epsilon = _DRAW_HEADER.unpack_from(data, offset)
+        offset += _DRAW_HEADER.size
+        if not 0 < index < merged_count:
+            *values, omitted_count = _unpack_numbers(data[offset : offset + size])
+            offset += size
+        draws.append(Draw(draw_id.hex(), epsilon, values, omitted_count, index < merged_count))
+    return draws
 
 
 def unpack_values(data: bytes) -> list[int]:
@@ -117,6 +140,12 @@ def unpack_values(data: bytes) -> list[int]:
 def merge_epsilons(epsilons: Sequence[int]) -> int:
     """Return the epsilon of one Gaussian draw that is as precise as draws with epsilons."""
     return min(math.isqrt(sum([epsilon * epsilon for epsilon in epsilons])), MAX_EPSILON_UNITS)
+
+
+def share_mean(draws: Sequence[Draw]) -> list[Draw]:
+    """Return draws, each with the numbers of their mean. They merge with others as draws do."""
+    _, _, values, omitted_count, _ = merge_draws(draws)
+    return [Draw(draw.id, draw.epsilon, values, omitted_count, is_merged=True) for draw in draws]
 
 
 def merge_draws(draws: Sequence[Draw]) -> Draw:

@@ -14,7 +14,13 @@ from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, encode
 from riverbend.protocol.envelope import SALT_BYTES, read_draws, seal_draws
-from riverbend.protocol.values import Draw, count_max_draws, pack_draws
+from riverbend.protocol.values import (
+    MAX_UNMERGED_VALUE_COUNT,
+    Draw,
+    count_max_draws,
+    pack_draws,
+    share_mean,
+)
 from riverbend.transport.approvals import verify_run
 from riverbend.transport.identity import Credentials, Identity
 
@@ -89,7 +95,7 @@ class DrawReuser:
                             await self._queue.wait_for_settlement()
             yield
 
-    def load_draws(self, plan: ReusePlan, run_id: str) -> list[Draw] | None:
+    async def load_draws(self, plan: ReusePlan, run_id: str) -> list[Draw] | None:
         """Return the stored draws of plan for a run, or None if a restore has lost one."""
         debits, draws = self._state.debits, []
         for source_id in filter(None, (*plan.reused_run_ids, plan.reserved_run_id)):
@@ -99,6 +105,10 @@ class DrawReuser:
             # A debit's own draw is the last of its partial.
             draw = read_draws(plaintext, source_id, debit.entry.epsilon)[-1]
             draws.append(draw._replace(id=run_id) if source_id == plan.reserved_run_id else draw)
+        count = len(plan.reused_run_ids)
+        if count > 1 and len(draws[0].values) > MAX_UNMERGED_VALUE_COUNT:
+            # This takes up to a second, in which the replica must keep answering.
+            draws[:count] = await asyncio.to_thread(share_mean, draws[:count])
         return draws
 
     def seal_candidate(

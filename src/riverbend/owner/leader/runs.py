@@ -321,7 +321,7 @@ class RunServer:
         if not terms.plan:
             return await self._compute_candidate(offer)
         signer = reuser.check_run(offer.signed, terms.dataset)
-        if not (draws := reuser.load_draws(terms.plan, terms.run_id)):
+        if not (draws := await reuser.load_draws(terms.plan, terms.run_id)):
             return None
         if epsilon := terms.get_new_epsilon():
             candidate = await self._compute_candidate(offer)
