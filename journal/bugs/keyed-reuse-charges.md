@@ -8,9 +8,8 @@ stored 448, and the key stayed bound to that run.
 **Cause.** The [first fix](reuse-leaves-key-unbound.md) bound the key by a new run with reuse. Its wrong guess was that such a run is free and equal to the stored one.
 It is neither if a hospital was excluded, is absent, or has lost its values.
 
-**Fix.** No run is submitted. The result directory records that the key names the earlier run, and `submit_run` and `is_key_used` read that record. If it cannot
-be written, the command refuses.
-
-**What remains.** Another machine does not know the binding. There the same command is free until an import, and then pays for a new run.
+**Fix.** No chargeable run is submitted. The key gets a check, which no hospital debits and no list shows, and whose signed document names the earlier run.
+A later submission of the key gets that check from the hub, and returns the run that it names. The result directory keeps a copy.
+At first only that directory had the binding, so another machine paid for a new run after an import.
 
 **Tests.** `test_keyed_reuse_of_an_incomplete_run_charges_nobody` in `tests/promises/test_wasted_charges.py`, and the tests of bound keys in `tests/cli/test_interrupted_spending.py`.

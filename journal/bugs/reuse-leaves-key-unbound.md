@@ -6,7 +6,7 @@
 
 **Cause.** The command showed an earlier run, and never submitted the key.
 
-**Fix.** The result directory records that the key names the earlier run. The first fix submitted a run with reuse instead, since a local record
-does not hold on another machine. [That could charge a hospital](keyed-reuse-charges.md), and was undone.
+**Fix.** The hub and the result directory record that the key names the earlier run. The first fix submitted a run with reuse
+instead. [That could charge a hospital](keyed-reuse-charges.md), and was undone.
 
 **Test.** `test_key_is_bound_although_an_earlier_run_is_reused` in `tests/cli/test_interrupted_spending.py`.

@@ -226,15 +226,24 @@ def test_bound_key_outlasts_an_import_and_serves_no_other_question(cli, cluster,
     assert rika.get_request(request.id).run_count == 1
 
 
-def test_key_that_cannot_be_bound_is_refused(cli, cluster, rika, monkeypatch):
+def test_key_is_bound_without_a_writable_result_directory(
+    cli, cluster, rika, monkeypatch, tmp_path
+):
     request = approve_request(cluster)
-    rika.execute_run(request.id)
+    earlier = rika.execute_run(request.id).run
     monkeypatch.setattr(ResultStore, "_save_file", lambda *_, **__: None)
-    options = "--reuse", "--idempotency-key=table-1", "--profile", cluster.get_profile_path("rika")
-    assert "omit the key" in cli.read_error(6, "run", "submit", request.id, *options)
+    arguments = "run", "submit", request.id, "--profile", cluster.get_profile_path("rika")
+    arguments += "--reuse", "--idempotency-key=table-1"
+    assert cli.read_json(*arguments)["id"] == earlier.id
+    import_rows(cluster, 9200, tmp_path)
+    wait_until(lambda: not rika.find_earlier_run(request.id))
+    assert cli.read_json(*arguments)["id"] == earlier.id
+    with pytest.raises(riverbend.ConflictError):
+        rika.submit_run(request.id, epsilon=1, idempotency_key="table-1")
+    assert [run.id for run in rika.list_runs(request_id=request.id)] == [earlier.id]
+    assert get_charge(cluster, request) == request.epsilon
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hub stores no binding")
 def test_bound_key_holds_without_the_result_directory(cli, cluster, rika, monkeypatch):
     request = approve_request(cluster)
     earlier = rika.execute_run(request.id).run

@@ -118,6 +118,8 @@ def test_started_fit_is_previewed_and_continued(cluster, owner, owner_page, rika
     check_page(owner_page, "preview-open-fit", "The most it can still cost")
     stated, spent = owner_page.locator(".figure b").inner_text(), get_charge(owner, request)
     rika_page.goto(f"requests/{request.id}")
+    check_page(rika_page, "fit-form", "is charged for each new fit")
+    expect(rika_page.locator("input[name=reuse]")).to_have_count(0)
     click_button(rika_page, "Fit the model")
     check_page(rika_page, "fit-continued", "Its rounds took")
     assert float(stated) == pytest.approx(float(get_charge(owner, request) - spent), rel=0.01)

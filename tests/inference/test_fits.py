@@ -169,10 +169,6 @@ def test_each_round_is_answered_once_at_its_share(cluster, rika):
         submit_round(rika, "a", 5, "0.5", key="again")
     with pytest.raises(riverbend.ConflictError):
         submit_round(rika, "a", 5, "0.5", _fit_coefficient_1=7)
-    with pytest.raises(riverbend.InvalidRequestError, match="idempotency key"):
-        submit_round(rika, "a", 1, "0.1", key="a/1/retry")
-    result = submit_round(rika, "a", 5, "0.5", key="a/5/retry")
-    assert result.excluded == dict.fromkeys(HOSPITALS, "already_answered")
     with cluster.connect("researcher-0001") as colleague:
         for client, fit_id in ((rika, "b"), (colleague, "a")):
             result = submit_round(client, fit_id, 5, "0.5")

@@ -10,6 +10,7 @@ from riverbend import AsyncClient, ConflictError, InvalidRequestError, Overloade
 from riverbend.audit.export import export_ledger
 from riverbend.audit.verify import verify_export
 from riverbend.client import run_sender
+from riverbend.client.result_store import ResultStore
 from riverbend.owner.state.cap_usage import MAX_LISTED_KEY_COUNT
 from tests.cli import conftest as cli_fixtures
 from tests.cli.test_interrupted_spending import LOGISTIC
@@ -89,6 +90,24 @@ def test_gaussian_refinement_stays_within_a_cap(create_cluster):
         wait_until(lambda: {item.budget.accountant for item in rika.list_datasets()} == {"zcdp"})
         result, request = refine_to_the_limit(cluster, rika, owner, noise="gaussian")
         assert_all_steps_count(rika, owner, result, request)
+
+
+@pytest.mark.parametrize("has_stored_report", [True, False])
+def test_keyed_margin_that_a_cap_has_ended_stays_ended(
+    cluster, rika, owner, monkeypatch, has_stored_report
+):
+    request = approve_request(cluster, rika)
+    set_request_cap(owner, rika, "0.01")
+    options = {"relative_margin": 0.01, "idempotency_key": "table-1"}
+    first = rika.execute_run(request.id, **options)
+    charge = get_charge(owner, request)
+    set_request_cap(owner, rika, "5")
+    if not has_stored_report:
+        monkeypatch.setattr(ResultStore, "_load_file", lambda *_: None)
+    second = rika.execute_run(request.id, **options)
+    assert (second.run.id, get_charge(owner, request)) == (first.run.id, charge)
+    assert second.accuracy.stop_reason == first.accuracy.stop_reason == "unaffordable"
+    assert second.accuracy == first.accuracy or not has_stored_report
 
 
 def test_stored_values_meet_a_relative_margin_past_a_cap(cluster, rika, owner):
@@ -258,12 +277,15 @@ def test_hospital_that_misses_one_round_has_not_paid_in_vain(cluster, rika, owne
     assert len(fit.retry_run_ids) == 1 and set(fit.charges.values()) == {1}
     assert rika.get_fit(fit.retry_run_ids[0]).to_dict() == fit.to_dict()
     assert rika.fit_model(request.id, fit_id=fit.id).to_dict() == fit.to_dict()
+    last = rika.get_run(fit.run_ids[-1])
+    arguments = last.parameters, None, last.epsilon, 30, f"{fit.id}/4/retry"
+    assert set(rika.execute_run(request.id, *arguments).excluded.values()) == {"already_answered"}
     assert get_charge(owner, request) == 1
     export_ledger(owner, tmp_path / "ledger.jsonl")
     verify_export(tmp_path / "ledger.jsonl", owner.asynchronous.profile.ca_certificate)
 
 
-@pytest.mark.parametrize("missed_round", [1, 2, 5])
+@pytest.mark.parametrize("missed_round", [1, 2, 4])
 def test_round_that_all_hospitals_miss_is_retried_unless_it_is_the_first(
     cluster, rika, monkeypatch, missed_round
 ):

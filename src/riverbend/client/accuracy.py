@@ -1,13 +1,19 @@
 """Runs that reach a stated margin. client/accuracy_plans.py decides what each one costs."""
 
 import asyncio
+import contextlib
 import functools
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from riverbend.client import models
 from riverbend.client.affordability import RunPricing
-from riverbend.client.margin_steps import format_legacy_step_key, format_step_key, is_refinement
+from riverbend.client.margin_steps import (
+    format_end_key,
+    format_legacy_step_key,
+    format_step_key,
+    is_refinement,
+)
 from riverbend.client.repetition import advise_repetition
 from riverbend.client.researcher import Epsilon, ResearcherClient
 from riverbend.client.result import Result, sum_charges
@@ -106,7 +112,8 @@ class AccuracyClient(ResearcherClient):
         pricing = await self._load_pricing(request.id)
         budgets = await self._list_budgets(await self._list_active_datasets(request.id, datasets))
         limit = find_epsilon_limit(pricing, budgets)
-        format_key = functools.partial(format_step_key, compute_run_id(self.name, request.id, key))
+        probe_id = compute_run_id(self.name, request.id, key)
+        format_key, end_key = functools.partial(format_step_key, probe_id), format_end_key(probe_id)
         # A repeated call must resubmit the same runs, although the budgets have changed since.
         earlier_runs = []
         if not is_key_new and (probe := await self._find_keyed_run(request.id, key)):
@@ -117,6 +124,8 @@ class AccuracyClient(ResearcherClient):
                 if legacy_runs and is_refinement(legacy_runs[0], probe):
                     earlier_runs, format_key = [probe, *legacy_runs], format_legacy_key
         earlier_epsilons = [parse_epsilon(run.epsilon) for run in earlier_runs]
+        # A call that a limit has ended must not go on once that limit has risen.
+        has_ended = bool(earlier_runs) and await self.is_key_used(request.id, end_key)
         affordable_epsilon = limit.epsilon
         if reuse and not limit.epsilon:
             # Such a hospital may have stored values. The check of the probe asks it.
@@ -150,6 +159,8 @@ class AccuracyClient(ResearcherClient):
                 plan.add_stored_draws(epsilons, list_limits(limit), request.document.draft.epsilon)
             limit = find_epsilon_limit(pricing, budgets)
             plan.lower_limit(epsilons, list_limits(limit))
+            if has_ended and not earlier_epsilons:
+                plan.lower_limit(epsilons, [0] * len(epsilons))
             plan.record_result(epsilons, margins)
             if plan.stop_reason and not earlier_epsilons:
                 break
@@ -162,7 +173,16 @@ class AccuracyClient(ResearcherClient):
                 failure = f"run {refined.run.id} excluded {format_exclusions(lost)}"
             else:
                 result = refined
-        if result.contributors:
+        if plan.stop_reason == "unaffordable" and not (failure or has_ended):
+            last = steps[-1].run
+            with (
+                advise_repetition(f"idempotency_key={key!r}"),
+                contextlib.suppress(ConflictError, InvalidRequestError),
+            ):
+                await self.bind_key(end_key, last, last.parameters, last.datasets)
+        # The stored report has the limit of that time.
+        is_reported = has_ended and result.accuracy and result.accuracy.targets == targets
+        if result.contributors and not is_reported:
             result.accuracy = AccuracyReport(
                 targets=targets,
                 relative_margins=margins,

@@ -4,7 +4,13 @@ import itertools
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
-from riverbend.client.result import Result, compose_epsilons, list_charge_notices, sum_charges
+from riverbend.client.result import (
+    DataVersion,
+    Result,
+    compose_epsilons,
+    list_charge_notices,
+    sum_charges,
+)
 from riverbend.inference.coefficients import exponentiate_coefficients, tabulate_coefficients
 from riverbend.inference.regression import ModelEstimate, estimate_model
 from riverbend.inference.rounds import Round, build_round, list_noise_variances
@@ -33,12 +39,12 @@ class _RoundResult(NamedTuple):
         return {name: item for result in self.results for name, item in result.partials.items()}
 
     @property
-    def data_versions(self) -> dict[str, str]:
+    def data_versions(self) -> dict[str, DataVersion]:
         return {name: item for r in self.results for name, item in r.data_versions.items()}
 
     @property
     def excluded(self) -> dict[str, str]:
-        reasons, partials = {}, self.partials
+        reasons, partials = dict[str, str](), self.partials
         for result in self.results:
             reasons |= {
                 name: text for name, text in result.excluded.items() if name not in partials

@@ -150,7 +150,10 @@ def list_open_epsilons(document: RequestDocument, debits: Iterable[Debit]) -> li
     last_rounds: dict[tuple[str, str], int] = collections.defaultdict(int)
     for debit in debits:
         key = debit.researcher, str(debit.parameters.get(FIT_ID))
-        last_rounds[key] = max(last_rounds[key], get_round_number(debit.parameters))
+        number = get_round_number(debit.parameters)
+        # The retry of a later round can replace a refunded debit.
+        is_replaceable = number > 1 and debit.state == "voided"
+        last_rounds[key] = max(last_rounds[key], number - is_replaceable)
     epsilons = split_epsilon(document.draft.statistic, document.draft.epsilon)
     return [epsilon for number in last_rounds.values() for epsilon in epsilons[number:]]
 

@@ -16,6 +16,11 @@ def format_step_key(probe_id: str, index: int) -> str:
     return f"step-{index}-{probe_id}"
 
 
+def format_end_key(probe_id: str) -> str:
+    """Return the idempotency key that is bound to the last step once a limit has ended them."""
+    return f"last-step-{probe_id}"
+
+
 def format_legacy_step_key(probe_key: str, index: int) -> str:
     """Return the key that release 0.4 gave a step. A researcher can choose such a key too."""
     return f"{probe_key}/{index}" if index else probe_key

@@ -453,7 +453,22 @@ class ResearcherClient(RunSender):
             self._hub.prefer_address(status.preferred_address)
         self._has_submitted_run = True
         with advise_repetition(argument):
+            if not is_key_new and (binding := self._read_binding(run_id, status)):
+                await self._check_question(document, parameters, binding)
+                return await self.resume_run(binding.run_id)
             return await self._show_run(run_id, status)
+
+    def _read_binding(self, run_id: str, status: hub_calls.RunStatus) -> KeyBinding | None:
+        """Return and store the binding of a key, if bind_key has submitted the run of status."""
+        run = decode(status.run.payload, RunDocument)
+        if not run.bound_run_id:
+            return None
+        signer = self.credentials.verifier.verify("run", documents.extract_signed_part(status.run))
+        if signer.name != self.name or run.compute_id() != run_id:
+            raise PermissionDeniedError(f"{self.name} did not sign run {run_id}")
+        binding = KeyBinding(run.bound_run_id, run.compute_fingerprint())
+        self._store.save_binding(run_id, binding)
+        return binding
 
     async def _check_question(
         self, run: RunDocument, parameters: Mapping[str, object] | None, binding: KeyBinding
@@ -474,18 +489,18 @@ class ResearcherClient(RunSender):
     ) -> None:
         """Make an unused key name run, which find_earlier_run gave for parameters and datasets.
 
-        Only the result directory has the binding, since a run of its own could be charged.
+        The hub stores the binding as a check, which no hospital debits.
         """
         question = self._build_run(
             run.request_id, parameters, datasets, run.epsilon, idempotency_key=idempotency_key
         )
         question = await self._complete_run(question, parameters or {})
-        key_run_id = question.compute_id()
-        self._store.save_binding(key_run_id, KeyBinding(run.id, question.compute_fingerprint()))
-        if not self._store.load_binding(key_run_id):
+        check = replace(question, is_check=True, bound_run_id=run.id, deadline_milliseconds=1)
+        status = await self._send_run(check, time.monotonic(), is_key_new=False)
+        binding = self._read_binding(check.compute_id(), status)
+        if not binding or binding.run_id != run.id:
             raise ConflictError(
-                f"cannot bind the idempotency key to run {run.id}, since the profile's "
-                "result_directory is not writable; omit the key. Nothing was charged"
+                "the idempotency_key already names another run. Nothing was charged"
             )
 
     async def quote_margin(
@@ -546,7 +561,7 @@ class ResearcherClient(RunSender):
         run = self._build_run(request_id, None, None, None, idempotency_key=idempotency_key)
         if self._store.load_record(run_id := run.compute_id()) or self._store.load_binding(run_id):
             return True
-        async for row in self._iterate_runs(request_id, None, sys.maxsize, allows_omissions=True):
+        async for row in self._iterate_runs(request_id, None, sys.maxsize, True, with_checks=True):
             if row.id == run_id:
                 return True
         return False
@@ -627,15 +642,22 @@ class ResearcherClient(RunSender):
                 yield row, earlier
 
     async def _iterate_runs(
-        self, request_id: str | None, before: str | None, limit: int, allows_omissions: bool = False
+        self,
+        request_id: str | None,
+        before: str | None,
+        limit: int,
+        allows_omissions: bool = False,
+        with_checks: bool = False,
     ) -> AsyncIterator[hub_calls.RunRow]:
-        """Yield up to limit of one's runs, newest first, without the checks of _execute_check."""
+        """Yield up to limit of one's runs, newest first. with_checks adds those with is_check."""
         while limit > 0:
             call = hub_calls.ListRuns(
                 request_id, None, before, min(limit, _RUN_PAGE_SIZE), allows_omissions
             )
             page = await self.call_hub(call)
-            rows = [row for row in page.rows if not decode(row.run, RunDocument).is_check]
+            rows = [
+                row for row in page.rows if with_checks or not decode(row.run, RunDocument).is_check
+            ]
             for row in rows:
                 yield row
             if not page.last_id:

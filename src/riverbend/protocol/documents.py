@@ -133,6 +133,8 @@ class RunDocument(Document, frozen=True, kw_only=True):
     is_check: bool | msgspec.UnsetType = msgspec.UNSET
     # Of a catalog's run: above that of every earlier run. Release 0.4 signed none.
     catalog_number: Count | msgspec.UnsetType = msgspec.UNSET
+    # Of a check that only makes its idempotency key name this earlier run.
+    bound_run_id: Name | msgspec.UnsetType = msgspec.UNSET
 
     def encode_for_signature(self) -> bytes:
         """Return the bytes that the researcher signs."""

@@ -29,7 +29,7 @@ MAX_DRAW_COUNT = 8
 # The partial of a larger table has the mean of its reused draws in place of their values.
 MAX_UNMERGED_VALUE_COUNT = 62_500
 _VERSION_1, _VERSION_2, _VERSION_3, _VERSION_4 = 1, 2, 3, 4
-_VALUE_BYTES = 8
+VALUE_BYTES = 8
 _DRAW_HEADER = struct.Struct("<16sq")
 
 
@@ -94,7 +94,7 @@ def has_draw_list(data: bytes) -> bool:
 def unpack_draws(data: bytes, run_id: str = "", run_epsilon: int = 0) -> list[Draw]:
     """Invert pack_draws, or pack_values for the run with run_id and run_epsilon."""
     version, byte_count = data[:1], len(data)
-    if byte_count % _VALUE_BYTES == 1 and data[0] in (_VERSION_1, _VERSION_2):
+    if byte_count % VALUE_BYTES == 1 and data[0] in (_VERSION_1, _VERSION_2):
         numbers = _unpack_numbers(data[1:])
         if data[0] == _VERSION_1 or numbers:
             omitted_count = numbers.pop() if data[0] == _VERSION_2 else None
@@ -108,7 +108,7 @@ def unpack_draws(data: bytes, run_id: str = "", run_epsilon: int = 0) -> list[Dr
 
 
 def _unpack_numbers(data: bytes) -> list[int]:
-    return list(struct.unpack(f"<{len(data) // _VALUE_BYTES}q", data))
+    return list(struct.unpack(f"<{len(data) // VALUE_BYTES}q", data))
 
 
 def _unpack_draw_list(data: bytes) -> list[Draw]:
