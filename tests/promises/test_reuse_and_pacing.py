@@ -267,12 +267,14 @@ def test_refinements_of_the_largest_table_pay_only_the_difference(cluster, rika,
         "sql": "SELECT age, systolic_bp * 8 AS pressure, COUNT(*) AS n FROM visits GROUP BY ALL",
         "keys": {"age": {"min": 0, "max": 99}, "pressure": {"min": 0, "max": 2499}},
     }
+    owner.set_policy(dataset, request_cap=1)
     owner.approve_request(request_id := rika.submit_request(source).id)
     full_price = owner.get_budget(dataset).compute_charge(Decimal("0.13"))
     results = [
         rika.execute_run(request_id, epsilon=epsilon, deadline_seconds=120, reuse=True)
         for epsilon in ("0.1", "0.12", "0.13")
     ]
+    assert [result.excluded for result in results] == [{}] * 3
     total = sum(result.charges["hospital-01"] for result in results)
     assert total == pytest.approx(full_price, rel=Decimal("1e-6"))
     assert [draw.id for draw in results[-1].draws["hospital-01"]] == [r.run.id for r in results]

@@ -6,10 +6,11 @@ from decimal import Decimal
 
 import pytest
 
-from riverbend import AsyncClient, ConflictError, InvalidRequestError, OverloadedError
+from riverbend import ConflictError, InvalidRequestError, OverloadedError
 from riverbend.audit.export import export_ledger
 from riverbend.audit.verify import verify_export
 from riverbend.client import run_sender
+from riverbend.client.asynchronous import AsyncClient
 from riverbend.client.result_store import ResultStore
 from riverbend.owner.state.cap_usage import MAX_LISTED_KEY_COUNT
 from tests.cli import conftest as cli_fixtures

@@ -495,7 +495,7 @@ class ResearcherClient(RunSender):
             run.request_id, parameters, datasets, run.epsilon, idempotency_key=idempotency_key
         )
         question = await self._complete_run(question, parameters or {})
-        check = replace(question, is_check=True, bound_run_id=run.id, deadline_milliseconds=1)
+        check = replace(question, is_check=run.id, deadline_milliseconds=1)
         status = await self._send_run(check, time.monotonic(), is_key_new=False)
         binding = self._read_binding(check.compute_id(), status)
         if not binding or binding.run_id != run.id:

@@ -130,11 +130,16 @@ class RunDocument(Document, frozen=True, kw_only=True):
     # Set if no other run has partial_key, so that its private key can be published.
     has_own_key: bool | msgspec.UnsetType = msgspec.UNSET
     # Set if each hospital is to decline the run: as AFFORDABLE, or for its usual reason.
-    is_check: bool | msgspec.UnsetType = msgspec.UNSET
+    # A text in place of True is bound_run_id.
+    is_check: bool | Name | msgspec.UnsetType = msgspec.UNSET
     # Of a catalog's run: above that of every earlier run. Release 0.4 signed none.
     catalog_number: Count | msgspec.UnsetType = msgspec.UNSET
-    # Of a check that only makes its idempotency key name this earlier run.
-    bound_run_id: Name | msgspec.UnsetType = msgspec.UNSET
+    # A 16th field would give every run another MessagePack header, and so void its signature.
+
+    @property
+    def bound_run_id(self) -> str:
+        """The earlier run that this check makes its idempotency key name, or ""."""
+        return self.is_check if isinstance(self.is_check, str) else ""
 
     def encode_for_signature(self) -> bytes:
         """Return the bytes that the researcher signs."""
