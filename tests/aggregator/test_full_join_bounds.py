@@ -67,21 +67,39 @@ def test_an_outer_join_covers_a_key_that_noise_selects(query, selection):
     assert_coverage(f", t AS ({selection}), u AS (FROM c WHERE n <= 1000) {query}")
 
 
-@pytest.mark.parametrize(
-    "first_branch",
-    [
-        "SELECT sex, n AS x FROM t",
-        pytest.param(
-            "SELECT sex, t.n AS x FROM t LEFT JOIN c USING (sex)",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a join keeps only the selected rows"
-            ),
-        ),
-    ],
-)
-def test_a_union_covers_a_key_that_noise_moves_between_its_branches(first_branch):
-    other_keys = "SELECT sex, 0 FROM c ANTI JOIN t USING (sex)"
-    assert_coverage(f", t AS ({SELECTIONS[0]}) {first_branch} UNION ALL {other_keys}")
+BRANCHES = [
+    "SELECT sex, n AS x FROM t",
+    "SELECT sex, t.n AS x FROM t LEFT JOIN c USING (sex)",
+    "SELECT sex, c.n AS x FROM c JOIN t USING (sex)",
+    "SELECT sex, n AS x FROM c SEMI JOIN t USING (sex)",
+    "SELECT sex, n + 0 * (SELECT sum(n) FROM c) AS x FROM t",
+    "SELECT sex, sum(n) AS x FROM t GROUP BY 1",
+]
+OTHER_BRANCHES = [
+    "SELECT sex, 0 AS x FROM c ANTI JOIN t USING (sex)",
+    "SELECT sex, 0 AS x FROM (FROM c ANTI JOIN t USING (sex)) JOIN c USING (sex)",
+]
+
+
+@pytest.mark.parametrize("selection", SELECTIONS[::2])
+@pytest.mark.parametrize("other_branch", OTHER_BRANCHES)
+@pytest.mark.parametrize("branch", BRANCHES)
+def test_a_union_covers_a_key_that_noise_moves_between_its_branches(
+    branch, other_branch, selection
+):
+    assert_coverage(f", t AS ({selection}) {branch} UNION ALL {other_branch}")
+
+
+def test_a_union_covers_a_key_that_a_join_on_a_noised_value_moves():
+    joined = "SELECT sex, {} AS x FROM c JOIN (SELECT {}(n) AS m FROM c) ON n = m"
+    assert_coverage(f"{joined.format('n', 'max')} UNION ALL {joined.format(0, 'min')}")
+
+
+@pytest.mark.parametrize("branch", BRANCHES[:3])
+def test_a_key_that_cannot_move_keeps_its_interval(branch):
+    query = f", t AS ({SELECTIONS[0]}) {branch} UNION ALL {OTHER_BRANCHES[1]}"
+    results = list_intervals(query, [2000, 1000])
+    assert all(high - low < 20 for sex, (low, high) in results if sex == "F")
 
 
 def test_a_full_join_covers_a_match_that_noise_decides():

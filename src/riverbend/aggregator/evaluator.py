@@ -257,6 +257,8 @@ class Evaluator:
             item.column: item.limits for item in release.assumed_term_ranges or ()
         }
         self.enclosure_factor = enclosure_factor
+        # The column that evaluate_mask returns in place of the estimates. See moved_rows.py.
+        self.mask_index = 0
         self._parameters = parameters
         self._string_indexes: dict[str, int] = {}
 
@@ -336,8 +338,10 @@ class Evaluator:
         If that depends on noise, two more columns say whether it certainly and possibly does.
         """
         mask = np.asarray(self.evaluate_column(condition, table) == 1)
-        bounds = self.find_bounds(condition, table)
-        return np.hstack([mask, bounds.is_true, bounds.may_be_true]) if bounds else mask
+        if not (bounds := self.find_bounds(condition, table)):
+            return mask
+        columns = mask, bounds.is_true, bounds.may_be_true
+        return np.hstack([columns[self.mask_index], *columns[1:]])
 
     def evaluate_bounds(self, expression: Expression, table: Table) -> Bounds:
         """Return the bounds of expression, which are its values if it does not depend on noise."""

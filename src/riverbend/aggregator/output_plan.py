@@ -37,6 +37,7 @@ from riverbend.aggregator.measures import (
     estimate_measure,
     mask_present_cells,
 )
+from riverbend.aggregator.moved_rows import CERTAIN, ESTIMATED, POSSIBLE, widen_moved_rows
 from riverbend.aggregator.order_bounds import OrderBounds, list_certain_keys
 from riverbend.aggregator.ranges import Flags, Floats, Indexes, sort_rows
 from riverbend.aggregator.text_intervals import add_number_columns
@@ -160,6 +161,8 @@ class _Executor:
                 unknown_rows = Table(0, {}, has_uncertain_rows=True)
                 left = self._possible_left_tables.get(id(join), unknown_rows)
                 table = widen_full_join(self.evaluator, relation, table, mask, tables, left)
+            elif table.has_uncertain_rows and self.evaluator.mask_index == ESTIMATED:
+                table = self._widen_moved_rows(relation, table, tables)
             return table, mask
         if not isinstance(relation, Window | Filter | Project):
             table = self.execute_relation(relation)
@@ -179,6 +182,25 @@ class _Executor:
         table = empty_cells.filter_presences(self.evaluator, table, relation.condition)
         rows = np.flatnonzero(mask.any(axis=1))
         return (table, mask) if len(rows) == len(mask) else (table.take_rows(rows), mask[rows])
+
+    def _widen_moved_rows(self, union: UnionAll, table: Table, branches: Sequence[Table]) -> Table:
+        """Return table, the rows of branches, with bounds that hold in any branch of union."""
+        parts = list(branches)
+        for mask_index in (CERTAIN, POSSIBLE):
+            executor = copy.copy(self)
+            # The copy shares the string table, so equal texts have equal indexes.
+            executor.evaluator = copy.copy(self.evaluator)
+            executor.evaluator.mask_index = mask_index
+            executor.summaries = ColumnSummaries(self._totals, executor.evaluator)
+            executor._possible_left_tables, executor.width = {}, choose_width(MAX_OUTPUT_ROWS)
+            for rows, mask in map(executor._mask_rows, union.inputs):
+                parts.append(rows.take_rows(np.flatnonzero(mask[:, 0])))
+        enclosures = (part.keep_enclosures() for part in parts)
+        sourced_parts = list(zip(enclosures, union.sources * 3, strict=True))
+        candidates = self._concatenate_branches(union.columns, sourced_parts)
+        keys = compute_identifying_keys(self.evaluator, self._totals.release, union, candidates)
+        part_indexes = np.repeat(np.arange(len(parts)), [part.row_count for part in parts])
+        return widen_moved_rows(table, candidates, keys, part_indexes, len(branches))
 
     def _select_rows(self, relation: Relation, table: Table, mask: Flags) -> Table:
         """Return the rows of relation's table that the estimates in mask select."""
@@ -221,7 +243,7 @@ class _Executor:
             self.summaries.measures[name] = table_index, measure
             functions[name] = measure.function
         table = Table(cell_table.cell_count, columns, bounds)
-        if not cell_table.keys:
+        if not cell_table.keys or totals.has_empty_cells:
             return table
         mask = mask_present_cells(totals, table_index)
         return replace(table, presences=empty_cells.create_presences(mask, functions))
@@ -302,12 +324,7 @@ class _Executor:
         if join.kind != "inner" or join.condition is None or not has_noise:
             return rows
         left, right = left.keep_enclosures(), right.keep_enclosures()
-        public_equalities = [
-            pair
-            for pair in _find_equalities(join.condition, left, right)
-            if not any(item.select_columns(*pair).bounds for item in (left, right))
-        ]
-        candidates = self._list_candidates(public_equalities, left, right)
+        candidates = self._list_possible_matches(join, left, right)
         if sum(map(len, candidates)) > MAX_OUTPUT_ROWS:
             is_uncertain = find_uncertain_rows(self.evaluator.evaluate_mask(join.condition, rows))
             for source in (left, right) if is_uncertain.any() else ():
@@ -330,7 +347,12 @@ class _Executor:
     ) -> JoinResult:
         """Join left with right, which has the rows of possible_right that right_mask selects."""
         equalities = _find_equalities(join.condition, left, right)
-        left_rows, right_rows = _list_pairs(self._list_candidates(equalities, left, right))
+        candidates = self._list_candidates(equalities, left, right)
+        if self.evaluator.mask_index == POSSIBLE:
+            possible_matches = self._list_possible_matches(join, left, right)
+            if sum(map(len, possible_matches)) <= MAX_OUTPUT_ROWS:
+                candidates = possible_matches
+        left_rows, right_rows = _list_pairs(candidates)
         self.max_pair_count = max(self.max_pair_count, len(left_rows))
         mask = right_mask[right_mask[:, 0]][right_rows]
         if join.condition is not None:
@@ -385,6 +407,15 @@ class _Executor:
         sort_keys = [SortKey(key) for key in keys]
         order_bounds = OrderBounds(self.evaluator, sort_keys, table, breaks_ties=False)
         return order_bounds.count_overlaps(slice(left.row_count, None))[: left.row_count]
+
+    def _list_possible_matches(self, join: Join, left: Table, right: Table) -> list[list[int]]:
+        """Return, for each left row, the right rows that meet join's equalities without noise."""
+        equalities = [
+            pair
+            for pair in _find_equalities(join.condition, left, right)
+            if not any(item.select_columns(*pair).bounds for item in (left, right))
+        ]
+        return self._list_candidates(equalities, left, right)
 
     def _list_candidates(
         self, equalities: Sequence[tuple[Expression, Expression]], left: Table, right: Table

@@ -25,11 +25,19 @@ class ResultColumn(NamedTuple):
 
 
 class Totals:
-    """Partials added up value by value. noises and spans are by table, then by component."""
+    """Partials added up value by value. noises and spans are by table, then by component.
+
+    With has_empty_cells, a cell without patients is a row too, as in a catalog's table.
+    """
 
     def __init__(
-        self, release: ReleaseSpec, values: list[int], noises: list[list[TotalNoise]]
+        self,
+        release: ReleaseSpec,
+        values: list[int],
+        noises: list[list[TotalNoise]],
+        has_empty_cells: bool = False,
     ) -> None:
+        self.has_empty_cells = has_empty_cells
         self.release = release
         self.values = values
         self.noises = noises
