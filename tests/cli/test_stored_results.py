@@ -111,7 +111,6 @@ def test_equal_budgets_are_not_unequal(cluster):
     assert (budget != replace(budget, policy_version="other")) is False
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its interval omits empty cells")
 def test_count_of_a_catalogs_cells_is_exact(cluster, rika):
     sql = "SELECT length_of_stay, COUNT(DISTINCT patient_id) AS n FROM visits GROUP BY 1"
     request = approve_study(cluster, submit_study(cluster, sql=sql, catalog=True))

@@ -62,7 +62,7 @@ class RandomCatalog:
         max_rows=4,
     ):
         request, keys = compile_catalog(sql, noise, max_rows)
-        keys = keys if is_open else keys._replace(open_keys=())
+        keys = keys if is_open else keys._replace(open_keys={})
         release, table = request.release, request.release.tables[0]
         fields = {"parameters": {}, "datasets": [], "epsilon": Decimal(1), "deadline_seconds": 1}
         now = datetime.datetime.now(datetime.UTC)
@@ -285,6 +285,12 @@ def test_a_subtraction_does_not_hide_overlapping_patients():
             ON a.code = b.code AND a.band = b.band + 20 GROUP BY a.code""",
             "band",
         ),
+        ("SELECT sum(n) AS x FROM cells WHERE code LIKE 'E1_' AND band = 20", "code"),
+        ("SELECT sum(n) AS x FROM cells WHERE code NOT LIKE 'E11%' AND band = 20", "code"),
+        ("SELECT sum(n) AS x FROM cells WHERE code LIKE 'E11%' AND band >= 60", "band"),
+        ("SELECT sum(n) AS x FROM cells WHERE code LIKE 'E11%' AND band < 60", ""),
+        ("SELECT sum(n) AS x FROM cells WHERE code LIKE 'E11' AND band BETWEEN 20 AND 80", ""),
+        ("SELECT sum(n) FILTER (starts_with(code, 'E11')) AS x FROM cells GROUP BY band", ""),
         ("SELECT sum(n) AS x FROM cells GROUP BY code, band", ""),
         ("SELECT sum(n) AS x FROM cells WHERE code IN ('E10', 'E11') GROUP BY band", ""),
         ("SELECT sum(n) FILTER (code = 'E10' OR code = 'E11') AS x FROM cells GROUP BY band", ""),
@@ -346,3 +352,19 @@ def test_the_limit_on_rows_applies_to_the_selected_cells(sql):
 def test_a_sum_stays_open_if_only_the_row_limit_keeps_a_patient_in_one_cell():
     catalog = RandomCatalog(OVERLAPPING, cutoff_count=100, max_rows=1)
     assert catalog.query("SELECT sum(n) AS x FROM cells").intervals[0]["x"][1] == np.inf
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*) AS x FROM cells",
+        "SELECT count(DISTINCT code) AS x FROM cells WHERE band = 20",
+        "SELECT count(*) AS x FROM (SELECT code, sum(n) FROM cells GROUP BY 1)",
+        "SELECT count(*) OVER (PARTITION BY sex) AS x FROM cells",
+    ],
+)
+def test_a_count_of_cells_is_exact_if_noise_hides_their_patients(sql):
+    catalog = RandomCatalog(VISITS, epsilon=10**6)
+    catalog.check_rows(sql)
+    result = catalog.query(sql)
+    assert result.intervals[0].get("x") in (None, (result.rows[0]["x"],) * 2)

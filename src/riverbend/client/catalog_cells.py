@@ -113,6 +113,7 @@ class CatalogResult(ResultTable):
             reduction.release,
             reduction.reduce_values([item.values for item in partials]),
             [[noise.sum_copies(reduction.term_count) for noise in noises]],
+            has_empty_cells=True,
         )
 
     def _compute_table(self, owners: Sequence[str]) -> CombinedTable:

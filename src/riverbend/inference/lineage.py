@@ -186,7 +186,8 @@ class OriginPlan:
         self, totals: Totals, parameters: Mapping[str, ParameterValue]
     ) -> list[dict[str, Origin]]:
         """Return the origins of each row's columns. An outer join can leave a column without."""
-        results = read_columns(Totals(self._release, totals.values, totals.noises), parameters)
+        extended = Totals(self._release, totals.values, totals.noises, totals.has_empty_cells)
+        results = read_columns(extended, parameters)
         pairs = zip(self._release.columns, results, strict=True)
         values = {column.name: result.values for column, result in pairs}
         origins: list[dict[str, Origin]] = [{} for _ in results[0].values]

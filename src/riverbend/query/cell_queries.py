@@ -1,13 +1,15 @@
 """Compiles SQL over the released cells of a catalog to an output plan."""
 
 import contextlib
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from riverbend.model.catalog_columns import map_catalog_columns
 from riverbend.model.expressions import (
     BOOLEAN,
+    Call,
     Column,
+    Constant,
 )
 from riverbend.model.relations import walk_relation
 from riverbend.model.release import CellTable, Key, Measure, ReleaseSpec
@@ -15,9 +17,10 @@ from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, check_count, validate_statistic
 from riverbend.query import limits
 from riverbend.query.analysis.cell_overlaps import KeySet, OverlapCheck, find_identifying_keys
+from riverbend.query.analysis.key_neighbors import collect_definitions, resolve_column
 from riverbend.query.analysis.key_selections import check_key_selections
 from riverbend.query.analysis.noise_flow import NoiseFlow
-from riverbend.query.analysis.open_keys import OpenKeyAnalysis
+from riverbend.query.analysis.open_keys import MissingValues, OpenKeyAnalysis
 from riverbend.query.binder.cell_tables import scan_cell_table
 from riverbend.query.binder.scopes import SINGLE_ROW, BoundQuery, Compilation, Field
 from riverbend.query.compiler import bind_statistic, build_release, optimize_output
@@ -47,8 +50,8 @@ class CatalogKeys(NamedTuple):
     """What a catalog's SQL and its datasets' schemas prove about its keys."""
 
     identifying_keys: Sequence[KeySet]
-    # The names of the keys of which a row can have a value without a cell.
-    open_keys: Collection[str]
+    # By name, the keys of which a row can have a value without a cell.
+    open_keys: Mapping[str, MissingValues]
 
 
 def analyze_catalog_keys(
@@ -56,16 +59,38 @@ def analyze_catalog_keys(
 ) -> CatalogKeys:
     """Return what holds with each of schemas that accepts the catalog, whose cells table has."""
     limits.raise_recursion_limit()
-    results, open_keys = [], set[str]()
+    results, open_keys = [], dict[str, MissingValues]()
     for schema in schemas:
         with contextlib.suppress(InvalidRequestError):
             _, compilation, _ = bind_statistic(statistic, parse_sql(statistic.sql), schema)
             for _, aggregation in compilation.aggregations.values():
                 results.append(set(find_identifying_keys(aggregation, compilation.cardinalities)))
-                open_keys.update(aggregation.open_keys)
+                for name, missing in _list_missing_values(aggregation, table, compilation):
+                    open_keys[name] = missing.unite_with(open_keys.get(name, missing))
     if not results:
-        return CatalogKeys([], {key.name for key in table.keys if statistic.keys})
+        return CatalogKeys([], {key.name: MissingValues() for key in table.keys if statistic.keys})
     return CatalogKeys(sorted(set.intersection(*results), key=sorted), open_keys)
+
+
+def _list_missing_values(
+    aggregation: Aggregation, table: CellTable, compilation: Compilation
+) -> Iterator[tuple[str, MissingValues]]:
+    definitions = collect_definitions(aggregation.input)
+    released = {key.name: key.values for key in table.keys}
+    for key, expression in zip(aggregation.table.keys, aggregation.keys, strict=True):
+        if key.name not in aggregation.open_keys:
+            continue
+        domain = compilation.inference.infer_domain(expression, aggregation.input)
+        missing = MissingValues()
+        if (values := domain.list_values(key.type)) is not None:
+            possible = frozenset([*values, *[None] * domain.is_nullable])
+            missing = MissingValues(possible.difference(released.get(key.name, ())))
+        match resolve_column(expression, definitions):
+            case Call("left" | "right", (_, Constant(int(length)))) | Call(
+                "substring", (_, _, Constant(int(length)))
+            ) if length > 0:
+                missing = missing._replace(max_length=length)
+        yield key.name, missing
 
 
 def compile_cell_query(sql: str, catalog: ReleaseSpec, keys: CatalogKeys) -> CellQuery:

@@ -45,9 +45,9 @@ def list_nearby_values(
 
     Return None if the expression of `key` over the rows of `relation` shows no gaps.
     """
-    definitions = _collect_definitions(relation)
+    definitions = collect_definitions(relation)
     if key.type == DATE:
-        return _probe_periods(_resolve_column(key, definitions), values)
+        return _probe_periods(resolve_column(key, definitions), values)
     progression = _find_progression(key, definitions)
     if progression is None or not progression.step:
         return None
@@ -58,7 +58,7 @@ def list_nearby_values(
     return [convert(offset + index * step) for index in indexes]
 
 
-def _collect_definitions(relation: Relation) -> _Definitions:
+def collect_definitions(relation: Relation) -> _Definitions:
     """Return, for each column that has only values of one expression, that expression."""
     definitions: dict[Expression, Expression] = {}
     for node in walk_relation(relation):
@@ -72,7 +72,8 @@ def _collect_definitions(relation: Relation) -> _Definitions:
     return definitions
 
 
-def _resolve_column(expression: Expression, definitions: _Definitions) -> Expression:
+def resolve_column(expression: Expression, definitions: _Definitions) -> Expression:
+    """Return the expression whose values a column has, or else `expression` itself."""
     visited = set()
     while expression in definitions and expression not in visited:
         visited.add(expression)
@@ -106,7 +107,7 @@ def _find_progression(key: Expression, definitions: _Definitions) -> _Progressio
     cache: dict[Expression, _Progression | None] = {}
 
     def find_cached(node: Expression) -> _Progression | None:
-        node = _resolve_column(node, definitions)
+        node = resolve_column(node, definitions)
         if node not in cache:
             unit = Fraction(1, 10**node.type.scale)
             is_exact = node.type.kind in ("integer", "decimal")

@@ -4,10 +4,17 @@ A request would release a count of the patients outside its keys. A catalog's SQ
 across another, so it has no such count, and the amount that is missing is unknown.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from riverbend.model.expressions import Constant, Expression, Operation, get_column_names
+from riverbend.model.expressions import (
+    Call,
+    Constant,
+    Expression,
+    Operation,
+    Value,
+    get_column_names,
+)
 from riverbend.model.relations import (
     Aggregate,
     Filter,
@@ -22,8 +29,22 @@ from riverbend.model.relations import (
     get_inputs,
     get_output_names,
 )
-from riverbend.query.builders import is_operation, split_connective
+from riverbend.query.builders import is_operation, make_and, split_connective
+from riverbend.query.render.evaluation import evaluate_expression
 from riverbend.query.rewriting import list_expressions
+
+
+class MissingValues(NamedTuple):
+    """What is known of the values that a row's key can have, and that have no cell."""
+
+    values: frozenset[Value] | None = None
+    # The most characters of a text.
+    max_length: int | None = None
+
+    def unite_with(self, other: "MissingValues") -> "MissingValues":
+        """Return what holds for the values of both."""
+        values = None if self.values is None or other.values is None else self.values | other.values
+        return MissingValues(values, self.max_length if self[1] == other[1] else None)
 
 
 class _Axis(NamedTuple):
@@ -31,12 +52,13 @@ class _Axis(NamedTuple):
 
     key: str
     columns: frozenset[Expression]
+    missing: MissingValues
 
 
 class OpenKeyAnalysis:
     """Follows each of open_keys through an output plan."""
 
-    def __init__(self, relation: Relation, open_keys: Collection[str]) -> None:
+    def __init__(self, relation: Relation, open_keys: Mapping[str, MissingValues]) -> None:
         self._open_keys = open_keys
         self._keys_by_column: dict[str, set[str]] = {}
         # The columns that hold a key's value, and the names of those that derive from any cell.
@@ -59,7 +81,8 @@ class OpenKeyAnalysis:
                 columns = list(zip(node.sources, node.columns, strict=True))
                 self._copied_keys.update((item, name) for name, item in columns)
                 self._scanned_names |= get_output_names(node)
-                return [_Axis(k, frozenset([item])) for k, item in columns if k in self._open_keys]
+                keys = self._open_keys
+                return [_Axis(k, frozenset([item]), keys[k]) for k, item in columns if k in keys]
             case Filter():
                 self.selecting_keys |= self.find_keys(node.condition)
                 return [axis for axis in axes if not _is_listed(axis, node.condition)]
@@ -146,23 +169,48 @@ class OpenKeyAnalysis:
 
 
 def _extend_axis(axis: _Axis, pairs: Iterable[tuple[Expression, Expression]]) -> _Axis:
-    return _Axis(axis.key, axis.columns | _rename_axis(axis, pairs).columns)
+    return axis._replace(columns=axis.columns | _rename_axis(axis, pairs).columns)
 
 
 def _rename_axis(axis: _Axis, pairs: Iterable[tuple[Expression, Expression]]) -> _Axis:
-    return _Axis(axis.key, frozenset(new for old, new in pairs if old in axis.columns))
+    return axis._replace(columns=frozenset(new for old, new in pairs if old in axis.columns))
 
 
 def _is_listed(axis: _Axis, condition: Expression | None) -> bool:
-    """Tell whether condition holds only for values that it names, each of which has a cell."""
-    if not isinstance(condition, Operation):
+    """Tell whether condition holds only for values that have a cell."""
+    if not isinstance(condition, Operation | Call):
         return False
-    if condition.operator in ("and", "or"):
-        combine = any if condition.operator == "and" else all
-        return combine(_is_listed(axis, item) for item in condition.arguments)
+    if _excludes_values(axis, [condition]):
+        return True
+    if isinstance(condition, Operation) and condition.operator in ("and", "or"):
+        parts = condition.arguments
+        if condition.operator == "or":
+            return all(_is_listed(axis, item) for item in parts)
+        return any(_is_listed(axis, item) for item in parts) or _excludes_values(axis, parts)
     variables = [item for item in condition.arguments if not isinstance(item, Constant)]
-    is_list = condition.operator in ("equal", "in") and len(variables) == 1
-    return is_list and variables[0] in axis.columns
+    if len(variables) != 1 or variables[0] not in axis.columns:
+        return False
+    match condition:
+        case Operation("like", (_, Constant(str(pattern)))):
+            prefix = pattern.rstrip("%")
+            if {"%", "_"} & set(prefix):
+                return False
+            return prefix == pattern or len(prefix) == axis.missing.max_length
+        case Call("starts_with", (_, Constant(str(prefix)))):
+            return len(prefix) == axis.missing.max_length
+    return isinstance(condition, Operation) and condition.operator in ("equal", "in")
+
+
+def _excludes_values(axis: _Axis, tests: Sequence[Expression]) -> bool:
+    """Tell whether no missing value passes all of the tests that read only one column of axis."""
+    values = axis.missing.values
+    for column in axis.columns if values else ():
+        names = get_column_names(column)
+        if own_tests := [test for test in tests if get_column_names(test) == names]:
+            table = {name: list(values or ()) for name in names}
+            if not any(evaluate_expression(make_and(*own_tests), table, {})):
+                return True
+    return False
 
 
 def _reads_listed_values(axis: _Axis, item: Aggregate | WindowFunction) -> bool:
