@@ -20,6 +20,7 @@ from tests.query.test_sql_cutoffs import run_statistic
 COUNT = "SELECT count(*) AS n FROM visits"
 BY_SEX = "SELECT sex, count(*) AS n FROM visits"
 BY_AGE = "SELECT age, count(*) AS n FROM visits GROUP BY age"
+VISIT_COUNTS = "(SELECT count(*) AS age FROM visits GROUP BY patient_id)"
 DECADES = "avg(age // 10) AS age"
 PAIRS = """FROM visits a JOIN visits b ON a.patient_id = b.patient_id
     AND b.admit_date - a.admit_date BETWEEN 1 AND 30"""
@@ -140,15 +141,13 @@ def test_the_keys_of_an_output_column_restrict_no_other_column(assert_equals_duc
         (f"SELECT age // 10 * 10 AS age, sum(n) FROM ({BY_AGE}) GROUP BY 1", "keys"),
         (f"SELECT if(age < 10, 0, 10) AS age, sum(n) FROM ({BY_AGE}) GROUP BY 1", "keys"),
         ("SELECT coalesce(age, 0) AS age, count(*) FROM visits GROUP BY ROLLUP (age)", "keys"),
-        pytest.param(
-            f"SELECT age, sum(n) FROM (SELECT age // 10 * 10 AS age, n FROM ({BY_AGE})) GROUP BY 1",
-            "keys",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="a SELECT without GROUP BY may compute a column of an entry's name",
-            ),
+        *(
+            (f"SELECT age, sum(n) FROM (SELECT {band} AS age, n FROM ({cells})) GROUP BY 1", "keys")
+            for band in ("age // 10 * 10", "age // 10", "least(age, 10)", "age - age % 5")
+            for cells in (BY_AGE, BY_AGE.replace("visits", VISIT_COUNTS))
         ),
+        (f"SELECT * REPLACE (if(age < 10, 0, 10) AS age) FROM ({BY_AGE})", "keys"),
+        (f"SELECT years // 10 * 10 AS age FROM (SELECT age AS years FROM ({BY_AGE}))", "keys"),
         (f"SELECT {DECADES}, sum(age) AS total FROM visits", "bounds"),
         (f"SELECT {DECADES} FROM visits HAVING avg(age) > 12", "bounds"),
         (f"SELECT sex, {DECADES}, sum(age) FROM visits GROUP BY ROLLUP (sex)", "bounds"),
@@ -159,6 +158,22 @@ def test_the_keys_of_an_output_column_restrict_no_other_column(assert_equals_duc
 def test_an_entry_that_names_two_values_is_refused(sql, section):
     with pytest.raises(InvalidRequestError, match="both an output column and an input column"):
         compile_sql(sql, **{section: {"age": [0, 10]}})
+
+
+def test_an_entry_does_not_list_the_categories_of_a_subquerys_codes():
+    cells = "SELECT diagnosis_code AS code, count(*) AS n FROM visits GROUP BY 1"
+    sql = f"SELECT code, sum(n) FROM (SELECT left(code, 3) AS code, n FROM ({cells})) GROUP BY 1"
+    with pytest.raises(InvalidRequestError, match="both an output column and an input column"):
+        compile_sql(sql, keys={"code": ["E11", "I10"]})
+    assert compile_sql(sql, keys={"code": ["E11.9", "E11.65", "I10"]}).release.columns
+
+
+@pytest.mark.parametrize("cells", [BY_AGE, BY_AGE.replace("visits", VISIT_COUNTS)])
+@pytest.mark.parametrize("value", ["age // 10 * 10", "age + 1", "age::DOUBLE", "coalesce(age, -1)"])
+def test_an_entry_that_cannot_list_a_subquerys_bands_applies_to_its_key(cells, value):
+    sql = f"SELECT age, sum(n) FROM (SELECT {value} AS age, n FROM ({cells})) GROUP BY 1"
+    [key] = compile_sql(sql, keys={"age": {"min": 1, "max": 39}}).release.tables[0].keys
+    assert key.values == tuple(range(1, 40))
 
 
 @pytest.mark.parametrize(
@@ -276,15 +291,62 @@ def test_the_refusal_of_an_empty_key_names_its_values():
         compile_sql(f"{BY_SEX} WHERE sex = 'female' GROUP BY 1")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only a run's texts are checked"
+def check_range(sql, low, high):
+    domain = {"type": "int", "min": 0, "max": 110}
+    if isinstance(low, str):
+        domain = {"type": "date", "min": "2015-01-01", "max": "2030-01-01"}
+    values = {name: str(end) for name, end in (("low", low), ("high", high)) if f"${name}" in sql}
+    statistic = make_statistic(sql, parameters=dict.fromkeys(values, domain))
+    check_run_texts(statistic, SCHEMAS, values)
+
+
+@pytest.mark.parametrize(
+    ("sql", "low", "high"),
+    [
+        (f"{COUNT} WHERE age BETWEEN $low AND $high", 18, 80),
+        (f"{COUNT} WHERE $high > age AND sex = 'F' AND age >= $low", 9, 10),
+        (f"{COUNT} WHERE hba1c BETWEEN $low AND $high", 6, 9),
+        (f"{COUNT} WHERE age BETWEEN $low AND 50", 18, 80),
+        (f"{COUNT} WHERE admit_date >= $low AND admit_date < $high", "2020-01-01", "2021-01-01"),
+        (f"{COUNT} WHERE admit_date BETWEEN $low AND $high + 1", "2020-01-01", "2021-01-01"),
+        ("SELECT count(*) FROM (FROM visits WHERE age >= $low) WHERE age <= $high", 18, 80),
+        ("SELECT count(*), count_if(age BETWEEN $low AND $high) FROM visits", 18, 80),
+        (f"{COUNT} WHERE sex = 'F' OR age BETWEEN $low AND $high", 18, 80),
+        (f"{COUNT} UNION ALL {COUNT} WHERE age BETWEEN $low AND $high", 18, 80),
+        (
+            """SELECT count(*) FROM (SELECT patient_id FROM visits GROUP BY 1
+            HAVING bool_or(age BETWEEN $low AND $high))""",
+            *(18, 80),
+        ),
+        (
+            """SELECT count(*) FROM visits a WHERE EXISTS (FROM visits b
+            WHERE a.patient_id = b.patient_id
+                AND b.admit_date BETWEEN a.admit_date + $low AND a.admit_date + $high)""",
+            *(1, 30),
+        ),
+    ],
 )
-def test_a_run_whose_range_has_its_upper_end_first_is_refused():
-    ages = {"type": "int", "min": 0, "max": 110}
-    sql = f"{COUNT} WHERE age BETWEEN $min_age AND $max_age"
-    statistic = make_statistic(sql, parameters={"min_age": ages, "max_age": ages})
-    with pytest.raises(InvalidRequestError):
-        check_run_texts(statistic, SCHEMAS, {"min_age": "80", "max_age": "18"})
+def test_a_run_whose_range_has_its_upper_end_first_is_refused(sql, low, high):
+    check_range(sql, low, high)
+    with pytest.raises(InvalidRequestError, match=f"with low = {high}.* lower end first"):
+        check_range(sql, high, low)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"{COUNT} WHERE age NOT BETWEEN $low AND $high",
+        f"{COUNT} WHERE if($low <= $high, age BETWEEN $low AND $high, age >= $low OR age <= $high)",
+        f"{COUNT} WHERE $low > $high OR age BETWEEN $low AND $high",
+        f"{COUNT} WHERE age >= $low AND length_of_stay <= $high",
+        f"{COUNT} WHERE age BETWEEN $low - $high AND $low + $high",
+        "SELECT count(*), count_if(age >= 65 AND age <= $high) FROM visits",
+        "SELECT count_if(age >= $low AND age < $high), count_if(age >= $high) FROM visits",
+        f"{COUNT} WHERE age BETWEEN $low AND 64 UNION ALL {COUNT} WHERE age >= 65",
+    ],
+)
+def test_a_range_that_may_be_empty_on_purpose_is_accepted(sql):
+    check_range(sql, 80, 18)
 
 
 def test_a_quotient_of_many_nested_maxima_compiles():

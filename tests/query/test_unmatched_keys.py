@@ -157,18 +157,24 @@ def test_every_example_is_accepted():
         refuse_unmatched_keys(load_request_draft(path).statistic, {"a/visits": SCHEMA})
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="the texts of a key with no listed domain are unknown",
-)
 @pytest.mark.parametrize(
-    ("key", "value"),
+    ("key", "expected", "misspelled"),
     [
-        ("strftime(any_date, '%Y-%m')", "2020-1"),
-        ("coalesce(procedure_code, 'none')", "None"),
+        ("strftime(any_date, '%Y-%m')", "2020-01", "2020-1"),
+        ("strftime(any_date, '%Y-%m')", "1650-12", "2020-13"),
+        ("strftime(any_date, '%b %Y')", "Sep 2020", "Sept 2020"),
+        ("strftime(any_date, '%G-W%V')", "2020-W53", "2020-W00"),
+        ("strftime(any_date, '%-d/%-m/%y')", "29/2/20", "29/02/20"),
+        ("year(any_date) || '-Q' || quarter(any_date)", "2020-Q4", "2020Q4"),
+        ("any_date::TEXT", "2020-01-31", "2020-1-31"),
+        ("CASE WHEN visit_count > 9 THEN '10+' ELSE visit_count::TEXT END", "10+", "10 +"),
+        ("concat(sex, ':', visit_count)", "F:1", "f:1"),
+        ("coalesce(procedure_code, 'none')", "none", "None"),
+        ("coalesce(procedure_code, 'no procedure')", "unknown", "no procedures"),
+        ("if(age < 18, 'child', diagnosis_code)", "E11.9", "Child"),
     ],
 )
-def test_a_misspelled_text_of_an_unlisted_domain_is_refused(key, value):
-    with pytest.raises(InvalidRequestError):
-        check_key(key, [value])
+def test_a_misspelled_text_of_an_unlisted_domain_is_refused(key, expected, misspelled):
+    check_key(key, [expected])
+    with pytest.raises(InvalidRequestError, match=re.escape(repr(misspelled))):
+        check_key(key, [misspelled])

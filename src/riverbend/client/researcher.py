@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from riverbend.client import models
 from riverbend.client.affordability import RunPricing
 from riverbend.client.model_checks import complete_draft
+from riverbend.client.range_checks import refuse_empty_ranges
 from riverbend.client.repetition import advise_repetition
 from riverbend.client.result_store import KeyBinding, build_status
 from riverbend.client.revoked_signers import compute_revocation_digest
@@ -102,6 +103,7 @@ class ResearcherClient(RunSender):
         )
         from riverbend.query.compiler import compile_statistic
         from riverbend.query.impossible_filters import refuse_impossible_filters
+        from riverbend.query.parameter_ranges import list_parameter_ranges
         from riverbend.query.release_equality import has_same_release
         from riverbend.query.unmatched_keys import refuse_unmatched_keys
 
@@ -125,12 +127,14 @@ class ResearcherClient(RunSender):
         refuse_unmatched_keys(draft.statistic, schemas)
         refuse_impossible_filters(draft.statistic, schemas.values())
         warnings = (list_unmatched_parameters(plans[name], schemas[name], texts) for name in plans)
+        ranges = list_parameter_ranges(plan, draft.statistic.own_parameters)
         return RequestDocument(
             author=self.name,
             draft=draft,
             release=plan.release,
             columns_read=tuple(plan.columns_read),
             has_unmatched_values=any(warnings) or msgspec.UNSET,
+            parameter_ranges=ranges or msgspec.UNSET,
         )
 
     async def check_request(self, source: RequestSource) -> "RequestCheck":
@@ -314,7 +318,8 @@ class ResearcherClient(RunSender):
     ) -> list[str]:
         """Return a warning for each text in parameters that no code matches. It spends nothing.
 
-        Like submit_run, raise InvalidRequestError if no text of a condition matches.
+        Like submit_run, raise InvalidRequestError if no text of a condition matches, or if
+        the parameters leave a range empty.
         """
         draft = (await self.get_request(request_id)).document.draft
         encoded = encode_parameters(draft.statistic.own_parameters, parameters or {})
@@ -359,8 +364,10 @@ class ResearcherClient(RunSender):
         run = await self._complete_run(run, parameters)
         request = await self.get_request_document(run.request_id)
         try:
-            if request.needs_run_check:
-                await self._check_texts(request.draft.statistic, run.datasets, run.parameters)
+            statistic = request.draft.statistic
+            refuse_empty_ranges(request.parameter_ranges or (), statistic, run.parameters)
+            if request.needs_compilation:
+                await self._check_texts(statistic, run.datasets, run.parameters)
         except InvalidRequestError:
             # A used idempotency key still returns its run.
             if is_key_new or not await self._is_run_admitted(run):

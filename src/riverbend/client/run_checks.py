@@ -1,8 +1,10 @@
-"""Checks a run's texts against the datasets' schemas, before anything is charged."""
+"""Checks a run's parameters against the datasets' schemas, before anything is charged."""
 
 import contextlib
 import functools
 
+from riverbend.client.range_checks import refuse_empty_ranges
+from riverbend.model.parameter_ranges import ParameterRange
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import STATISTIC_VERSION, EncodedParameters, Statistic
 from riverbend.protocol.encoding import decode, encode
@@ -11,6 +13,7 @@ from riverbend.query.analysis.unmatched_texts import list_unmatched_parameters
 from riverbend.query.analysis.warnings import truncate_warnings
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.impossible_filters import refuse_impossible_filters
+from riverbend.query.parameter_ranges import list_parameter_ranges
 from riverbend.query.plan import Plan
 from riverbend.query.unmatched_keys import refuse_unmatched_keys
 from riverbend.system.errors import InvalidRequestError
@@ -37,6 +40,8 @@ def check_run_texts(
         with contextlib.suppress(InvalidRequestError):
             plans[dataset] = _compile_plan(encode(statistic), schema)
     refuse_unmatched_conditions(plans, schemas, texts)
+    for name in list(plans)[:1]:
+        refuse_empty_ranges(_list_ranges(encode(statistic), schemas[name]), statistic, parameters)
     if statistic.version != STATISTIC_VERSION:
         _check_earlier_statistic(encode(statistic), tuple((name, schemas[name]) for name in plans))
     if not lists_warnings:
@@ -58,3 +63,9 @@ def _check_earlier_statistic(
 @functools.lru_cache(maxsize=128)
 def _compile_plan(encoded_statistic: bytes, schema: Schema) -> Plan:
     return compile_statistic(decode(encoded_statistic, Statistic), schema)
+
+
+@functools.lru_cache(maxsize=128)
+def _list_ranges(encoded_statistic: bytes, schema: Schema) -> tuple[ParameterRange, ...]:
+    domains = decode(encoded_statistic, Statistic).own_parameters
+    return list_parameter_ranges(_compile_plan(encoded_statistic, schema), domains)

@@ -8,6 +8,7 @@ import msgspec
 
 from riverbend.model.design import split_epsilon
 from riverbend.model.epsilon import format_epsilon, validate_epsilon
+from riverbend.model.parameter_ranges import ParameterRange
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.request_file import RequestDraft
 from riverbend.model.statistic import (
@@ -55,10 +56,17 @@ class RequestDocument(Document, frozen=True, kw_only=True):
     columns_read: tuple[str, ...]
     # Present if the author's client found a listed parameter value that matches no declared text.
     has_unmatched_values: bool | msgspec.UnsetType = msgspec.UNSET
+    # The ranges of the SQL that the author's client found a run's parameters can leave empty.
+    parameter_ranges: tuple[ParameterRange, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def needs_run_check(self) -> bool:
         """Whether a run can have an unmatched condition that the submission did not refuse."""
+        return self.needs_compilation or bool(self.parameter_ranges)
+
+    @property
+    def needs_compilation(self) -> bool:
+        """Whether the check of a run needs the SQL's plan, and so the datasets' schemas."""
         statistic = self.draft.statistic
         is_unchecked = statistic.version != STATISTIC_VERSION or has_unlisted_texts(statistic)
         return is_unchecked or self.has_unmatched_values is True

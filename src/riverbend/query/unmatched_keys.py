@@ -7,6 +7,8 @@ See journal/unmatched-keys.md.
 
 import bisect
 import collections
+import difflib
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
@@ -25,7 +27,9 @@ from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, expand_key_domain
 from riverbend.query import limits, regression
 from riverbend.query.analysis.automata import StepCounter
+from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.key_neighbors import list_nearby_values
+from riverbend.query.analysis.key_texts import KeyTexts
 from riverbend.query.analysis.unmatched_texts import MAX_STEP_COUNT, Mismatch, TextChecker, TextTest
 from riverbend.query.binder.cell_tables import convert_key_value
 from riverbend.query.binder.declarations import DOUBLE_KEY_DIGITS, DeclaredKey
@@ -35,30 +39,36 @@ from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 
 _MAX_SHOWN_VALUES = 6
+# The least share of equal characters in a text and the label that it misspells.
+_MIN_SIMILARITY = 0.75
 
 
 def refuse_unmatched_keys(statistic: Statistic, schemas: Mapping[str, Schema]) -> None:
     """Raise InvalidRequestError that names the values to declare. schemas is by dataset."""
     limits.raise_recursion_limit()
     uses = collections.defaultdict[object, list[tuple[str, DeclaredKey]]](list)
+    inferences: dict[str, DomainInference] = {}
     for dataset, schema in schemas.items() if statistic.keys else ():
-        for key in _list_declared_keys(statistic, schema):
+        declared_keys, inferences[dataset] = _list_declared_keys(statistic, schema)
+        for key in declared_keys:
             uses[key.name, key.entry].append((dataset, key))
     for keys in uses.values():
         domains = [_list_possible_values(key) for _, key in keys]
         # A value is no mistake if another schema or aggregation has it under the same entry.
         usable = set[Any]().union(*filter(None, domains))
+        descriptions: dict[Value, str] = {}
         for (dataset, key), possible in zip(keys, domains, strict=True):
             if possible is None and key.expression.type == TEXT:
-                usable |= set(key.values) - _find_misspelled_codes(key, schemas[dataset]).keys()
+                misspelled = _find_misspelled_texts(key, schemas[dataset], inferences[dataset])
+                usable |= set(key.values) - misspelled.keys()
+                descriptions = misspelled | descriptions
         _check_shared_entry(keys, domains, usable)
         for (dataset, key), possible in zip(keys, domains, strict=True):
             if possible is not None:
                 message = _find_displaced_values(key, possible, usable)
             elif key.expression.type == TEXT and not usable.issuperset(key.values):
                 value = next(item for item in key.values if item not in usable)
-                description = _find_misspelled_codes(key, schemas[dataset])[value]
-                message = f"lists a value that the key never has: {description}"
+                message = f"lists a value that the key never has: {descriptions[value]}"
             else:
                 message = None
             if message:
@@ -83,12 +93,14 @@ def _check_shared_entry(
         )
 
 
-def _list_declared_keys(statistic: Statistic, schema: Schema) -> list[DeclaredKey]:
+def _list_declared_keys(
+    statistic: Statistic, schema: Schema
+) -> tuple[list[DeclaredKey], DomainInference]:
     """Return the group keys with declared values, or the categorical columns of a model."""
     rows = regression.remove_model(statistic) if statistic.model else statistic
     _, compilation, query = bind_statistic(rows, parse_sql(rows.sql), schema)
     if not statistic.model:
-        return compilation.declared_keys
+        return compilation.declared_keys, compilation.inference
     keys, columns = [], {item.name.lower(): item.expression for item in query.fields}
     for name, entry in statistic.keys.items():
         column, label = columns[name.lower()], f"keys.{name}"
@@ -99,7 +111,7 @@ def _list_declared_keys(statistic: Statistic, schema: Schema) -> list[DeclaredKe
         values = [convert_key_value(level, column.type, label) for level in levels]
         domain = compilation.inference.infer_domain(column, query.relation)
         keys.append(DeclaredKey(name, column, query.relation, entry, values, domain))
-    return keys
+    return keys, compilation.inference
 
 
 def _list_possible_values(key: DeclaredKey) -> list[Any] | None:
@@ -178,15 +190,29 @@ def _list_displaced_neighbors(
     return undeclared
 
 
-def _find_misspelled_codes(key: DeclaredKey, schema: Schema) -> dict[Value, str]:
-    """Describe each declared text that no stored code of an open column gives."""
-    relations, descriptions = list(walk_relation(key.relation)), {}
+def _find_misspelled_texts(
+    key: DeclaredKey, schema: Schema, inference: DomainInference
+) -> dict[Value, str]:
+    """Describe each declared text that the key's format, its labels and its codes do not give."""
+    relations, descriptions = list(walk_relation(key.relation)), dict[Value, str]()
     checker = TextChecker(relations, schema, {}, StepCounter(MAX_STEP_COUNT))
-    for value in key.values:
+    texts = KeyTexts(key.expression, key.relation, inference)
+    labels = {_normalize_text(item): item for item in texts.labels if item not in key.values}
+    for value in (item for item in key.values if isinstance(item, str)):
+        if value in texts.labels:
+            continue
         test = TextTest("equal", key.expression, (Constant(value, TEXT),))
+        # A column could store any word, but one that resembles an undeclared label stands for it.
+        cutoff = 1 if re.search("[0-9]", value) else _MIN_SIMILARITY
+        similar_labels = difflib.get_close_matches(_normalize_text(value), labels, 1, cutoff)
         match list(checker.list_mismatches(test)):
+            case _ if similar_labels:
+                label = quote_value(labels[similar_labels[0]])
+                descriptions[value] = f"{quote_value(value)}, where sql writes {label}"
             case [Mismatch(kind="misspelled" | "impossible") as mismatch]:
                 descriptions[value] = mismatch.format_message()
+            case _ if not texts.pattern.fullmatch(value):
+                descriptions[value] = f"{quote_value(value)} is not in the format that sql writes"
     return descriptions
 
 

@@ -96,7 +96,7 @@ def _group_alternatives(
     """
     groups: dict[tuple[Expression, int | None], list[TextTest]] = {}
     conjuncts = split_connective("and", expression)
-    stack = [(item, index, False) for index, item in enumerate(conjuncts) if not _has_switch(item)]
+    stack = [(item, index, False) for index, item in enumerate(conjuncts) if not has_switch(item)]
     visited = set(stack)
     # Only the conjunction has both bounds of BETWEEN.
     for index, test in enumerate(list_node_tests(expression) if len(conjuncts) > 1 else ()):
@@ -114,7 +114,7 @@ def _group_alternatives(
     return [(tuple(tests), (key[1] is None) != is_root_negated) for key, tests in groups.items()]
 
 
-def _has_switch(condition: Expression) -> bool:
+def has_switch(condition: Expression) -> bool:
     """Return whether parameters alone can decide condition, as in $sex = 'all' OR sex = $sex."""
     tests = (node for node in list_distinct_nodes(condition) if node.type == BOOLEAN)
     nodes = list_distinct_nodes(*(test for test in tests if not get_column_names(test)))

@@ -95,7 +95,7 @@ class Section(Generic[Declared]):
         for name in self._entries:
             is_used = name in self._output_matches or name in self._syntax_matches
             if self._is_ambiguous(name) or (not is_used and name in self._shadowed_names):
-                raise self._build_ambiguity_error(name)
+                raise self.build_ambiguity_error(name)
             if not is_used:
                 candidates = ", ".join(map(quote_value, list(self._candidates)[:20]))
                 raise InvalidRequestError(
@@ -104,7 +104,8 @@ class Section(Generic[Declared]):
                     + (f"remove it or use one of {candidates}" if candidates else "remove it")
                 )
 
-    def _build_ambiguity_error(self, name: str, advice: str = "") -> InvalidRequestError:
+    def build_ambiguity_error(self, name: str, advice: str = "") -> InvalidRequestError:
+        """Return the refusal of the entry `name`, which has two meanings."""
         return InvalidRequestError(
             f"[{self._title}] has the entry {quote_value(name)}, which names both an output column "
             f"and an input column with other values; give the output column another alias{advice}"
@@ -142,7 +143,7 @@ class KeySection(Section[KeyDomain]):
             values = set(map(str, expand_key_domain(entry, entry_name) or ()))
             if not all(_is_copy_or_label(item, own_keys, values) for item in _list_results(node)):
                 advice = ", or group by its position, as in GROUP BY 1" if own_keys else ""
-                raise self._build_ambiguity_error(entry_name, advice)
+                raise self.build_ambiguity_error(entry_name, advice)
 
 
 def _get_kind(value_type: ValueType) -> str:

@@ -8,6 +8,7 @@ from sqlglot import exp
 from riverbend.model.expressions import Expression, get_column_names
 from riverbend.model.relations import Definition, Group, SortKey
 from riverbend.query import builders as build
+from riverbend.query.analysis.key_bands import find_banded_key
 from riverbend.query.binder.aggregate_calls import find_aggregates, make_sort_key
 from riverbend.query.binder.aggregates import add_row_number
 from riverbend.query.binder.grouping import SelectItem, apply_grouping, find_item, replace_rows
@@ -31,6 +32,8 @@ def bind_select(select: exp.Expr, environment: Environment) -> BoundQuery:
     fields = bind_fields(block, items)
     if block.level == "cells" and select.args.get("group"):
         _check_key_outputs(block, items, fields)
+    elif block.level == "cells":
+        _check_key_bands(block, fields)
     qualify = select.args.get("qualify")
     is_qualified = block.bind_final(qualify.this) if qualify else build.TRUE
     block.order_by = bind_order_by(block, select, items, fields) or block.order_by
@@ -53,6 +56,13 @@ def _check_key_outputs(
     for item, field in zip(items, fields, strict=True):
         if not any(find_aggregates(item.node)):
             section.check_output(item.name, item.node, field.expression.type, keys)
+
+
+def _check_key_bands(block: QueryBlock, fields: Sequence[Field]) -> None:
+    compilation = block.compilation
+    for field in fields:
+        if key := find_banded_key(compilation, field.name, field.expression, block.relation):
+            raise compilation.declarations.keys.build_ambiguity_error(key.name)
 
 
 def finish_query(block: QueryBlock, fields: Sequence[Field]) -> BoundQuery:

@@ -1,0 +1,87 @@
+"""Detects an entry of [keys] that lists the bands which a SELECT over cells computes from a key.
+
+The entry would replace the key's own values, and each band would have only some of its rows. A
+shift such as `year + 1 AS year` merges no values, so each of its rows is complete.
+"""
+
+from collections.abc import Callable, Collection
+
+from riverbend.model.expressions import TEXT, Column, Constant, Expression, Operation, Value
+from riverbend.model.relations import Relation, list_scans
+from riverbend.query.analysis.domains import Domain, make_listed_domain
+from riverbend.query.analysis.inference import DomainInference
+from riverbend.query.analysis.key_neighbors import list_nearby_values
+from riverbend.query.binder.declarations import DeclaredKey
+from riverbend.query.binder.scopes import Compilation
+
+# If a key's numbers or dates cannot be listed, this many from the least declared one on are tried.
+_PROBED_VALUE_COUNT = 5_000
+
+
+def find_banded_key(
+    compilation: Compilation, name: str, value: Expression, relation: Relation
+) -> DeclaredKey | None:
+    """Return the declared key `name`, if value merges its values into most of those declared."""
+    for key in compilation.declared_keys:
+        if key.name.lower() != name.lower() or _is_copy_or_label(value, key.values):
+            continue
+        columns = [
+            column.name
+            for scan in list_scans(relation)
+            for column, source in zip(scan.columns, scan.sources, strict=True)
+            if source == key.name and column.type == key.expression.type
+        ]
+
+        def infer_results(domain: Domain, columns: list[str] = columns) -> Domain:
+            inference = DomainInference(compilation.declarations.parameter_domains)
+            domains = dict.fromkeys(columns, domain.allow_null(False))
+            inference.scan_domains = compilation.inference.scan_domains | domains
+            return inference.infer_domain(value, relation)
+
+        if columns and _is_band(key, value, relation, infer_results):
+            return key
+    return None
+
+
+def _is_copy_or_label(value: Expression, declared: Collection[Value]) -> bool:
+    match value:
+        case Constant():
+            return value.value not in declared
+        case Operation("coalesce", results):
+            return all(_is_copy_or_label(item, declared) for item in results)
+        case Operation("case", arguments):
+            results = (*arguments[1::2], arguments[-1])
+            return all(_is_copy_or_label(item, declared) for item in results)
+    return isinstance(value, Column)
+
+
+def _is_band(
+    key: DeclaredKey,
+    value: Expression,
+    relation: Relation,
+    infer_results: Callable[[Domain], Domain],
+) -> bool:
+    key_type, declared = key.expression.type, set(key.values)
+    inputs = key.domain.list_values(key_type)
+    if inputs is not None and declared.issuperset(inputs):
+        return False
+    if inputs is None and key_type == TEXT:
+        # Each declared text is its own band, as E11 is for left(code, 3).
+        return declared == set(infer_results(make_listed_domain(declared)).values or ())
+    numbers = [item for item in declared if isinstance(item, int | float)]
+    is_listed = inputs is not None
+    if inputs is None:
+        start = min(numbers, default=0)
+        step = 0.25 if key_type.kind == "double" else 1
+        inputs = tuple(start + index * step for index in range(_PROBED_VALUE_COUNT))
+    results = infer_results(make_listed_domain(inputs)).values
+    # A value that does not read the key has the same results for one input.
+    is_constant = results == infer_results(make_listed_domain(inputs[:1])).values
+    if results is None or is_constant or len(results) >= len(inputs):
+        return False
+    bands = declared.intersection(results)
+    if not is_listed:
+        domain, nearby = infer_results(key.domain), list_nearby_values(value, relation, numbers)
+        possible = declared.intersection(nearby or ())
+        bands |= {n for n in numbers if n in possible and domain.low <= n <= domain.high}
+    return 2 * len(bands) >= len(declared)
