@@ -7,7 +7,12 @@ import numpy as np
 import pytest
 
 from riverbend import InvalidRequestError, inference
+from riverbend.client.estimates import check_draft, dry_run_draft
 from riverbend.engine.reference.executor import prepare_statistic
+from riverbend.inference.redundant_tests import list_redundant_tests
+from riverbend.model.request_file import load_request_draft
+from riverbend.protocol.documents import RequestDocument
+from tests.data.samples import SCHEMA
 from tests.inference.results import release_values
 from tests.query.harness import compile_sql, make_statistic
 
@@ -29,6 +34,11 @@ DATES = """(SELECT bool_or(sex = 'F') AS treated, bool_or(discharge_status = 'di
 YEARS = "least((last - first) // 365, 5)"
 STAYS = """(SELECT patient_id AS id, bool_or(sex = 'F') AS treated, bool_or(age > 90) AS died,
     least(max(length_of_stay), 5) AS month FROM visits GROUP BY patient_id)"""
+IDS = "SELECT patient_id FROM visits GROUP BY 1 HAVING {}"
+FIRST_VISITS = """(SELECT patient_id AS id, sex = 'F' AS treated, age > 90 AS died,
+    least(length_of_stay, 5) AS month, admit_date AS day FROM visits WHERE visit_type = 'inpatient'
+    QUALIFY row_number() OVER (PARTITION BY patient_id ORDER BY admit_date) = 1)"""
+DATES_BY_ID = DATES.replace("(SELECT", "(SELECT patient_id AS id,")
 BINS = "CASE WHEN month < 1 THEN 0 WHEN month < 3 THEN 1 {} 2 END"
 DECLARED_TIMES = {"t": {"min": 0, "max": 5}}
 
@@ -44,7 +54,10 @@ def run_sql(snapshot):
         plan, statistic = compile_sql(sql, 1, **sections), make_statistic(sql, 1, **sections)
         result = release_values(plan.release, prepare_statistic(plan, snapshot).execute({}))
         draft = types.SimpleNamespace(statistic=statistic)
-        result.request = types.SimpleNamespace(release=plan.release, draft=draft)
+        tests = list_redundant_tests(statistic, plan.release, [SCHEMA])
+        result.request = RequestDocument(
+            author="rika", draft=draft, release=plan.release, columns_read=(), redundant_tests=tests
+        )
         return result
 
     return run_exactly
@@ -216,6 +229,15 @@ def test_noise_of_a_mean_near_its_bound_is_covered():
                 ("month", "CASE WHEN month < 3 THEN died ELSE is_old END"),
             )
         ),
+        (select_rows("patients WHERE age <= 109", "least(age // 20, 5)"), {}, "in sql drops"),
+        (select_rows("patients WHERE age NOT BETWEEN 9 AND 110", "age // 20"), {}, "in sql drops"),
+        (select_rows("patients WHERE t <= 5", "nullif(month, 5)"), {}, "in sql drops"),
+        (LIFE_TABLE.format("CASE month WHEN 0 THEN 0 WHEN 1 THEN 1 END"), DECLARED_TIMES, "NULL"),
+        (
+            LIFE_TABLE.format("CASE WHEN month / 2 <= 1 THEN 0 WHEN month / 2 >= 2 THEN 1 END"),
+            DECLARED_TIMES,
+            "a NULL time",
+        ),
         *(
             (select_rows(f"{DATES} p WHERE {test}", time), DECLARED_TIMES, "in sql drops")
             for time in (YEARS, "least(date_sub('year', first, last), 5)")
@@ -231,15 +253,47 @@ def test_noise_of_a_mean_near_its_bound_is_covered():
             "in sql drops",
         ),
         (LIFE_TABLE.format(BINS.format("WHEN month > 3 THEN")), DECLARED_TIMES, "a NULL time"),
-        pytest.param(
-            select_rows(f"{STAYS} WHERE id IN (SELECT id FROM {STAYS} WHERE month < 3)"),
+        *(
+            (select_rows(f"{STAYS} a {clause}"), {}, "in sql drops")
+            for clause in (
+                f"WHERE id IN (SELECT id FROM {STAYS} WHERE month < 3)",
+                f"WHERE id NOT IN (SELECT id FROM {STAYS} WHERE month >= 3)",
+                f"WHERE EXISTS (FROM {STAYS} b WHERE b.id = a.id AND b.month < 3)",
+                f"WHERE (SELECT month FROM {STAYS} b WHERE b.id = a.id) < 3",
+                f"JOIN (SELECT id FROM {STAYS} WHERE month < 3) USING (id)",
+                f"JOIN (SELECT id, month AS m FROM {STAYS}) USING (id) WHERE m < 3",
+                f"LEFT JOIN (SELECT id, month AS m FROM {STAYS}) USING (id) WHERE m < 3",
+                f"ANTI JOIN {STAYS} b ON a.id = b.id AND b.month > 2",
+                f"LEFT JOIN (SELECT id AS other FROM {STAYS} WHERE month > 2) ON id = other "
+                "WHERE other IS NULL",
+                f"WHERE id IN ({IDS.format('max(length_of_stay) < 3')})",
+                f"WHERE id IN ({IDS.format('true')} "
+                f"EXCEPT {IDS.format('max(length_of_stay) > 2')})",
+            )
+        ),
+        *(
+            (select_rows(STAYS.replace("GROUP BY", f"{clause} GROUP BY")), {}, "in sql drops")
+            for clause in (
+                f"WHERE patient_id IN ({IDS.format('max(length_of_stay) < 3')})",
+                f"JOIN ({IDS.format('max(length_of_stay) < 3')}) USING (patient_id)",
+            )
+        ),
+        (
+            select_rows(
+                f"{DATES_BY_ID} WHERE id IN "
+                f"({IDS.format('max(admit_date) < min(admit_date) + 900')})",
+                YEARS,
+            ),
+            DECLARED_TIMES,
+            "in sql drops",
+        ),
+        (
+            select_rows(
+                f"{FIRST_VISITS} WHERE id NOT IN (SELECT patient_id FROM visits "
+                "WHERE visit_type = 'inpatient' AND length_of_stay > 2)"
+            ),
             {},
             "in sql drops",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="a filter on a second copy of the time is not traced",
-            ),
         ),
     ],
 )
@@ -302,14 +356,16 @@ def test_complete_life_table_is_accepted(run_sql, sql):
             "days > 0",
             "last > first",
         ),
-        pytest.param(
-            *("patients", "least(age // 20, 5)", "age BETWEEN 1 AND 110", "age >= 1"),
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=InvalidRequestError,
-                reason="a result has no schema, so an upper limit that drops nobody is refused",
-            ),
+        *(
+            ("patients", "least(age // 20, 5)", test, "age >= 1")
+            for test in (
+                "age BETWEEN 1 AND 110",
+                "age > 0 AND age < 111",
+                "age > 0 AND NOT age > 150",
+                "age <> 0 AND age <> 999",
+            )
         ),
+        (DATES, YEARS, "last - first BETWEEN 1 AND 36500", "last > first"),
     ],
 )
 def test_lower_limit_is_accepted_in_any_spelling(run_sql, source, time, test, expected_test):
@@ -325,6 +381,9 @@ def test_lower_limit_is_accepted_in_any_spelling(run_sql, source, time, test, ex
     "time",
     [
         BINS.format("WHEN month >= 3 THEN"),
+        "CASE WHEN month = 0 THEN 0 WHEN month BETWEEN 1 AND 2 THEN 1 WHEN month >= 3 THEN 2 END",
+        "CASE WHEN month <= 0 THEN 0 WHEN month <= 2 THEN 1 WHEN month <= 5 THEN 2 END",
+        "CASE least(month, 3) WHEN 0 THEN 0 WHEN 1 THEN 1 WHEN 2 THEN 1 WHEN 3 THEN 2 END",
         "CASE WHEN month < 1 THEN 0 WHEN month >= 3 THEN 2 WHEN month BETWEEN 1 AND 3 THEN 1 END",
         "CASE WHEN died THEN {0} WHEN NOT died THEN {0} END".format(BINS.format("ELSE")),
     ],
@@ -336,6 +395,26 @@ def test_exhaustive_case_needs_no_else(run_sql, time):
         for sql in queries
     )
     assert actual == expected
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        f"{STAYS} WHERE id IN (SELECT id FROM {STAYS} WHERE month > 0)",
+        f"{STAYS} WHERE id NOT IN (SELECT id FROM {STAYS} WHERE month < 1)",
+        f"{STAYS} a ANTI JOIN {STAYS} b ON a.id = b.id AND b.month < 1",
+        f"{STAYS} LEFT JOIN (SELECT id FROM {STAYS} WHERE month < 3) USING (id)",
+        f"{STAYS} WHERE id IN ({IDS.format('min(length_of_stay) < 3')})",
+        f"{STAYS} WHERE id IN ({IDS.format('max(length_of_stay) FILTER (age < 18) < 3')})",
+        f"""{FIRST_VISITS} a WHERE EXISTS (FROM visits b WHERE b.patient_id = a.id
+            AND b.admit_date < a.day AND b.length_of_stay < 3)""",
+        f"""{FIRST_VISITS} WHERE id IN (SELECT patient_id FROM visits
+            WHERE visit_type = 'emergency' AND length_of_stay < 3)""",
+    ],
+)
+def test_a_subquery_that_drops_no_later_time_is_accepted(run_sql, source):
+    result = run_sql(select_rows(source))
+    assert len(inference.estimate_survival(result, "t", "d", "n").rows) == 6
 
 
 def test_numbers_at_risk_are_no_life_table():
@@ -358,3 +437,34 @@ def test_events_must_be_a_subset_of_the_total(run_sql):
     ):
         with pytest.raises(InvalidRequestError, match="must count a subset"):
             function(result, *arguments)
+
+
+def load_draft(sql, keys):
+    source = {"title": "t", "purpose": "p", "datasets": ["a/visits"], "epsilon": 1, "max_runs": 1}
+    return load_request_draft(source | {"sql": sql, "keys": keys, "max_rows_per_patient": 1})
+
+
+@pytest.mark.parametrize(
+    ("sql", "keys", "message"),
+    [
+        (select_rows(f"{DATES} WHERE last - first < 900", YEARS), DECLARED_TIMES, "in sql drops"),
+        (select_rows(DATES, YEARS), {"t": [0, 1, 2]}, "can drop patients"),
+        (select_rows(DATES, YEARS) + " ORDER BY t LIMIT 4", DECLARED_TIMES, "selects cells"),
+        (select_rows(DATES, YEARS) + " HAVING n > 9", DECLARED_TIMES, "by their noised values"),
+    ],
+)
+def test_a_refusal_of_a_life_table_is_known_before_any_charge(sql, keys, message):
+    draft = load_draft(sql, keys)
+    assert sum(message in warning for warning in check_draft(draft, SCHEMA).warnings) == 1
+    with pytest.raises(InvalidRequestError, match=message):
+        inference.estimate_survival(dry_run_draft(draft, SCHEMA, row_count=2_000), "t", "d", "n")
+
+
+def test_a_complete_life_table_passes_the_check_and_the_dry_run():
+    sql = select_rows(f"{DATES} WHERE last - first < 36500", YEARS)
+    draft = load_draft(sql.replace("(died)", "(died AND last - first < 2190)"), DECLARED_TIMES)
+    assert check_draft(draft, SCHEMA).warnings == []
+    dry_run = dry_run_draft(draft, SCHEMA, row_count=2_000)
+    assert len(inference.estimate_survival(dry_run, "t", "d", "n").rows) == 6
+    with pytest.raises(InvalidRequestError, match="must be a plain AVG"):
+        inference.estimate_mean(dry_run, "d", "d", "n")

@@ -3,17 +3,17 @@
 import functools
 import os
 import tempfile
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
-from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
 from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
 from riverbend.aggregator.description import ErrorEstimate
+from riverbend.aggregator.totals import add_partials
 from riverbend.client import model_checks
 from riverbend.client.affordability import RunCost, describe_charges, has_expired
 from riverbend.client.bound_proposals import BoundProposal, propose_bounds
@@ -42,6 +42,7 @@ from riverbend.views.requests import build_noise_section, describe_cost
 from riverbend.views.results import Caveats, describe_exclusion, tabulate_estimates
 
 if TYPE_CHECKING:
+    from riverbend.client.estimator_checks import LocalResult
     from riverbend.inference.estimates import Estimates
 
 DEFAULT_DRY_RUN_ROWS = 200_000
@@ -125,8 +126,11 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
         return render_notebook("", self.list_blocks())
 
 
-class DryRun(msgspec.Struct, frozen=True, kw_only=True):
-    """A noised result as if each of dataset_count datasets held one synthetic table."""
+class DryRun(msgspec.Struct, kw_only=True, dict=True):
+    """A noised result as if each of dataset_count datasets held one synthetic table.
+
+    An estimator reads it like the result of a run, and refuses the same SQL.
+    """
 
     row_count: int
     dataset_count: int
@@ -142,6 +146,12 @@ class DryRun(msgspec.Struct, frozen=True, kw_only=True):
     # The fit of a model, whose rows and notices are also those above.
     coefficients: "Estimates | None" = None
     proposal: BoundProposal | None = None
+
+    def attach_result(self, result: "LocalResult") -> None:
+        """Add what an estimator reads. It is in no field, so it is not printed or encoded."""
+        self.release, self.request = result.release, result.request
+        self.noise_intervals = result.noise_intervals
+        self.list_plan_inputs = result.list_plan_inputs
 
     @property
     def caveats(self) -> Caveats:
@@ -176,6 +186,7 @@ def check_draft(
     draft: RequestDraft, schema: Schema, schemas_by_dataset: Mapping[str, Schema] | None = None
 ) -> RequestCheck:
     """Return the cost and expected error of draft, or raise InvalidRequestError."""
+    from riverbend.client.estimator_checks import list_life_table_warnings
     from riverbend.query.compiler import compile_statistic
 
     draft = model_checks.complete_draft(draft, schema)
@@ -184,7 +195,8 @@ def check_draft(
         map_catalog_columns(plan.release)
     release, review = plan.release, review_statistic(plan, schema, draft.statistic)
     review = add_other_warnings(review, draft.statistic, schema, schemas_by_dataset or {})
-    warnings = list(review.warnings)
+    schemas = [schema, *(schemas_by_dataset or {}).values()]
+    warnings = [*review.warnings, *list_life_table_warnings(draft, release, schemas)]
     if has_expired(draft):
         warnings.append(f"expires_on is {draft.expires_on}, which has passed, so it can never run.")
     return RequestCheck(
@@ -213,8 +225,10 @@ def dry_run_draft(
     schema: Schema,
     parameters: Mapping[str, object] | None = None,
     row_count: int = DEFAULT_DRY_RUN_ROWS,
+    other_schemas: Iterable[Schema] = (),
 ) -> DryRun:
     """Run draft on row_count synthetic rows. An omitted parameter takes its first value."""
+    from riverbend.client.estimator_checks import LocalResult
     from riverbend.engine.executor import prepare_statistic
     from riverbend.engine.synthetic import create_synthetic_snapshot
     from riverbend.privacy.noise import add_noise
@@ -253,17 +267,20 @@ def dry_run_draft(
         add_noise(plan.release, exact_values, draft.epsilon, os.urandom(KEY_BYTES))
         for _ in draft.datasets
     ]
-    table = combine_partials(plan.release, partials, draft.epsilon, decoded)
+    totals = add_partials(plan.release, partials, draft.epsilon)
+    table = LocalResult(draft, [schema, *other_schemas], totals, decoded)
     cutoff_counts = combine_cutoff_counts(plan.release, partials, draft.epsilon)
-    return create_dry_run(
+    dry_run = create_dry_run(
         columns=table.columns,
         rows=table.rows,
-        intervals=widen_biased_intervals(plan.release, cutoff_counts, table.intervals),
+        intervals=widen_biased_intervals(plan.release, cutoff_counts, table.noise_intervals),
         cutoffs=cutoffs,
         proposal=proposal,
         cutoff_counts=cutoff_counts,
         cutoff_notices=list_cutoff_notices(cutoff_counts),
     )
+    dry_run.attach_result(table)
+    return dry_run
 
 
 def _complete_parameters(draft: RequestDraft, values: Mapping[str, object]) -> EncodedParameters:

@@ -96,6 +96,7 @@ class ResearcherClient(RunSender):
         return distinct_schemas
 
     def _build_request(self, draft: RequestDraft, schemas: dict[str, Schema]) -> RequestDocument:
+        from riverbend.inference.redundant_tests import list_redundant_tests
         from riverbend.query.analysis.unmatched_conditions import refuse_unmatched_conditions
         from riverbend.query.analysis.unmatched_texts import (
             collect_listed_texts,
@@ -128,6 +129,7 @@ class ResearcherClient(RunSender):
         refuse_impossible_filters(draft.statistic, schemas.values())
         warnings = (list_unmatched_parameters(plans[name], schemas[name], texts) for name in plans)
         ranges = list_parameter_ranges(plan, draft.statistic.own_parameters)
+        tests = list_redundant_tests(draft.statistic, plan.release, schemas.values())
         return RequestDocument(
             author=self.name,
             draft=draft,
@@ -135,6 +137,7 @@ class ResearcherClient(RunSender):
             columns_read=tuple(plan.columns_read),
             has_unmatched_values=any(warnings) or msgspec.UNSET,
             parameter_ranges=ranges or msgspec.UNSET,
+            redundant_tests=tests or msgspec.UNSET,
         )
 
     async def check_request(self, source: RequestSource) -> "RequestCheck":
@@ -162,7 +165,8 @@ class ResearcherClient(RunSender):
             draft, schemas = await self._load_draft(source)
             row_count = DEFAULT_DRY_RUN_ROWS if row_count is None else row_count
             schema = schemas[draft.datasets[0]]
-            return await asyncio.to_thread(dry_run_draft, draft, schema, parameters, row_count)
+            arguments = draft, schema, parameters, row_count, schemas.values()
+            return await asyncio.to_thread(dry_run_draft, *arguments)
 
     async def _find_equivalent_request(
         self, draft: RequestDraft, schemas: dict[str, Schema]

@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping
 
 from sqlglot import exp
 
+from riverbend.query.analysis.domains import Domain
 from riverbend.query.syntax.parsing import unwrap_parentheses
 
 _MAX_ASSIGNMENT_COUNT = 10_000
@@ -20,28 +21,37 @@ _OPERATORS: dict[type[exp.Expr], Callable[[float, float], bool]] = {
 }
 # Evaluates a condition, given a value for the text of each of its variables.
 _Condition = Callable[[Mapping[str, float]], bool]
+# By its text, each variable and the numbers that it is compared with.
+_Thresholds = dict[str, tuple[exp.Expr, set[float]]]
 
 
-def is_exhaustive(case: exp.Case) -> bool:
+def is_exhaustive(
+    case: exp.Case, infer_domain: Callable[[exp.Expr], Domain] = lambda _: Domain()
+) -> bool:
     """Return whether some WHEN holds for all operands that are neither NULL nor negative."""
-    if case.this:
-        return False
-    thresholds: dict[str, set[float]] = {}
-    conditions = [_compile_condition(item.this, thresholds) for item in case.args["ifs"]]
-    samples = [_list_samples(sorted(items)) for items in thresholds.values()]
+    thresholds: _Thresholds = {}
+    tests = (case.this.eq(item.this) if case.this else item.this for item in case.args["ifs"])
+    conditions = [_compile_condition(test, thresholds) for test in tests]
+    samples = [_list_samples(sorted(items), infer_domain(n)) for n, items in thresholds.values()]
     if math.prod(map(len, samples)) > _MAX_ASSIGNMENT_COUNT:
         return False
     assignments = (dict(zip(thresholds, item, strict=True)) for item in itertools.product(*samples))
     return all(any(condition(item) for condition in conditions) for item in assignments)
 
 
-def _list_samples(thresholds: list[float]) -> list[float]:
-    """Return each of the ascending thresholds, a value between each two, and one above all."""
-    midpoints = [(low + high) / 2 for low, high in itertools.pairwise(thresholds)]
-    return [*thresholds, *midpoints, thresholds[-1] + 1]
+def _list_samples(thresholds: list[float], domain: Domain) -> list[float]:
+    """Return a value of domain at, between and above the ascending thresholds, where it has one."""
+    limits = sorted(
+        {*thresholds, *(end for end in (domain.low, domain.high) if math.isfinite(end))}
+    )
+    samples = [*limits, *((low + high) / 2 for low, high in itertools.pairwise(limits))]
+    samples.append(limits[-1] + 1)
+    if domain.is_integral:
+        samples = list({convert(item) for item in samples for convert in (math.floor, math.ceil)})
+    return [item for item in samples if max(domain.low, 0) <= item <= domain.high]
 
 
-def _compile_condition(node: exp.Expr, thresholds: dict[str, set[float]]) -> _Condition:
+def _compile_condition(node: exp.Expr, thresholds: _Thresholds) -> _Condition:
     """Return node as a function, and add the numbers that it compares each variable with."""
     node = unwrap_parentheses(node)
     if isinstance(node, exp.Between):
@@ -57,5 +67,5 @@ def _compile_condition(node: exp.Expr, thresholds: dict[str, set[float]]) -> _Co
         variable, threshold = unwrap_parentheses(node.this), float(node.expression.to_py())
         compare = _OPERATORS[type(node)]
     name = variable.sql().lower()
-    thresholds.setdefault(name, {0.0}).add(max(threshold, 0))
+    thresholds.setdefault(name, (variable, {0.0}))[1].add(max(threshold, 0))
     return lambda values: compare(values[name], threshold)

@@ -157,8 +157,6 @@ def read_groups(
     keys = list_names(by)
     check_columns(result, "key", *keys, *inner_keys)
     check_columns(result, "patients", *counts)
-    if not result.rows:
-        raise InvalidRequestError("the result has no rows")
     if reserved := {"estimate", "low", "high", "p_value"}.intersection([*keys, *inner_keys]):
         raise InvalidRequestError(f"a key cannot have the name {min(reserved)}; rename it in sql")
     if has_noised_condition(result.release):
@@ -166,6 +164,8 @@ def read_groups(
             "sql selects rows by their noised values, which biases every estimate; remove that "
             "HAVING, QUALIFY, WHERE or LIMIT, and select from the estimates instead"
         )
+    if not result.rows:
+        raise InvalidRequestError("the result has no rows")
     plan = OriginPlan(result.release, [*counts, *other_columns])
     cells = _read_cells(result, plan, result.rows, result.noise_intervals)
     for group in split_cells(cells, keys).values():

@@ -16,8 +16,9 @@ from riverbend.inference.cells import (
     sum_column,
 )
 from riverbend.inference.lineage import Origin, get_source, list_measures, trace_scanned_names
-from riverbend.inference.time_filters import TimeTrace
+from riverbend.inference.time_filters import TimeTrace, format_test
 from riverbend.protocol.documents import RequestDocument
+from riverbend.query.syntax.parsing import parse_sql
 from riverbend.system.errors import InvalidRequestError
 
 _NULL_ADVICE = (
@@ -88,15 +89,16 @@ def _check_keys(result: NoisedTable, time: str, names: set[str]) -> None:
 
 def _check_patient_rows(request: RequestDocument, name: str, total_names: set[str]) -> None:
     """Refuse SQL in which patients reach no cell because of their value of the key `name`."""
-    trace = TimeTrace(request.draft.statistic, name)
-    if test := trace.find_time_filter(total_names):
+    trace = TimeTrace(parse_sql(request.draft.statistic.sql), name, request.redundant_tests or ())
+    if item := next(trace.list_time_filters(total_names), None):
+        test = format_test(*item)
         raise InvalidRequestError(
             f"`{test}` in sql drops any patient with a later time, which biases survival. Put "
             "longer follow-up into the last time with least(), and count no event after it"
         )
     keys = (key for table in request.release.tables for key in table.keys if key.name == name)
     is_declared = name.lower() in map(str.lower, request.draft.statistic.keys)
-    if is_declared and any(None not in key.values for key in keys) and trace.has_explicit_null():
+    if is_declared and any(None not in key.values for key in keys) and trace.list_null_terms():
         raise InvalidRequestError(
             f"sql can give a NULL time, which keys.{name} drops although its patients were at "
             f"risk. {_NULL_ADVICE}"

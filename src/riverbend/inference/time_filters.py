@@ -4,17 +4,24 @@ A release describes only the cells, and a result has no schema to compile its SQ
 follows a key through the syntax tree, to the values that it rounds, shifts or caps.
 """
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Hashable, Iterable, Iterator
 
 from sqlglot import exp
 
 from riverbend.inference.case_coverage import is_exhaustive
-from riverbend.model.statistic import Statistic
+from riverbend.inference.sql_sources import (
+    is_constant_table,
+    list_conjuncts,
+    list_own_nodes,
+    list_results,
+    list_row_tests,
+    resolve_column,
+    split_test,
+)
+from riverbend.inference.time_copies import ValueNumbers, list_selecting_tests
 from riverbend.query.syntax.parsing import (
     get_function_name,
-    parse_sql,
     remove_qualifiers,
-    unwrap_parentheses,
 )
 
 # Of the operands of these, only the first raises the result.
@@ -32,46 +39,69 @@ _Pair = tuple[exp.Expr, exp.Expr]
 
 
 class TimeTrace:
-    """The expressions of `statistic` from which its group key `name` is computed."""
+    """The expressions of the query `root` from which its group key `name` is computed.
 
-    def __init__(self, statistic: Statistic, name: str) -> None:
+    redundant_tests are the filters and bins that the schemas have proved to drop no later time.
+    """
+
+    # An outer join's filter does not drop a patient.
+    _has_outer_joins = False
+
+    def __init__(self, root: exp.Expr, name: str, redundant_tests: Collection[str] = ()) -> None:
+        self._redundant_tests = redundant_tests
         self._keys = [
             item.unalias()
-            for select in parse_sql(statistic.sql).find_all(exp.Select)
+            for select in root.find_all(exp.Select)
             for item in select.expressions
             if select.args.get("group") and item.output_name.lower() == name.lower()
         ]
 
-    def find_time_filter(self, total_names: Collection[str]) -> str | None:
-        """Return a test that can drop a patient, although it keeps one with an earlier time.
+    @property
+    def is_duration(self) -> bool:
+        """Whether the key derives from the difference of two values."""
+        return any(_list_ends(self._list_terms(key)) for key in self._keys)
 
-        The tests are those of the rows, and the FILTER of the aggregates total_names.
+    def list_time_filters(self, total_names: Collection[str]) -> Iterator[tuple[exp.Expr, bool]]:
+        """Yield each test that can drop a patient, although it keeps one with an earlier time.
+
+        The tests are those of the rows, and the FILTER of the aggregates total_names. Each comes
+        with whether it is negated.
         """
         terms = [term for key in self._keys for term in self._list_terms(key)]
         selects = {id(term.parent_select): term.parent_select for term in terms}.values()
-        tests = [test for select in selects if select for test in _list_row_tests(select)]
+        tests = [test for select in selects if select for test in list_row_tests(select)]
         for key in self._keys:
             for item in key.parent_select.expressions if key.parent_select else ():
                 if item.output_name in total_names:
-                    tests += (node.this for node in item.find_all(exp.Where))
-                    tests += filter(None, map(_get_counted_test, item.walk()))
-        for test in tests:
-            for node, is_negated in _split_test(test, is_negated=False):
-                if self._drops_later_times(node, is_negated, terms):
-                    return ("NOT " * is_negated) + node.sql("duckdb")
-        return None
+                    tests += ((node.this, False) for node in item.find_all(exp.Where))
+                    tests += ((t, False) for t in map(_get_counted_test, item.walk()) if t)
+        for node, is_negated in (part for test in tests for part in split_test(*test)):
+            if self._drops_later_times(node, is_negated, terms):
+                yield node, is_negated
+        yield from _CopyTrace(self._keys, self._redundant_tests).list_copy_filters()
+
+    def _drops_null_times(self, test: exp.Expr) -> bool:
+        """Even a lower limit drops the times that the SQL has made NULL."""
+        null_terms = self.list_null_terms()
+        test_terms = self._list_null_terms(list_own_nodes(test)) if null_terms else ()
+        return any(_identify_term(a) == _identify_term(b) for a in null_terms for b in test_terms)
+
+    def _identify_term(self, term: exp.Expr) -> Hashable:
+        return _identify_term(term)
 
     def _drops_later_times(self, test: exp.Expr, is_negated: bool, terms: list[exp.Expr]) -> bool:
         """Allow only a lower limit, a test for NULL, or a comparison with another of her values."""
-        null_terms = self._list_null_terms(self._keys)
-        if null_terms and null_terms & self._list_null_terms(_list_own_nodes(test)):
-            # Even a lower limit drops the times that the SQL has made NULL.
+        if self._drops_null_times(test):
             return True
+        if self._redundant_tests and format_test(test, is_negated) in self._redundant_tests:
+            return False
         if isinstance(test, exp.Is) and isinstance(test.expression, exp.Null):
             return False
         if isinstance(test, exp.Column):
             # A Boolean column stands for the test that defines it.
-            parts = (_split_test(item, is_negated) for item in self._resolve_column(test))
+            parts = (
+                split_test(item, is_negated) for item in resolve_column(test, self._has_outer_joins)
+            )
             return any(self._drops_later_times(*part, terms) for items in parts for part in items)
         if isinstance(test, exp.Join):
             columns = [exp.column(name.name) for name in test.args["using"]]
@@ -79,7 +109,7 @@ class TimeTrace:
                 column.parent = test
             return any(self._reads_terms(column, terms) for column in columns)
         join = test.find_ancestor(exp.Join, exp.Select)
-        is_lookup = isinstance(join, exp.Join) and _is_constant_table(join.this)
+        is_lookup = isinstance(join, exp.Join) and is_constant_table(join.this)
         pairs = _list_ordered_pairs(test, is_negated, is_lookup)
         pairs += [moved for pair in pairs for moved in self._move_subtrahends(*pair)]
         return any(
@@ -90,8 +120,8 @@ class TimeTrace:
         )
 
     def _reads_terms(self, value: exp.Expr, targets: Iterable[exp.Expr]) -> bool:
-        identities = set(map(_identify_term, targets))
-        return not identities.isdisjoint(map(_identify_term, self._list_terms(value)))
+        identities = set(map(self._identify_term, targets))
+        return not identities.isdisjoint(map(self._identify_term, self._list_terms(value)))
 
     def _move_subtrahends(self, value: exp.Expr, limit: exp.Expr) -> list[_Pair]:
         """Rewrite `end - start < 9` as end < start, and `0 < end - start` as start < end."""
@@ -108,18 +138,17 @@ class TimeTrace:
         end_terms = (t for t in self._list_terms(end) if not self._reads_terms(t, start_terms))
         return self._reads_terms(value, end_terms) and self._reads_terms(limit, start_terms)
 
-    def has_explicit_null(self) -> bool:
-        """Return whether a CASE, IF or NULLIF makes the key NULL for some patients."""
-        return bool(self._list_null_terms(self._keys))
+    def list_null_terms(self) -> list[exp.Expr]:
+        """Return each CASE, IF or NULLIF that makes the key NULL for some patients."""
+        return self._list_null_terms(self._keys)
 
-    def _list_null_terms(self, roots: Iterable[exp.Expr]) -> set[tuple[int, str]]:
-        """Return the identities of the terms that can make one of roots NULL."""
-        return {
-            _identify_term(term)
+    def _list_null_terms(self, roots: Iterable[exp.Expr]) -> list[exp.Expr]:
+        return [
+            term
             for root in roots
             for term in self._list_terms(root, propagates_null=True)
-            if _returns_null(term)
-        }
+            if _returns_null(term) and format_test(term, False) not in self._redundant_tests
+        ]
 
     def _list_terms(self, root: exp.Expr, propagates_null: bool = False) -> list[exp.Expr]:
         """Return root, and the values of the same row of which it is an increasing function."""
@@ -129,54 +158,70 @@ class TimeTrace:
             skips_null = get_function_name(node) in _CHOICE_FUNCTIONS
             if id(node) not in terms and not (propagates_null and skips_null):
                 terms[id(node)] = node
-                is_column = isinstance(node, exp.Column)
-                stack += self._resolve_column(node) if is_column else _list_operands(node)
+                if isinstance(node, exp.Column):
+                    stack += resolve_column(node, self._has_outer_joins)
+                else:
+                    stack += _list_operands(node)
                 stack += [] if propagates_null else _list_binned_values(node)
         return list(terms.values())
 
-    def _resolve_column(self, column: exp.Expr) -> list[exp.Expr]:
-        if (select := column.parent_select) is None:
-            return []
-        name, table = column.name.lower(), column.text("table").lower()
-        definitions = self._search_sources(select, name, table)
-        # An alias is visible only after its own definition.
-        own = column.find_ancestor(exp.Alias)
-        items = select.expressions[: own.index if own and own.parent is select else None]
-        aliases = (item for item in items if item.alias.lower() == name)
-        return definitions or [item.this for item in aliases if not table]
 
-    def _search_sources(self, select: exp.Expr, name: str, table: str = "") -> list[exp.Expr]:
-        """Return the definitions of a column. An outer join's filter does not drop a patient."""
-        clauses = [select.args.get("from_"), *_list_inner_joins(select)]
-        definitions = []
-        for source in (clause.this for clause in clauses if clause):
-            if table in ("", source.alias_or_name.lower()):
-                definitions += self._search_query(source, name)
-        return definitions
+class _CopyTrace(TimeTrace):
+    """Takes the terms that compute equal values for one, wherever the SQL has them."""
 
-    def _search_query(
-        self, query: exp.Expr | None, name: str, index: int | None = None
-    ) -> list[exp.Expr]:
-        """Return the definitions of the column `name`, or of the one at index if it is given."""
-        names = [item.lower() for item in query.alias_column_names] if query else []
-        if index is None and name in names:
-            index = names.index(name)
-        if isinstance(query, exp.Table):
-            return self._search_query(_find_cte(query), name, index)
-        if isinstance(query, exp.Subquery | exp.CTE | exp.SetOperation):
-            parts = query.this, query.args.get("expression")
-            return [item for part in parts for item in self._search_query(part, name, index)]
-        if not isinstance(query, exp.Select):
-            return []
-        if index is not None and not query.is_star:
-            return [query.expressions[index].unalias()]
-        items = [item.unalias() for item in query.expressions if item.output_name.lower() == name]
-        if items or not query.is_star:
-            return items
-        # The star stands for the column, so that the filters of its SELECT are examined.
-        star = next(item for item in query.expressions if item.is_star)
-        definitions = self._search_sources(query, name)
-        return [star, *definitions] if definitions else []
+    _has_outer_joins = True
+
+    def __init__(self, keys: list[exp.Expr], redundant_tests: Collection[str]) -> None:
+        self._keys, self._redundant_tests = keys, redundant_tests
+        self._numbers = ValueNumbers()
+        self._equates_stored_columns = False
+
+    def list_copy_filters(self) -> Iterator[tuple[exp.Expr, bool]]:
+        """Yield the tests, in any SELECT that selects the patients, that drop later times."""
+        terms = [term for key in self._keys for term in self._list_terms(key)]
+        names = {name for key in self._keys for name in self._numbers.list_stored_names(key)}
+        own_selects = {id(node.parent_select): node.parent_select for node in self._list_inputs()}
+        own_tests = {
+            self._numbers.number_value(test)
+            for select in filter(None, own_selects.values())
+            for condition, _ in list_row_tests(select)
+            for test in list_conjuncts(condition)
+        }
+        roots = filter(None, (key.parent_select for key in self._keys))
+        for test, is_negated in list_selecting_tests(roots):
+            select = test.parent_select
+            self._equates_stored_columns = bool(
+                names
+                and select
+                and id(select) not in own_selects
+                and self._numbers.reads_any_row(select, names, own_tests)
+            )
+            if self._drops_later_times(test, is_negated, terms):
+                yield test, is_negated
+
+    def _list_inputs(self) -> list[exp.Expr]:
+        """Return the keys, and the definitions and stars of every column that they read."""
+        nodes, stack = {}, list(self._keys)
+        while stack:
+            if id(node := stack.pop()) not in nodes:
+                nodes[id(node)] = node
+                stack += (d for c in node.find_all(exp.Column) for d in resolve_column(c, True))
+        return list(nodes.values())
+
+    def _identify_term(self, term: exp.Expr) -> Hashable:
+        is_stored = self._numbers.list_stored_names(term) and not self._equates_stored_columns
+        if term.is_star or not term.find(exp.Column) or is_stored:
+            # Two reads of one CTE share its nodes, but not its rows.
+            return object()
+        return self._numbers.number_value(term)
+
+    def _drops_null_times(self, test: exp.Expr) -> bool:
+        return False
+
+
+def format_test(test: exp.Expr, is_negated: bool) -> str:
+    """Return the SQL of a test or CASE, as messages and RequestDocument.redundant_tests have it."""
+    return ("NOT " * is_negated) + test.sql("duckdb")
 
 
 def _identify_term(term: exp.Expr) -> tuple[int, str]:
@@ -217,7 +262,7 @@ def _list_binned_values(node: exp.Expr) -> list[exp.Expr]:
         for column in node.find_all(exp.Column)
     ):
         return []
-    tests = (item for item in _list_own_nodes(node) if isinstance(item, _COMPARISONS | exp.Between))
+    tests = (item for item in list_own_nodes(node) if isinstance(item, _COMPARISONS | exp.Between))
     operands = (
         [item for item in test.iter_expressions() if item.find(exp.Column)] for test in tests
     )
@@ -232,7 +277,7 @@ def _list_ordered_pairs(test: exp.Expr, is_negated: bool, is_lookup: bool) -> li
     if isinstance(test, exp.Between):
         return [(test.this, test.args["high"]), (test.args["low"], test.this)]
     if not isinstance(test, exp.EQ | exp.NEQ):
-        return [(column, exp.null()) for column in _list_own_nodes(test)]
+        return [(column, exp.null()) for column in list_own_nodes(test)]
     operands = test.this, test.expression
     # `days <> 0` and `last <> first` drop only the earliest time, as a lower limit does.
     is_zero = any(item.is_number and item.to_py() == 0 for item in operands)
@@ -243,11 +288,8 @@ def _list_ordered_pairs(test: exp.Expr, is_negated: bool, is_lookup: bool) -> li
 
 
 def _list_operands(node: exp.Expr) -> list[exp.Expr]:
-    if isinstance(node, exp.Case):
-        results = [*(item.args["true"] for item in node.args["ifs"]), node.args.get("default")]
-        return [item for item in results if item]
-    if isinstance(node, exp.If):
-        return [item for item in (node.args["true"], node.args.get("false")) if item]
+    if isinstance(node, exp.Case | exp.If):
+        return list_results(node)
     if isinstance(node, exp.Filter | exp.Window | exp.Query | exp.Predicate):
         return []
     operands = [item for item in node.iter_expressions() if item.find(exp.Column)]
@@ -258,54 +300,11 @@ def _list_operands(node: exp.Expr) -> list[exp.Expr]:
     return operands if len(operands) == 1 else []
 
 
-def _list_inner_joins(select: exp.Expr) -> list[exp.Join]:
-    return [join for join in select.args.get("joins") or () if not join.side]
-
-
-def _list_row_tests(select: exp.Expr) -> list[exp.Expr]:
-    """Return the conditions on select's rows. A join of constants with USING stands for its own."""
-    clauses = filter(None, map(select.args.get, ("where", "having", "qualify")))
-    tests = [clause.this for clause in clauses]
-    for join in _list_inner_joins(select):
-        if condition := join.args.get("on"):
-            tests.append(condition)
-        elif join.args.get("using") and _is_constant_table(join.this):
-            tests.append(join)
-    return tests
-
-
 def _get_counted_test(node: exp.Expr) -> exp.Expr | None:
     """Return the condition of a COUNT_IF, or of the CASE or IF inside an aggregate."""
     if get_function_name(node) in ("count_if", "countif"):
         return next(iter(node.expressions), None)
     return node.this if isinstance(node, exp.If) else None
-
-
-def _split_test(test: exp.Expr, is_negated: bool) -> Iterator[tuple[exp.Expr, bool]]:
-    """Yield the tests that the logic of `test` combines, and whether each is negated."""
-    stack = [(test, is_negated)]
-    while stack:
-        node, is_negated = stack.pop()
-        node = unwrap_parentheses(node)
-        is_negated ^= isinstance(node, exp.Not) or bool(node.args.get("negate"))
-        is_logic = isinstance(node, exp.And | exp.Or | exp.Not)
-        if is_logic or get_function_name(node) in ("coalesce", "ifnull"):
-            stack += ((item, is_negated) for item in node.iter_expressions())
-        elif isinstance(node, exp.Is | exp.EQ) and isinstance(node.expression, exp.Boolean):
-            stack.append((node.this, is_negated == node.expression.this))
-        elif isinstance(node, exp.If) or (isinstance(node, exp.Case) and not node.this):
-            stack += ((item, is_negated) for item in _list_operands(node))
-            for branch in node.args.get("ifs") or [node]:
-                result = branch.args["true"]
-                values = [result.this] if isinstance(result, exp.Boolean) else [True, False]
-                stack += ((branch.this, is_negated == value) for value in values)
-        else:
-            yield node, is_negated
-
-
-def _list_own_nodes(test: exp.Expr) -> list[exp.Expr]:
-    """Return the nodes of test, without those inside its subqueries."""
-    return list(test.walk(prune=lambda node: isinstance(node, exp.Query)))
 
 
 def _split_difference(term: exp.Expr) -> _Pair | None:
@@ -319,21 +318,3 @@ def _split_difference(term: exp.Expr) -> _Pair | None:
 def _list_ends(terms: Iterable[exp.Expr]) -> list[_Pair]:
     """Return the start and the end of each of terms that is a difference."""
     return list(filter(None, map(_split_difference, terms)))
-
-
-def _find_cte(table: exp.Table) -> exp.CTE | None:
-    """Return the CTE that `table` names, if any."""
-    node: exp.Expr = table
-    while (parent := node.parent) is not None:
-        clause = parent.args.get("with_")
-        ctes = clause.expressions if clause and clause is not node else []
-        for cte in parent.expressions[: node.index] if isinstance(parent, exp.With) else ctes:
-            if cte.alias.lower() == table.name.lower():
-                return cte if isinstance(cte, exp.CTE) else None
-        node = parent
-    return None
-
-
-def _is_constant_table(source: exp.Expr) -> bool:
-    query = (_find_cte(source) if isinstance(source, exp.Table) else None) or source
-    return not any(isinstance(table.this, exp.Identifier) for table in query.find_all(exp.Table))

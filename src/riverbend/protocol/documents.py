@@ -58,6 +58,8 @@ class RequestDocument(Document, frozen=True, kw_only=True):
     has_unmatched_values: bool | msgspec.UnsetType = msgspec.UNSET
     # The ranges of the SQL that the author's client found a run's parameters can leave empty.
     parameter_ranges: tuple[ParameterRange, ...] | msgspec.UnsetType = msgspec.UNSET
+    # The SQL of each filter or CASE of a key that it found to drop no later time in any schema.
+    redundant_tests: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def needs_run_check(self) -> bool:

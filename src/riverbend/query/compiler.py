@@ -11,6 +11,7 @@ from sqlglot import exp
 from riverbend.model.expressions import (
     Column,
     Constant,
+    Expression,
     Operation,
     get_column_names,
     list_distinct_nodes,
@@ -53,7 +54,14 @@ from riverbend.query.binder.declarations import Declarations
 from riverbend.query.binder.expressions import bind_expression
 from riverbend.query.binder.normalization import normalize_query
 from riverbend.query.binder.queries import bind_query
-from riverbend.query.binder.scopes import Binders, BoundQuery, Compilation, Environment, open_block
+from riverbend.query.binder.scopes import (
+    Binders,
+    BoundQuery,
+    Compilation,
+    Environment,
+    QueryBlock,
+    open_block,
+)
 from riverbend.query.binder.sources import check_table_names
 from riverbend.query.binder.subqueries import bind_subquery
 from riverbend.query.optimizer import passes as optimizer
@@ -196,11 +204,12 @@ def bind_statistic(
     root: exp.Expr,
     schema: Schema,
     scan_cells: Callable[[Compilation], BoundQuery] | None = None,
+    bind: Callable[[QueryBlock, exp.Expr], Expression] = bind_expression,
 ) -> tuple[exp.Expr, Compilation, BoundQuery]:
     """Return `root` in normal form, the state of its binding, and its rows."""
     root = normalize_query(root)
     check_table_names(root, schema)
-    binders = Binders(bind_expression, bind_query, bind_subquery)
+    binders = Binders(bind, bind_query, bind_subquery)
     table_names = {table.name.lower() for table in root.find_all(exp.Table)}
     compilation = Compilation(schema, Declarations(statistic), binders, table_names)
     compilation.scan_cells = scan_cells
