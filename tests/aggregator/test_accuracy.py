@@ -70,6 +70,10 @@ def test_the_quoted_epsilon_is_the_least_that_gives_the_margin(noise, grouping, 
         "FROM (FROM cells UNION ALL SELECT age + 200, n FROM cells) ORDER BY n DESC LIMIT 1",
         "SELECT age + 1 AS age, n FROM cells ORDER BY n DESC LIMIT 1",
         "SELECT a.* FROM cells a JOIN cells b ON a.age = b.age + 1 AND a.n > b.n + 200",
+        "FROM cells WHERE n > (SELECT avg(n) FROM cells)",
+        "FROM cells WHERE n = (SELECT max(n) FROM cells)",
+        "FROM cells WHERE age IN (SELECT age + 1 FROM cells WHERE n > 1200)",
+        "FROM cells JOIN (SELECT age FROM cells ORDER BY n LIMIT 2) USING (age)",
     ],
 )
 def test_a_quoted_margin_holds_in_every_row_of_a_selection_or_union(query, noise):
@@ -95,6 +99,12 @@ def test_a_quoted_margin_holds_in_every_row_of_a_selection_or_union(query, noise
         "SELECT n FROM cells WHERE n > 700 ORDER BY age LIMIT 1",
         "FROM (FROM cells UNION ALL SELECT sex, age, m, n FROM cells) ORDER BY n LIMIT 1",
         "SELECT a.sex, a.n FROM cells a JOIN cells b ON a.age = b.age + 1 AND a.n > b.n",
+        """SELECT age, n FROM cells
+        JOIN (SELECT sex FROM cells GROUP BY 1 ORDER BY sum(n) LIMIT 2) USING (sex)""",
+        "SELECT age, n FROM cells WHERE n > (SELECT avg(n) FROM cells)",
+        """SELECT sex, age, n FROM cells WHERE n > 700
+        UNION ALL SELECT sex, age, m FROM cells WHERE n <= 700""",
+        "SELECT sex, age, b.n FROM cells LEFT JOIN (FROM cells WHERE n > 700) b USING (sex, age)",
     ],
 )
 def test_a_selection_without_its_keys_has_no_public_margin(query):

@@ -2,14 +2,14 @@
 
 import bisect
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from riverbend.aggregator.margins import TAIL_PROBABILITY, Epsilons, compute_total_noises
-from riverbend.aggregator.selection_keys import has_identified_rows
+from riverbend.aggregator.selection_keys import find_subquery_rows, has_identified_rows
 from riverbend.aggregator.totals import Totals, add_partials
 from riverbend.model.epsilon import MAX_EPSILON_UNITS
-from riverbend.model.expressions import Expression, get_column_names
+from riverbend.model.expressions import Column, Expression, get_column_names
 from riverbend.model.relations import (
     Filter,
     Group,
@@ -19,9 +19,9 @@ from riverbend.model.relations import (
     Scan,
     UnionAll,
     Values,
+    get_columns,
     get_inputs,
     list_column_sources,
-    walk_relation,
 )
 from riverbend.model.release import ReleaseSpec
 
@@ -32,34 +32,52 @@ COVERED_SHARE = 0.9
 _ComponentId = tuple[int, int]
 
 
-def find_total_columns(release: ReleaseSpec) -> dict[str, list[_ComponentId]]:
+def find_total_columns(
+    release: ReleaseSpec, uncertain_join_ids: Container[int] = ()
+) -> dict[str, list[_ComponentId]]:
     """Return the output columns that are a cell's count or sum in each row, with their components.
 
-    Only their margins do not depend on the data.
+    Only their margins do not depend on the data. The right side of an uncertain join has none.
     """
-    totals: dict[Expression, _ComponentId] = {}
-    sources: dict[Expression, Sequence[Expression]] = {}
-    for node in walk_relation(release.output):
+
+    def trace_totals(node: Relation) -> dict[Expression, set[_ComponentId]]:
         if isinstance(node, Scan):
             measures = {item.name: item for item in release.tables[node.table_index].measures}
-            for column, name in zip(node.columns, node.sources, strict=True):
-                if name in measures and measures[name].function in ("count", "sum"):
-                    totals[column] = node.table_index, measures[name].component_indexes[0]
-        elif isinstance(node, Project):
-            sources |= {item.output: [item.expression] for item in node.definitions}
+            return {
+                column: {(node.table_index, measures[name].component_indexes[0])}
+                for column, name in zip(node.columns, node.sources, strict=True)
+                if name in measures and measures[name].function in ("count", "sum")
+            }
+        inputs = get_inputs(node)[: 1 if id(node) in uncertain_join_ids else None]
+        totals = {column: ids for item in inputs for column, ids in trace_totals(item).items()}
+        sources: Mapping[Expression, Sequence[Expression]] = {}
+        if isinstance(node, Project):
+            sources = {item.output: [item.expression] for item in node.definitions}
         elif isinstance(node, UnionAll):
-            sources |= zip(node.columns, zip(*node.sources, strict=True), strict=True)
+            sources = dict(zip(node.columns, zip(*node.sources, strict=True), strict=True))
+        elif find_subquery_rows(node):
+            sources = _map_copied_columns(node)
+        return ({} if isinstance(node, Group | UnionAll) else totals) | {
+            column: set().union(*(totals[item] for item in items))
+            for column, items in sources.items()
+            if all(item in totals for item in items)
+        }
 
-    def list_origins(expression: Expression) -> set[Expression]:
-        if expression not in sources:
-            return {expression}
-        return set().union(*map(list_origins, set(sources[expression])))
-
-    origins = {column.name: list_origins(column.source) for column in release.columns}
+    totals = trace_totals(release.output)
     return {
-        name: [totals[item] for item in items]
-        for name, items in origins.items()
-        if items <= totals.keys()
+        item.name: sorted(totals[item.source]) for item in release.columns if item.source in totals
+    }
+
+
+def _map_copied_columns(group: Relation) -> dict[Expression, list[Expression]]:
+    """Return the source of each column that a subquery's group copies from its outer row."""
+    assert isinstance(group, Group) and isinstance(group.input, Join)
+    columns = set(get_columns(group.input.left))
+    return {
+        item.output: [item.argument]
+        for item in group.aggregates
+        if item.function == "first" and item.condition is None
+        if isinstance(item.argument, Column) and item.argument in columns
     }
 
 
@@ -84,6 +102,7 @@ def _count_candidates(release: ReleaseSpec) -> int | None:
     """
     noised_names: set[str] = set()
     selections: list[Relation] = []
+    uncertain_join_ids: set[int] = set()
 
     def bound_selection(node: Relation) -> _Selection:
         if isinstance(node, Scan):
@@ -94,21 +113,28 @@ def _count_candidates(release: ReleaseSpec) -> int | None:
             return _Selection(table.cell_count)
         if isinstance(node, Values):
             return _Selection(max(len(node.rows), 1))
-        inputs = list(map(bound_selection, get_inputs(node)))
+        left = find_subquery_rows(node)
+        inputs = list(map(bound_selection, [left] if left else get_inputs(node)))
         for column, sources in list_column_sources(node):
             if noised_names & get_column_names(*sources):
                 noised_names.add(column.name)
         # Noise hides which cells are empty, and so can change any aggregate or window.
         functions = (*getattr(node, "aggregates", ()), *getattr(node, "functions", ()))
-        noised_names.update(item.output.name for item in functions)
+        copies = _map_copied_columns(node) if left else {}
+        noised_names.update(item.output.name for item in functions if item.output not in copies)
         row_counts = [item.row_count for item in inputs]
         candidate_counts = [item.total_candidate_count for item in inputs]
         match node:
             case UnionAll():
+                # A key can move between two branches that noise selects.
+                selections.extend([node] * (sum(count > 1 for count in candidate_counts) > 1))
                 return _Selection(sum(row_counts), max(candidate_counts))
             case Join():
                 is_noised = bool(noised_names & get_column_names(node.condition))
                 selections.extend([node] * is_noised)
+                if node.kind == "left" and (is_noised or candidate_counts[1] > 1):
+                    # An uncertain match has the bounds of all rows that it could be.
+                    uncertain_join_ids.add(id(node))
                 return _Selection(math.prod(row_counts), math.prod(candidate_counts), is_noised)
             case Group():
                 return _Selection(row_counts[0] if node.keys else 1, candidate_counts[0])
@@ -118,6 +144,8 @@ def _count_candidates(release: ReleaseSpec) -> int | None:
         return inputs[0]
 
     count = bound_selection(release.output).total_candidate_count
+    if find_total_columns(release, uncertain_join_ids).keys() != find_total_columns(release).keys():
+        return None
     return count if has_identified_rows(release, selections) else None
 
 

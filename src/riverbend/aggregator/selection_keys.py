@@ -9,20 +9,26 @@ from dataclasses import replace
 import numpy as np
 
 from riverbend.aggregator.evaluator import Evaluator, Table
+from riverbend.aggregator.join_bounds import find_copied_columns, is_grouped_by_left_row
 from riverbend.aggregator.totals import expand_table_key
 from riverbend.aggregator.unidentified_rows import are_keys_unique, compute_identifying_keys
+from riverbend.model.expressions import Expression
 from riverbend.model.relations import (
     Filter,
     Group,
+    Join,
     Project,
     Relation,
     Scan,
     UnionAll,
-    Window,
+    Values,
     get_inputs,
 )
 from riverbend.model.release import ReleaseSpec
 from riverbend.query.builders import split_connective
+from riverbend.query.limits import MAX_OUTPUT_ROWS
+
+_LEFT_ROW = "/left_row"
 
 
 def has_identified_rows(release: ReleaseSpec, selections: Sequence[Relation]) -> bool:
@@ -48,12 +54,23 @@ def has_identified_rows(release: ReleaseSpec, selections: Sequence[Relation]) ->
 def _list_row_sources(node: Relation) -> Iterator[Relation]:
     """Yield node, and the relations below it whose rows reach it without an aggregation."""
     yield node
-    for item in () if isinstance(node, Group) else get_inputs(node):
+    if isinstance(node, Group):
+        left = find_subquery_rows(node)
+        yield from _list_row_sources(left) if left else ()
+        return
+    for item in get_inputs(node):
         yield from _list_row_sources(item)
 
 
+def find_subquery_rows(node: Relation) -> Relation | None:
+    """Return the rows for each of which node computes a subquery, if it does."""
+    if isinstance(node, Group) and isinstance(node.input, Join):
+        return node.input.left if is_grouped_by_left_row(node, node.input) else None
+    return None
+
+
 def _evaluate_keys(evaluator: Evaluator, release: ReleaseSpec, node: Relation) -> Table | None:
-    """Return the columns without noise of the rows that node may have, unless it combines rows."""
+    """Return the columns without noise of the rows that node may have, unless too many."""
     if isinstance(node, Scan):
         cells = release.tables[node.table_index]
         columns = {
@@ -62,11 +79,18 @@ def _evaluate_keys(evaluator: Evaluator, release: ReleaseSpec, node: Relation) -
             if any(key.name == source for key in cells.keys)
         }
         return Table(cells.cell_count, columns)
-    if not isinstance(node, Project | Filter | Window | UnionAll):
-        return None
-    inputs = [_evaluate_keys(evaluator, release, item) for item in get_inputs(node)]
-    if len(tables := [item for item in inputs if item is not None]) < len(inputs):
-        return None
+    if isinstance(node, Values):
+        node = UnionAll((), node.columns, node.rows)
+        tables = [Table(1, {})] * len(node.sources)
+    else:
+        children = [left] if (left := find_subquery_rows(node)) else get_inputs(node)
+        inputs = [_evaluate_keys(evaluator, release, item) for item in children]
+        if len(tables := [item for item in inputs if item is not None]) < len(inputs):
+            return None
+    if isinstance(node, Join):
+        return _join_keys(evaluator, node, *tables)
+    if isinstance(node, Group):
+        return _group_keys(evaluator, node, *tables)
     if isinstance(node, UnionAll):
         columns = {}
         for column, sources in zip(node.columns, zip(*node.sources, strict=True), strict=True):
@@ -81,8 +105,45 @@ def _evaluate_keys(evaluator: Evaluator, release: ReleaseSpec, node: Relation) -
         if evaluator.can_evaluate(item.expression, table.columns):
             values = evaluator.evaluate_column(item.expression, table)
             table = replace(table, columns=table.columns | {item.output.name: values})
-    if isinstance(node, Filter):
-        for test in split_connective("and", node.condition):
-            if evaluator.can_evaluate(test, table.columns):
-                table = table.take_rows(np.flatnonzero(evaluator.evaluate_mask(test, table)[:, 0]))
+    return _filter_keys(evaluator, table, node.condition) if isinstance(node, Filter) else table
+
+
+def _filter_keys(evaluator: Evaluator, table: Table, condition: Expression | None) -> Table:
+    for test in split_connective("and", condition):
+        if evaluator.can_evaluate(test, table.columns):
+            table = table.take_rows(np.flatnonzero(evaluator.evaluate_mask(test, table)[:, 0]))
     return table
+
+
+def _group_keys(evaluator: Evaluator, group: Group, table: Table) -> Table:
+    if find_subquery_rows(group):
+        sources = find_copied_columns(group, table).items()
+        return Table(table.row_count, {name: table.columns[source] for name, source in sources})
+    columns = {
+        key.output.name: evaluator.evaluate_column(key.expression, table)
+        for key in group.keys
+        if evaluator.can_evaluate(key.expression, table.columns)
+    }
+    rows = Table(table.row_count, columns)
+    if len(columns) < len(group.keys):
+        return rows
+    keys = np.column_stack([np.zeros(table.row_count), *columns.values()]).astype(np.float64)
+    return rows.take_rows(np.unique(np.nan_to_num(keys, nan=np.inf), axis=0, return_index=True)[1])
+
+
+def _join_keys(evaluator: Evaluator, join: Join, left: Table, right: Table) -> Table | None:
+    if left.row_count * right.row_count > MAX_OUTPUT_ROWS:
+        return None
+    left_rows, right_rows = np.indices((left.row_count, right.row_count)).reshape(2, -1)
+    indexes = {_LEFT_ROW: left_rows[:, None].astype(np.float64)}
+    columns = left.take_rows(left_rows).columns | right.take_rows(right_rows).columns | indexes
+    pairs = _filter_keys(evaluator, Table(len(left_rows), columns), join.condition)
+    if join.kind != "left":
+        return pairs
+    matched_rows = pairs.columns[_LEFT_ROW][:, 0].astype(np.intp)
+    unmatched_rows = np.setdiff1d(np.arange(left.row_count), matched_rows)
+    rows = left.take_rows(np.concatenate([matched_rows, unmatched_rows]))
+    matches = pairs.take_rows(
+        np.append(np.arange(pairs.row_count), np.full_like(unmatched_rows, -1))
+    )
+    return replace(rows, columns=matches.columns | rows.columns)
