@@ -146,6 +146,7 @@ def test_the_keys_of_an_output_column_restrict_no_other_column(assert_equals_duc
             for band in ("age // 10 * 10", "age // 10", "least(age, 10)", "age - age % 5")
             for cells in (BY_AGE, BY_AGE.replace("visits", VISIT_COUNTS))
         ),
+        ("SELECT a // 10 * 10 AS age FROM (SELECT age a, count(*) FROM visits GROUP BY 1)", "keys"),
         (f"SELECT * REPLACE (if(age < 10, 0, 10) AS age) FROM ({BY_AGE})", "keys"),
         (f"SELECT years // 10 * 10 AS age FROM (SELECT age AS years FROM ({BY_AGE}))", "keys"),
         (f"SELECT {DECADES}, sum(age) AS total FROM visits", "bounds"),

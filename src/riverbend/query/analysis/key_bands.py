@@ -21,9 +21,9 @@ _PROBED_VALUE_COUNT = 5_000
 def find_banded_key(
     compilation: Compilation, name: str, value: Expression, relation: Relation
 ) -> DeclaredKey | None:
-    """Return the declared key `name`, if value merges its values into most of those declared."""
-    for key in compilation.declared_keys:
-        if key.name.lower() != name.lower() or _is_copy_or_label(value, key.values):
+    """Return the key of the entry `name`, if value merges its values into most of the entry's."""
+    for key in compilation.declarations.keys.list_entry_keys(name, compilation.declared_keys):
+        if _is_copy_or_label(value, key.values):
             continue
         columns = [
             column.name

@@ -123,6 +123,11 @@ class Section(Generic[Declared]):
 class KeySection(Section[KeyDomain]):
     """The entries of [keys]."""
 
+    def list_entry_keys(self, name: str, keys: Sequence[DeclaredKey]) -> list[DeclaredKey]:
+        """Return those of keys that have the entry `name`."""
+        entries = [entry for other, entry in self._entries.items() if other.lower() == name.lower()]
+        return [key for key in keys if any(key.entry is entry for entry in entries)]
+
     def check_output(
         self, name: str, node: exp.Expr, value_type: ValueType, keys: Sequence[DeclaredKey]
     ) -> None:

@@ -61,8 +61,8 @@ def _check_key_outputs(
 def _check_key_bands(block: QueryBlock, fields: Sequence[Field]) -> None:
     compilation = block.compilation
     for field in fields:
-        if key := find_banded_key(compilation, field.name, field.expression, block.relation):
-            raise compilation.declarations.keys.build_ambiguity_error(key.name)
+        if find_banded_key(compilation, field.name, field.expression, block.relation):
+            raise compilation.declarations.keys.build_ambiguity_error(field.name)
 
 
 def finish_query(block: QueryBlock, fields: Sequence[Field]) -> BoundQuery:
