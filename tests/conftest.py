@@ -3,6 +3,7 @@
 import contextlib
 
 import pytest
+from msgspec.structs import replace
 
 SMALL_CLUSTER = {"hospital_count": 3, "researcher_count": 2, "budget": 1000}
 ROWS_PER_HOSPITAL = 2000
@@ -41,11 +42,17 @@ def open_cluster_factory(tmp_path_factory):
         fields = SMALL_CLUSTER | fields
         if not fields.keys() & {"total_rows", "row_counts", "snapshot_paths", "data_files"}:
             fields["row_counts"] = [ROWS_PER_HOSPITAL] * fields["hospital_count"]
+
+        def configure_node(config):
+            # The clusters of concurrent tests overload the machine.
+            config = replace(config, shares_cores="data_files" not in fields)
+            return edit_config(config) if edit_config else config
+
         cluster = LocalCluster.provision(
             tmp_path_factory.mktemp("cluster"),
             ClusterSettings(**fields),
             environment=environment,
-            edit_config=edit_config,
+            edit_config=configure_node,
         )
         if not keeps_results:
             disable_result_copies(cluster)

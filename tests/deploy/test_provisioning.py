@@ -10,7 +10,7 @@ from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings, plan_data_memory, plan_worker_counts
 from riverbend.engine.synthetic import create_synthetic_snapshot, split_row_counts
 from riverbend.protocol.schema import load_default_schema
-from riverbend.system.configuration import Member, NodeConfig, Profile, load_config, split_address
+from riverbend.system.configuration import Member, Profile, load_config, split_address
 from riverbend.system.errors import UnavailableError
 
 
@@ -84,21 +84,13 @@ def test_existing_snapshot_is_linked_and_environment_reaches_the_nodes(create_cl
 
 
 @pytest.mark.parametrize("is_synthetic", [True, False])
-def test_only_synthetic_data_gives_up_the_bound_on_answer_times(tmp_path, is_synthetic):
+def test_no_cluster_gives_up_the_bound_on_answer_times(tmp_path, is_synthetic):
+    """A cluster of synthetic rows may import real ones later."""
     (path := tmp_path / "visits.csv").write_text("patient_id\n")
     fields = {"row_counts": [10]} if is_synthetic else {"data_files": [str(path)]}
     settings = ClusterSettings(hospital_count=1, **fields)
     cluster = LocalCluster.provision(tmp_path / "cluster", settings)
-    config = load_config(cluster.get_config_path("hospital-01-1"), NodeConfig)
-    assert config.shares_cores == is_synthetic
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the setting covers every later import"
-)
-def test_a_cluster_of_synthetic_rows_keeps_the_bound_for_real_rows_that_it_imports_later(tmp_path):
-    cluster = LocalCluster.provision(tmp_path, ClusterSettings(hospital_count=1, row_counts=[10]))
-    assert not cluster.load_node_config("hospital-01-1").shares_cores
+    assert not any(cluster.load_node_config(name).shares_cores for name in cluster.get_node_names())
 
 
 def test_node_that_cannot_start_is_reported_with_its_cause(tmp_path):

@@ -121,7 +121,9 @@ def _provision_cluster(directory, proxy_addresses, can_cut_peers, prepare_cluste
 
     def edit_config(config):
         url = build_proxy_url(next(addresses), config.name)
-        return msgspec.structs.replace(config, proxy=url, peer_proxy=url if can_cut_peers else "")
+        return msgspec.structs.replace(
+            config, proxy=url, peer_proxy=url if can_cut_peers else "", shares_cores=True
+        )
 
     fields = _DEFAULT_SETTINGS | fields
     # Sizes differ, so that a partial of the wrong hospital is far outside its noise.

@@ -194,8 +194,6 @@ def provision_network(
             hub_addresses=[] if group == HUB_GROUP else hub_addresses,
             worker_count=worker_counts.get(group, 0),
             data_memory_bytes=data_bytes.get(group, 0),
-            # It gives up the bound on answer times under load, and data_files may be real.
-            shares_cores=group in worker_counts and not settings.data_files,
             **get_relative_paths(files, node_directory),
         )
         write_config(node_directory / "node.toml", edit_config(config) if edit_config else config)
