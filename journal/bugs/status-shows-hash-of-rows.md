@@ -13,8 +13,16 @@ other replicas or to its log, and a declined run gives the hub only a fixed reas
 
 **Cost.** None.
 
-**What remains.** A replica that was down during an import reports this problem only if a row has changed, since it otherwise has the snapshot
-already. An admin who polls it at that moment learns that one bit. Hiding the problem from her would close it, but the local cluster and the fault
-tests wait for readiness with her status call, and would need each hospital's operator instead. That was not built. An expected failure in the same file shows it.
-
 **Test.** `test_the_problem_of_a_missing_snapshot_does_not_depend_on_its_id` in `tests/simulation/test_sync_health.py`.
+
+## The first fix was incomplete
+
+A replica that was down during an import reports that problem only if a row has changed, since it otherwise has the snapshot already. So an admin who
+polled it learned that bit. A status now has the problem, and `is_preparing`, only for the hospital's own members. The local cluster and the fault tests
+ask with each hospital's operator. `/health` still has it, since it is the hospital's own readiness check.
+
+**What remains (open).** That replica takes no jobs until it has fetched the rows, so the hospital has fewer workers for longer if a row changed. Answer times under load
+could show that; this was not measured. Only a fetch of equal rows too would hide it. The replica would need a durable record of the publications for which it
+has received each snapshot, and a second state in which it serves the rows to peers but not to its workers. That was not built.
+
+**Tests.** `tests/privacy/test_missed_import.py`, with an expected failure for the workers.

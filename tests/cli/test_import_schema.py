@@ -52,7 +52,6 @@ def secrets(monkeypatch):
     return recorded_secrets
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it precedes the hospital's secret")
 def test_first_import_of_a_local_cluster_has_the_secret_of_later_ones(
     cli, create_cluster, tmp_path, secrets
 ):
@@ -62,7 +61,7 @@ def test_first_import_of_a_local_cluster_has_the_secret_of_later_ones(
     profile = cluster.get_profile_path("hospital-01-operator")
     cli.read_json("dataset", "import", path, "--profile", profile)
     first_secret, second_secret = secrets
-    assert first_secret == second_secret
+    assert first_secret == second_secret != b""
 
 
 def test_each_dataset_keeps_its_own_threshold_secret_across_a_restore(

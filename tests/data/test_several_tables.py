@@ -199,12 +199,13 @@ def test_local_cluster_imports_a_directory_per_hospital(tmp_path, schema, export
         hospital_count=3, schema=schema, data_files=list_data_files(data_directory, True)
     )
     directories = {name: tmp_path / name for name in names}
-    snapshot_ids = create_snapshots(settings, directories, lambda *progress: None)
+    secrets = dict.fromkeys(names, b"secret")
+    snapshot_ids = create_snapshots(settings, directories, secrets, lambda *progress: None)
     snapshots = [open_snapshot(directories[name] / snapshot_ids[name]) for name in names]
     assert [snapshot.get_table("person").row_count for snapshot in snapshots] == [1, 2, 3]
     (data_directory / names[1] / "PERSON.csv").write_text("id,birth_year\n1,1850\n")
     with pytest.raises(InvalidRequestError, match=r"hospital-02/PERSON.csv, line 2"):
-        create_snapshots(settings, directories, lambda *progress: None)
+        create_snapshots(settings, directories, secrets, lambda *progress: None)
     assert not list(tmp_path.glob("*/.staging-*"))
 
 

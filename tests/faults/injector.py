@@ -16,6 +16,7 @@ import msgspec
 from riverbend import UnavailableError
 from riverbend.deploy.backup import create_backup, restore_backup
 from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.disk_faults import FaultyDisk, compile_library
 from tests.faults.recovery_monitor import RecoveryMonitor
@@ -118,9 +119,11 @@ class FaultInjector:
         """Return a node's status, or None if it does not answer."""
         if name in self._paused_names or name not in self.configs:
             return None
-        admin, group = self._recorder.get_client("admin"), self.configs[name].group
+        group = self.configs[name].group
+        # Only a hospital's own members see all of its problems.
+        client = self._recorder.get_client("admin" if group == HUB_GROUP else f"{group}-operator")
         with contextlib.suppress(UnavailableError):
-            return await admin.get_node_status(
+            return await client.get_node_status(
                 self.get_address(name), group, _PROBE_TIMEOUT_SECONDS
             )
         return None

@@ -1,7 +1,5 @@
 """A hospital's health after a restore of the hub or of itself."""
 
-import pytest
-
 from tests.simulation.fakes import SNAPSHOT_IDS, FakeSnapshotStore
 from tests.simulation.network_scenario import (
     OWNER,
@@ -45,20 +43,3 @@ def test_the_problem_of_a_missing_snapshot_does_not_depend_on_its_id(monkeypatch
                 problem_lists += [node.get_problems() for node in nodes]
     assert "is being verified or fetched" in problem_lists[0][0]
     assert all(problems == problem_lists[0] for problems in problem_lists)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a replica that missed an import reports a fetch only if a row has changed",
-)
-def test_the_problems_of_a_replica_that_missed_an_upload_hide_whether_a_row_changed(monkeypatch):
-    problem_lists, stored_id = [], SNAPSHOT_IDS[1]
-    with open_scenario(1) as scenario:
-        for snapshot_id in (stored_id, SNAPSHOT_IDS[2]):
-            scenario.import_rows(snapshot_id)
-            scenario.simulation.run_for(5)
-            with monkeypatch.context() as patches:
-                patches.setattr(FakeSnapshotStore, "has_snapshot", lambda _, key: key == stored_id)
-                problem_lists.append(scenario.deployment.list_nodes(OWNER)[0].get_problems())
-    assert problem_lists[0] == problem_lists[1]

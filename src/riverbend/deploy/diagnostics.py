@@ -154,10 +154,10 @@ async def _check_network(config: NodeConfig) -> list[Finding]:
     credentials = Credentials(config)
     node_finding, members = await _check_own_node(config, credentials)
     peers = [member for member in members if member.name != config.name]
-    hub_targets = [(address, HUB_GROUP) for address in config.hub_addresses]
+    hub_targets = [(address, HUB_GROUP, credentials) for address in config.hub_addresses]
     peer_results, hub_replies = await asyncio.gather(
         asyncio.gather(*(_check_peer(config, credentials, peer) for peer in peers)),
-        probe_nodes(hub_targets, credentials, config.proxy),
+        probe_nodes(hub_targets, config.proxy),
     )
     findings = [node_finding, *(finding for finding, _ in peer_results)]
     offsets = [offset for _, offset in peer_results if offset is not None]

@@ -26,13 +26,13 @@ async def probe_node(
 
 
 async def probe_nodes(
-    targets: Sequence[tuple[str, str]], credentials: Credentials, proxy: str = ""
+    targets: Sequence[tuple[str, str, Credentials]], proxy: str = ""
 ) -> list[NodeStatus | RiverbendError]:
-    """Probe each (address, group) concurrently."""
+    """Probe each (address, group, credentials) concurrently."""
     semaphore = asyncio.Semaphore(_MAX_CONCURRENT_PROBES)
 
-    async def probe_target(address: str, group: str) -> NodeStatus | RiverbendError:
+    async def probe_target(target: tuple[str, str, Credentials]) -> NodeStatus | RiverbendError:
         async with semaphore:
-            return await probe_node(address, group, credentials, proxy)
+            return await probe_node(*target, proxy)
 
-    return await asyncio.gather(*(probe_target(*target) for target in targets))
+    return await asyncio.gather(*map(probe_target, targets))

@@ -146,9 +146,9 @@ def _check_row_count(readers: Iterable[TableReader], expected_rows: int) -> None
 
 
 def import_datasets(
-    datasets: Sequence[tuple[str, Path]], schema: Schema, mapping: Mapping | None
+    datasets: Sequence[tuple[str, Path, bytes]], schema: Schema, mapping: Mapping | None
 ) -> Generator[ImportReport]:
-    """Import each (path, output_directory), several at a time, and yield the reports in order."""
+    """Import each (path, output_directory, threshold_secret), and yield the reports in order."""
     thread_count = max(1, min(len(datasets), count_cores()))
     with ThreadPoolExecutor(thread_count) as importers, open_writer_pools() as pools:
         compute = pools.compute.limit_pending(2 + 2 * count_cores() // thread_count)
@@ -157,8 +157,8 @@ def import_datasets(
         )
         # After an error the shared pools close first, which ends the other imports.
         futures = [
-            importers.submit(import_dataset, [path], schema, directory)
-            for path, directory in datasets
+            importers.submit(import_dataset, [path], schema, directory, threshold_secret=secret)
+            for path, directory, secret in datasets
         ]
         for future in futures:
             yield future.result()

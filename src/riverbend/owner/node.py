@@ -6,6 +6,8 @@ import logging
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from riverbend.consensus.witness import Witness
 from riverbend.migrations.machine import MigratingState
 from riverbend.migrations.owner_conversion import OWNER_MIGRATION, list_upgrade_warnings
@@ -35,7 +37,7 @@ from riverbend.owner.snapshot_api import SnapshotApi
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.budgets import BudgetStatus
-from riverbend.protocol.calls import AddMember
+from riverbend.protocol.calls import AddMember, GetNodeStatus, NodeStatus
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import PermissionDeniedError, RiverbendError
@@ -182,14 +184,7 @@ class OwnerNode(Node):
         The admin and /health get these texts, so none may contain a snapshot id or size.
         """
         problems, governance = super().get_problems(), self.state.governance
-        oversized_ids = self.snapshots.oversized_ids
-        problems += [
-            f"the snapshot of {name} is being verified or fetched"
-            + (", but the disk has too little space" if entry.snapshot_id in oversized_ids else "")
-            for name, entry in governance.datasets.items()
-            if not self.snapshots.has_snapshot(entry.snapshot_id)
-            and entry.publication_id not in governance.abandoned_ids
-        ]
+        problems += self._list_fetch_problems()
         problems += [
             f"no replica had the rows of {name} when an import began; import it again"
             for name, entry in governance.datasets.items()
@@ -212,6 +207,25 @@ class OwnerNode(Node):
         if (age_seconds := self.compute.get_queue_age_seconds()) > _MAX_QUEUE_AGE_SECONDS:
             problems.append(f"a run has waited {age_seconds:.0f} s for a worker")
         return problems
+
+    def _list_fetch_problems(self) -> list[str]:
+        governance, oversized_ids = self.state.governance, self.snapshots.oversized_ids
+        return [
+            f"the snapshot of {name} is being verified or fetched"
+            + (", but the disk has too little space" if entry.snapshot_id in oversized_ids else "")
+            for name, entry in governance.datasets.items()
+            if not self.snapshots.has_snapshot(entry.snapshot_id)
+            and entry.publication_id not in governance.abandoned_ids
+        ]
+
+    async def _get_status(self, caller: Identity, call: GetNodeStatus) -> NodeStatus:
+        status = await super()._get_status(caller, call)
+        if caller.group == self.config.group:
+            return status
+        # A replica that has missed an import fetches, and later prepares, only if a row changed.
+        fetch_problems = self._list_fetch_problems()
+        problems = [problem for problem in status.problems if problem not in fetch_problems]
+        return replace(status, problems=problems, is_preparing=False)
 
     def get_warnings(self) -> list[str]:
         """Add what a data owner or an operator should do about each dataset."""

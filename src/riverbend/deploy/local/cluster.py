@@ -12,7 +12,6 @@ Paths in the files are relative, so the directory can be copied to other machine
 import asyncio
 import concurrent.futures
 import contextlib
-import functools
 import shutil
 import tempfile
 import time
@@ -30,7 +29,11 @@ from riverbend.deploy.local.data import (
     estimate_row_counts,
     link_snapshot,
 )
-from riverbend.deploy.local.members import publish_datasets, wait_for_datasets
+from riverbend.deploy.local.members import (
+    fetch_threshold_secrets,
+    publish_datasets,
+    wait_for_datasets,
+)
 from riverbend.deploy.local.processes import NodeProcess, get_node_command, stop_processes
 from riverbend.deploy.local.watchdog import Watchdog
 from riverbend.deploy.probes import probe_nodes
@@ -43,7 +46,7 @@ from riverbend.deploy.provisioning import (
     validate_settings,
 )
 from riverbend.protocol.calls import NodeStatus
-from riverbend.system.configuration import Member, NodeConfig, Profile, load_config
+from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig, Profile, load_config
 from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
 from riverbend.system.files import read_file, replace_file
 from riverbend.system.retries import iterate_attempts
@@ -118,6 +121,7 @@ class LocalCluster:
         self.researchers = self.settings.get_researcher_names()
         self.datasets = [f"{name}/{self.settings.schema.table}" for name in self.hospitals]
         self._processes: dict[str, NodeProcess] = {}
+        self._credentials: dict[str, Credentials] = {}
 
     @staticmethod
     def exists(directory: Path) -> bool:
@@ -197,15 +201,26 @@ class LocalCluster:
         """Create what is missing, start every node that is down, and wait until all can serve."""
         if not self._manifest.snapshot_ids:
             self.load_data(on_progress=on_progress)
+        self._start_nodes(on_progress)
+        if not self._manifest.is_initialized:
+            self.initialize(self._manifest.snapshot_ids, on_progress)
+            self.wait_until_ready(on_progress=on_progress)
+
+    def _start_nodes(self, on_progress: ProgressCallback) -> None:
         names = self.get_node_names()
         for index, name in enumerate(names):
             on_progress("Starting nodes", index, len(names))
             if self.get_pid(name) is None:
                 self.start(name)
         self.wait_until_ready(on_progress=on_progress)
-        if not self._manifest.is_initialized:
-            self.initialize(self._manifest.snapshot_ids, on_progress)
-            self.wait_until_ready(on_progress=on_progress)
+
+    def _fetch_threshold_secrets(self, on_progress: ProgressCallback) -> dict[str, bytes]:
+        """Run the nodes only for this, since they would delete the snapshots of a long import."""
+        try:
+            self._start_nodes(on_progress)
+            return _run_coroutine(fetch_threshold_secrets(self.directory, self.datasets))
+        finally:
+            self.stop(*self.get_node_names(), force=True)
 
     def load_data(
         self,
@@ -214,6 +229,7 @@ class LocalCluster:
         on_note: Callable[[str], None] | None = None,
     ) -> dict[str, str]:
         """Give the named nodes, by default all, their snapshot. Return the ids by hospital."""
+        secrets = self._fetch_threshold_secrets(on_progress) if self.settings.data_files else {}
         directories: dict[str, list[Path]] = {}
         for config in self._load_configs(names):
             if config.group in self.hospitals:
@@ -221,7 +237,9 @@ class LocalCluster:
                 config.snapshot_directory.mkdir(exist_ok=True)
                 directories.setdefault(config.group, []).append(config.snapshot_directory)
         first_directories = {hospital: paths[0] for hospital, paths in directories.items()}
-        snapshot_ids = create_snapshots(self.settings, first_directories, on_progress, on_note)
+        snapshot_ids = create_snapshots(
+            self.settings, first_directories, secrets, on_progress, on_note
+        )
         for hospital, (first_directory, *other_directories) in directories.items():
             for directory in other_directories:
                 link_snapshot(first_directory / snapshot_ids[hospital], directory)
@@ -331,9 +349,12 @@ class LocalCluster:
             self._check_running(name)
         raise _build_stall_error(node)
 
-    @functools.cached_property
-    def _admin_credentials(self) -> Credentials:
-        return Credentials(load_config(self.get_profile_path("admin"), Profile))
+    def _load_credentials(self, group: str) -> Credentials:
+        """Only a hospital's own members see all of its problems."""
+        if group not in self._credentials:
+            path = self.get_profile_path("admin" if group == HUB_GROUP else f"{group}-operator")
+            self._credentials[group] = Credentials(load_config(path, Profile))
+        return self._credentials[group]
 
     def _check_running(self, name: str) -> None:
         process = self._get_process(name)
@@ -344,11 +365,15 @@ class LocalCluster:
     def _describe_nodes(self, configs: list[NodeConfig], are_local: bool) -> list[ClusterNode]:
         pids = {config.name: self.get_pid(config.name) for config in configs}
         targets = {
-            config.name: (config.get_own_member().address, config.group)
+            config.name: (
+                config.get_own_member().address,
+                config.group,
+                self._load_credentials(config.group),
+            )
             for config in configs
             if pids[config.name] or not are_local
         }
-        probes = _run_coroutine(probe_nodes(list(targets.values()), self._admin_credentials))
+        probes = _run_coroutine(probe_nodes(list(targets.values())))
         replies = dict(zip(targets, probes, strict=True))
         nodes = []
         for config in configs:

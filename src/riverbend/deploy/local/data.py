@@ -74,10 +74,14 @@ def estimate_row_counts(settings: ClusterSettings) -> list[int]:
 def create_snapshots(
     settings: ClusterSettings,
     output_directories: dict[str, Path],
+    threshold_secrets: dict[str, bytes],
     on_progress: ProgressCallback,
     on_note: Callable[[str], None] | None = None,
 ) -> dict[str, str]:
-    """Put each given hospital's snapshot into its output directory, and return their ids."""
+    """Put each given hospital's snapshot into its output directory, and return their ids.
+
+    threshold_secrets is by hospital, and is read only for settings.data_files.
+    """
     indexes = {name: index for index, name in enumerate(settings.get_hospital_names())}
     if settings.snapshot_paths:
         return {
@@ -85,10 +89,11 @@ def create_snapshots(
             for hospital, directory in output_directories.items()
         }
     if settings.data_files:
-        paths = {
-            hospital: settings.data_files[indexes[hospital]] for hospital in output_directories
+        imports = {
+            name: (settings.data_files[indexes[name]], directory, threshold_secrets[name])
+            for name, directory in output_directories.items()
         }
-        return _import_hospitals(settings, paths, output_directories, on_progress, on_note)
+        return _import_hospitals(settings, imports, on_progress, on_note)
     from riverbend.engine.synthetic import create_synthetic_snapshots
 
     row_counts = estimate_row_counts(settings)
@@ -129,8 +134,7 @@ def _link_file(source: str, destination: str) -> None:
 
 def _import_hospitals(
     settings: ClusterSettings,
-    paths: dict[str, str],
-    output_directories: dict[str, Path],
+    imports: dict[str, tuple[str, Path, bytes]],
     on_progress: ProgressCallback,
     on_note: Callable[[str], None] | None,
 ) -> dict[str, str]:
@@ -138,8 +142,8 @@ def _import_hospitals(
     from riverbend.importing.mapping import load_mapping
 
     mapping = load_mapping(settings.mapping_path) if settings.mapping_path else None
-    hospitals = sorted(paths, key=lambda hospital: -_count_bytes(paths[hospital]))
-    datasets = [(paths[hospital], output_directories[hospital]) for hospital in hospitals]
+    hospitals = sorted(imports, key=lambda hospital: -_count_bytes(imports[hospital][0]))
+    datasets = [imports[hospital] for hospital in hospitals]
     snapshot_ids: dict[str, str] = {}
     on_progress("Importing hospitals", 0, len(hospitals))
     with contextlib.closing(import_datasets(datasets, settings.schema, mapping)) as reports:
@@ -150,4 +154,4 @@ def _import_hospitals(
                 for note in report.notes:
                     on_note(f"{hospital}: {note}")
             on_progress("Importing hospitals", len(snapshot_ids), len(hospitals))
-    return {hospital: snapshot_ids[hospital] for hospital in paths}
+    return {hospital: snapshot_ids[hospital] for hospital in imports}

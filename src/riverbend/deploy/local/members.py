@@ -9,6 +9,7 @@ from pathlib import Path
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.deploy.local.data import ProgressCallback
 from riverbend.deploy.provisioning import ClusterSettings, get_data_owner_names, get_profile_path
+from riverbend.protocol.documents import get_owner
 from riverbend.protocol.owner_calls import InstallSnapshot
 from riverbend.system.errors import UnavailableError
 from riverbend.transport.endpoint import Endpoint
@@ -18,6 +19,16 @@ _CALL_TIMEOUT_SECONDS = 120.0
 _VERIFICATION_TIMEOUT_SECONDS = 1800.0
 _MAX_CONCURRENT_HOSPITALS = 32
 _POLL_SECONDS = 0.1
+
+
+async def fetch_threshold_secrets(directory: Path, datasets: list[str]) -> dict[str, bytes]:
+    """Return, by hospital, the secret with which its operator would import its one of datasets."""
+    secrets = {}
+    for dataset in datasets:
+        profile_path = get_profile_path(directory, f"{get_owner(dataset)}-operator")
+        async with AsyncClient(profile_path, None, _CALL_TIMEOUT_SECONDS) as operator:
+            secrets[operator.group] = await operator.get_threshold_secret(dataset)
+    return secrets
 
 
 async def publish_datasets(
