@@ -23,7 +23,7 @@ CREATE TABLE receipt_pages (
     owner TEXT, sequence INTEGER, item BLOB, PRIMARY KEY (owner, sequence)
 ) WITHOUT ROWID;
 CREATE TABLE refused_attempts (id BLOB PRIMARY KEY) WITHOUT ROWID;
--- cancellation is a CancellationCause while undecided hospitals are asked for a veto.
+-- cancellation is a CancellationCause while undecided hospitals are asked for a veto, or suspended.
 CREATE TABLE requests (
     sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, title TEXT, author TEXT, state TEXT,
     epsilon INTEGER, max_runs INTEGER, run_count INTEGER, dataset_count INTEGER,

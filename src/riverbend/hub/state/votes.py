@@ -6,7 +6,8 @@ the same side. A withdrawal, or a rejection after the same dataset's approval, i
 cancellation, which asks the undecided hospitals for a veto.
 
 An outcome is tentative until a second command of its generation confirms it, because a disk image
-can hold a vote that was never committed.
+can hold a vote that was never committed. Likewise a withdrawal asks for vetoes only in the
+generation that has checked it, since a lost history may have shown a rejection.
 """
 
 from collections.abc import Callable, Collection, Mapping
@@ -17,6 +18,9 @@ from riverbend.node.store import Store
 from riverbend.protocol.documents import DecisionDocument, EndorsementDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import Cancellation, CancellationCause
+
+# The cancellation of a pending request whose withdrawal is from an earlier generation.
+_SUSPENDED = "suspended"
 
 
 class DecisionRecord(NamedTuple):
@@ -181,6 +185,22 @@ class VoteTable:
                 self._exempt_removed_owners(request_id)
             self._notify_owners(request_id)
 
+    def suspend_withdrawals(self) -> None:
+        """Stop asking for the vetoes of withdrawals until the new generation has the votes."""
+        self._execute(
+            "UPDATE requests INDEXED BY cancelled_requests SET cancellation = ?"
+            " WHERE cancellation = 'withdrawn' AND state = 'pending'",
+            (_SUSPENDED,),
+        )
+
+    def _may_resume_withdrawal(self, votes: Mapping[str, str | None]) -> bool:
+        """Return whether the counted votes rule out that any history has shown an outcome."""
+        member_names = votes.keys() - self._owners.removed_names
+        is_certain = all(map(self.is_vote_counted, member_names)) and not any(
+            map(self.may_have_lost_vote, votes)
+        )
+        return is_certain and not derive_outcome(votes.values())
+
     def _exempt_removed_owners(self, request_id: str) -> None:
         """Ask no removed hospital while a member can veto, so that no rejection waits for one."""
         owners, votes = self._owners, self.get_votes(request_id)
@@ -222,8 +242,8 @@ class VoteTable:
         rows = self._execute(
             "SELECT id, dataset, cancellation FROM requests INDEXED BY cancelled_requests"
             " CROSS JOIN decisions ON request = sequence"
-            " WHERE cancellation NOT NULL AND owner = ? AND vote IS NULL LIMIT ?",
-            (owner, limit + len(exempt_ids)),
+            " WHERE cancellation != ? AND owner = ? AND vote IS NULL LIMIT ?",
+            (_SUSPENDED, owner, limit + len(exempt_ids)),
         )
         return [Cancellation(*row) for row in rows if row[0] not in exempt_ids][:limit]
 
@@ -246,8 +266,12 @@ class VoteTable:
     def may_hide_withdrawal(self, owner: str, cancellation: str | None) -> bool:
         """Return whether owner, whose vote is not known, may have vetoed for a withdrawal."""
         is_unknown = owner not in self._owners.records
+        # A sync ends the sessions in which a suspended withdrawal could be vetoed.
+        is_asked = cancellation == "withdrawn" or (
+            cancellation == _SUSPENDED and not self.is_vote_counted(owner)
+        )
         # Otherwise the hub would have to have lost the withdrawal.
-        return cancellation == "withdrawn" or is_unknown or self.may_have_lost_vote(owner)
+        return is_asked or is_unknown or self.may_have_lost_vote(owner)
 
     def may_have_lost_vote(self, owner: str) -> bool:
         """Return whether the hub knows, or may yet learn, of a loss since owner last synced."""
@@ -265,6 +289,10 @@ class VoteTable:
             owner: vote if self.is_vote_counted(owner) else None
             for owner, vote in stored_votes.items()
         }
+        if cancellation == _SUSPENDED and self._may_resume_withdrawal(votes):
+            self._execute(
+                "UPDATE requests SET cancellation = 'withdrawn' WHERE id = ?", (request_id,)
+            )
         if cancellation:
             self._update_exemptions(request_id, stored_votes)
             self._notify_owners(request_id)

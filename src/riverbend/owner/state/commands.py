@@ -108,6 +108,8 @@ class Veto(RecordedCommand, frozen=True):
     """Append each of entries whose dataset has not voted on its request."""
 
     entries: list[ledger.VetoEntry]
+    # The session that was asked. After a later one's sync, the hub expects no such veto.
+    session_id: bytes | None = None
 
 
 class OpenYear(RecordedCommand, frozen=True):

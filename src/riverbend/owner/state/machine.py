@@ -165,6 +165,8 @@ class OwnerState:
             case _ if not self.ledger.is_confirmed:
                 raise UnavailableError(UNCONFIRMED_MESSAGE)
             case commands.Veto():
+                if command.session_id is not None:
+                    self.check_session(command.session_id)
                 for entry in command.entries:
                     self.governance.veto_request(entry)
             case commands.AbandonPublication():

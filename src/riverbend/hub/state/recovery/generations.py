@@ -67,6 +67,7 @@ class Generations:
         self._set_generation(0)
         self._set_sync_window(True)
         self._votes.tentative_outcomes.clear()
+        self._votes.suspend_withdrawals()
         self._results.interrupt_runs()
         is_in_doubt = bool(self.find_absence_error(self._owners.records)) and not is_history_lost
         for name, record in sorted(self._owners.records.items()):
