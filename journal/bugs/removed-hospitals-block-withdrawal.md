@@ -1,16 +1,33 @@
-# A request whose undecided hospitals have left cannot be withdrawn (open)
+# A request whose undecided hospitals had left could not be withdrawn
 
-An independent model tester of reboots showed it on real processes. A withdrawal takes effect through an undecided hospital's veto, and none is left to record one.
-The request stays pending, and cannot run.
+An independent model tester of reboots showed it on real processes. The request stayed pending, also after the rejection of the hospital that had approved it.
 
-## Designs that were considered, and not built
+## Cause
 
-- **The hub alone records the withdrawal.** A restore loses it, and the removed hospital can return with an approval, so `withdrawn` would become `integrated`.
+A withdrawal takes effect through an undecided hospital's veto, and none was left to record one.
+
+## Fix
+
+The hub reopens the approvals of the remaining members, and one of them records the veto. Three rules keep the outcome final.
+
+- The hub reopens only if every hospital of the request has synced or departed, so no lost history has integrated it, and only once the removals are stored by enough hospitals.
+- A reopened approval does not count until its hospital's next sync. A veto names its session, so none can commit after that sync.
+- After a loss, an absent, removed approver may hold such a veto. The hub waits for it unless more than half of the hospitals have returned their records, and one that has not approved was never removed.
+
+A departure now also carries the veto of a hospital whose approval the hub has. The audit accepts a veto after an approval until the integration.
+
+## Cost
+
+By the third rule, a pending request in a network of two cannot be read if its approver disappears at a restore of the hub. It could not have been integrated before either.
+
+## What remains
+
+If every hospital of the request has left, no ledger that the hub must await can hold the withdrawal. Such a request is in no member's inbox, and cannot run. We found no safe place for it:
+
+- **The hub alone records it.** A restore loses it, and a removed hospital can return with an approval, so `withdrawn` would become `integrated`.
 - **Most hospitals store it as a network record.** A hub that later sees both that record and the removed hospital's rejection cannot tell whether the record was acknowledged,
-  or only reached a hospital that was absent while `rejected` was shown. Either choice can reverse a final outcome.
-- **A hospital that has approved records a veto.** This seems safe, since no integration follows without that hospital's sync. It changes the audit's rule that a dataset votes once,
-  and does not help if all of the request's hospitals have left. It is the design to try.
+  or only reached a hospital that was absent while `rejected` was shown. A second round of storage before each outcome with a removed hospital's vote would settle that. It was not built.
 
-## Test
+## Tests
 
-An expected failure in `tests/hub/test_restore_limits.py`.
+`tests/hub/test_withdrawals.py`, and `test_a_reopened_approval_gets_one_veto_from_the_current_session`. The remainder is an expected failure in `tests/hub/test_restore_limits.py`.

@@ -129,7 +129,7 @@ class ScriptedHospital:
             self.network_records = work.network_records
             self.report()
         for cancellation in work.cancellations:
-            if cancellation.request_id not in self.requests:
+            if cancellation.replaces_approval or cancellation.request_id not in self.requests:
                 self.append_record(cancellation)
         for _, request_id in work.integrations:
             if not self.requests[request_id].endorsements:

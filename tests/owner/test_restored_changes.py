@@ -199,6 +199,27 @@ def test_a_dataset_has_one_vote_in_every_history(harness):
     assert rows == [("approved", 1, 0, 0), ("vetoed", 0, 1, 0)]
 
 
+@pytest.mark.parametrize("has_rejection", [False, True])
+def test_a_reopened_approval_gets_one_veto_from_the_current_session(harness, has_rejection):
+    owner, earlier_session_id = harness.owner, harness.owner.state.session_id
+    owner.decide("pending", "approve")
+    if has_rejection:
+        owner.decide("pending", "reject")
+    expected = owner.state.governance.read_decisions("pending", DATASET)
+    harness.run_session()
+    request_ids, position = ["pending", owner.request_id], owner.state.ledger.position
+    vetoes = [VetoEntry(request_id, DATASET, "withdrawn") for request_id in request_ids]
+    refusal = owner.apply(commands.Veto, vetoes, earlier_session_id, request_ids)
+    assert isinstance(refusal, ConflictError) and owner.state.ledger.position == position
+    for _ in range(2):
+        owner.apply(commands.Veto, vetoes, owner.state.session_id, request_ids)
+        assert owner.state.ledger.position == position + 1
+    assert owner.state.ledger.read_record(position + 1).entry == vetoes[0]
+    assert owner.state.governance.read_decisions("pending", DATASET) == expected
+    assert owner.hold("run") == "held"
+    check_audit(owner)
+
+
 def test_a_delayed_approval_does_not_apply_after_a_restore(harness):
     decision = wrap_document(DecisionDocument(request_id="a", dataset=DATASET, kind="approve"))
     approval = (commands.Decide, build_identity(*DEPUTY), harness.owner.start_change(), decision)

@@ -173,7 +173,10 @@ class LedgerModel:
                 )
                 assert are_covered(spent, entry.policy.budget), "a budget is below what is spent"
             case ledger.VetoEntry():
-                assert entry.request_id not in self.votes, "a veto follows a vote"
+                # The hub reopens an approval once every undecided hospital is removed.
+                is_final = self.votes.get(entry.request_id) is False
+                is_final |= entry.request_id in self._integrated_requests
+                assert not is_final, "a veto follows a final vote"
             case ledger.ManualYearEntry():
                 assert entry.year > self.year, f"{entry.year} opened after {self.year}"
             case ledger.YearEntry():

@@ -203,11 +203,13 @@ class LedgerRules:
                 self._check_decision(entry, record)
             case ledger.VetoEntry():
                 state = self._request_states[entry.request_id, entry.dataset]
-                is_first = self._is_restating or not (
-                    state.approval_position or state.block_position
+                # A veto can replace an approval until the integration.
+                is_final = state.limits if state.approval_position else state.block_position
+                require_condition(
+                    self._is_restating or not is_final,
+                    f"request {entry.request_id} already has a vote",
                 )
-                require_condition(is_first, f"request {entry.request_id} already has a vote")
-                state.block_position = record.position
+                state.block_position = state.block_position or record.position
             case ledger.IntegrationEntry():
                 self._check_integration(entry)
             case ledger.DebitEntry():

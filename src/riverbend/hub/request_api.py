@@ -127,7 +127,8 @@ class RequestApi:
             names = [name for name, vote in votes.items() if not (vote and is_counted(name))]
             raise UnavailableError(
                 "the withdrawal takes effect when an undecided hospital records it, and "
-                f"{', '.join(names[:5])} did not answer"
+                f"{', '.join(names[:5])} did not answer; if one will not return, the admin can "
+                "remove it and publish the revocation of its group"
             )
         if state != "withdrawn":
             raise ConflictError(f"the request is already {state}, so it cannot be withdrawn")

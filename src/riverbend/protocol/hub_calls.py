@@ -424,6 +424,8 @@ class Cancellation(msgspec.Struct, frozen=True, array_like=True):
     request_id: Name
     dataset: Name
     cause: CancellationCause
+    # True asks for the veto also after an approval, which the hub does not count meanwhile.
+    replaces_approval: bool = False
 
 
 class EndedRun(msgspec.Struct, frozen=True, array_like=True):

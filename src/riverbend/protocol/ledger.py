@@ -99,7 +99,10 @@ class DecisionEntry(_Entry, frozen=True):
 
 
 class VetoEntry(_Entry, frozen=True):
-    """An undecided dataset votes against a request, because the hub has a cancellation of it."""
+    """A dataset votes against a request, because the hub has a cancellation of it.
+
+    The dataset is undecided, or has approved while every undecided hospital is removed.
+    """
 
     request_id: Name
     dataset: Name

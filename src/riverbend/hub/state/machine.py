@@ -283,6 +283,7 @@ class HubState:
         if error and self.requests.find_state(request_id) == "pending":
             raise error
         self.votes.cancel_request(request_id, "withdrawn")
+        self.votes.reopen_approvals(request_id)
 
     def _open_session(self, index: int, command: commands.StartSession) -> Session:
         """Return the session without its receipt."""
@@ -392,7 +393,11 @@ class HubState:
             self.votes.add_record(record)
             if record.kind == "approval" and 0 < report.loss_position < record.position:
                 self.votes.add_renewal(record)
+            elif record.kind == "block":
+                self.votes.reopen_approvals(record.request_id)
         if report.is_complete:
+            if not self.owners.is_synced(owner):
+                self.votes.restore_approvals(owner)
             owner_record.acknowledged_origins = [report.ledger_origin, *report.lost_origins]
             self.owners.set_copy_state(owner, "confirmed")
             self.owners.add_origins(owner, [report.ledger_origin])

@@ -50,6 +50,8 @@ class OwnerRecord(msgspec.Struct, array_like=True):
     removal_version: int = 0
     # The requests whose withdrawal began after its removal, and has never been sent to it.
     exempt_request_ids: list[str] = []
+    # The pending requests for which it is asked to replace its approval by a veto.
+    reopened_request_ids: list[str] = []
 
 
 def rank_membership(membership: MembershipDocument) -> tuple[int, bool]:
@@ -92,6 +94,18 @@ class OwnerTable:
         """Return the removed hospitals whose removal too few hospitals have stored."""
         names = self.removed_names & self.records.keys()
         return sorted(name for name in names if self.records[name].removal_version)
+
+    def is_removal_durable(self, owner: str) -> bool:
+        """Return whether owner is removed, and enough hospitals have stored that."""
+        return owner in self.removed_names and owner not in self.list_unstored_removals()
+
+    def has_all_memberships(self) -> bool:
+        """Return whether a holder of each durable removal has returned it in this generation."""
+        names = [name for name in self.get_network_records().roster if not self.has_departed(name)]
+        returned_count = sum(
+            self.records[name].has_returned_records for name in self.list_members()
+        )
+        return 2 * returned_count > len(names)
 
     def get_issue_limit(self, owner: str) -> int:
         """Return 0 unless the authority has revoked owner's whole group at some time."""

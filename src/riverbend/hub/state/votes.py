@@ -3,7 +3,8 @@
 A dataset's first decision is its vote, and never changes. A request is integrated if every vote
 approves it, and can never be once a vote is against it. So any hub that reads the ledgers finds
 the same side. A withdrawal, or a rejection after the same dataset's approval, is no vote: it is a
-cancellation, which asks the undecided hospitals for a veto.
+cancellation, which asks the undecided hospitals for a veto. Only if all of those were removed does
+it reopen the members' approvals, whose veto then replaces them.
 
 An outcome is tentative until a second command of its generation confirms it, because a disk image
 can hold a vote that was never committed. Likewise a withdrawal asks for vetoes only in the
@@ -60,7 +61,7 @@ class DecisionRecord(NamedTuple):
 
 def derive_vote(records: Mapping[str, DecisionRecord]) -> str | None:
     """Return the vote of one dataset's first record of each kind, in the order of its ledger."""
-    # A migrated ledger can have a veto after its approval, for a request that had ended.
+    # A veto follows an approval that was reopened, or whose request had ended before a migration.
     if "veto" in records:
         return records["veto"].reason
     return {"approval": "approved", "block": "rejected"}.get(next(iter(records), ""))
@@ -158,6 +159,8 @@ class VoteTable:
         rows = [DecisionRecord(*row) for _, *row in self._execute(query, (request_id, dataset))]
         records: dict[str, DecisionRecord] = {record.kind: record for record in rows}
         vote, is_integrated = derive_vote(records), request_state == "integrated"
+        if vote == "approved" and request_id in self._list_reopened_ids(get_owner(dataset)):
+            vote = None
         state = "approved" if is_integrated or "approval" in records else "pending"
         if "block" in records:
             state = "revoked" if is_integrated else "rejected"
@@ -184,6 +187,50 @@ class VoteTable:
             if cause == "withdrawn":
                 self._exempt_removed_owners(request_id)
             self._notify_owners(request_id)
+
+    def reopen_approvals(self, request_id: str) -> None:
+        """Ask the members that have approved for a veto, if every undecided hospital is removed.
+
+        Their approvals do not count meanwhile, so no returning hospital can integrate the request.
+        """
+        owners, votes = self._owners, self.get_votes(request_id)
+        undecided_names = [name for name, vote in votes.items() if not vote]
+        if (
+            self.is_cancelled(request_id)
+            and all(map(self.is_vote_counted, votes))
+            and all(map(owners.is_removal_durable, undecided_names))
+            and not derive_outcome(votes.values())
+        ):
+            for name in sorted(votes.keys() - owners.removed_names):
+                owners.records[name].reopened_request_ids.append(request_id)
+                self._update_reopened_vote(request_id, name)
+
+    def restore_approvals(self, owner: str) -> None:
+        """Count the reopened approvals of owner again. Its sync has brought every veto of them."""
+        for request_id in list(self._list_reopened_ids(owner)):
+            self._restore_approval(request_id, owner)
+
+    def _restore_approval(self, request_id: str, owner: str) -> None:
+        if request_id in (request_ids := self._list_reopened_ids(owner)):
+            request_ids.remove(request_id)
+            self._update_reopened_vote(request_id, owner)
+
+    def _update_reopened_vote(self, request_id: str, owner: str) -> None:
+        self._owners.unsaved_names.add(owner)
+        query = "SELECT DISTINCT dataset FROM decision_records WHERE request_id = ? AND +owner = ?"
+        rows = self._execute(query, (request_id, owner)).fetchall()
+        self.update_decisions(request_id, [dataset for (dataset,) in rows])
+
+    def _list_reopened_ids(self, owner: str) -> list[str]:
+        record = self._owners.records.get(owner)
+        return record.reopened_request_ids if record else []
+
+    def may_have_lost_reopening(self, owner: str, votes: Mapping[str, str | None]) -> bool:
+        """Return whether a lost history may have replaced the approval of owner by a veto."""
+        owners, names = self._owners, (name for name in votes if votes[name] != "approved")
+        return self.may_have_lost_vote(owner) and (
+            not owners.has_all_memberships() or all(map(owners.find_membership, names))
+        )
 
     def suspend_withdrawals(self) -> None:
         """Stop asking for the vetoes of withdrawals until the new generation has the votes."""
@@ -245,7 +292,12 @@ class VoteTable:
             " WHERE cancellation != ? AND owner = ? AND vote IS NULL LIMIT ?",
             (_SUSPENDED, owner, limit + len(exempt_ids)),
         )
-        return [Cancellation(*row) for row in rows if row[0] not in exempt_ids][:limit]
+        reopened_ids = self._list_reopened_ids(owner)
+        return [
+            Cancellation(request_id, dataset, cause, request_id in reopened_ids)
+            for request_id, dataset, cause in rows
+            if request_id not in exempt_ids
+        ][:limit]
 
     def list_integrations(
         self, owner: str, after_sequence: int, limit: int
@@ -304,6 +356,8 @@ class VoteTable:
             # A removed hospital may never sync, and records no veto after its vote.
             is_removed = owner in self._owners.removed_names
             vote = stored_votes[owner] if is_removed else votes[owner]
+            if vote == "approved" and self.may_have_lost_reopening(owner, stored_votes):
+                return
             is_exempt = request_id in self._list_exempt_request_ids(owner)
             cause = None if is_exempt or self._owners.has_departed(owner) else cancellation
             if vote in (None, "withdrawn") and self.may_hide_withdrawal(owner, cause):
@@ -344,5 +398,7 @@ class VoteTable:
                     " WHERE request = ? AND state IN ('pending', 'rejected')",
                     (sequence,),
                 )
+            for owner in self.get_votes(request_id):
+                self._restore_approval(request_id, owner)
             self._notify_owners(request_id)
             self._on_request_change(request_id)

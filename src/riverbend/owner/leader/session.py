@@ -159,7 +159,8 @@ class HubSession:
         """The documents come first, so that a hub which loses the outcomes gets both back."""
         await self._fetcher.fetch_requests([item.request_id for item in cancellations])
         entries = [VetoEntry(item.request_id, item.dataset, item.cause) for item in cancellations]
-        await record_command(self._replica, commands.Veto, entries, self._session_id)
+        reopened_ids = [item.request_id for item in cancellations if item.replaces_approval]
+        await record_command(self._replica, commands.Veto, entries, self._session_id, reopened_ids)
         self._is_vetoing = False
 
     def _add_runs(self, work: hub_calls.Work, answered_at: float) -> None:

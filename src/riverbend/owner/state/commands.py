@@ -110,6 +110,8 @@ class Veto(RecordedCommand, frozen=True):
     entries: list[ledger.VetoEntry]
     # The session that was asked. After a later one's sync, the hub expects no such veto.
     session_id: bytes | None = None
+    # The requests with Cancellation.replaces_approval.
+    reopened_request_ids: list[Name] = []
 
 
 class OpenYear(RecordedCommand, frozen=True):

@@ -60,6 +60,10 @@ def _get_publication_key(entry: entries.PublicationEntry | entries.DebitEntry) -
     return f"published_at/{entry.dataset}/{entry.publication_id}"
 
 
+def _get_veto_key(entry: entries.VetoEntry) -> str:
+    return f"approval_vetoed_at/{entry.dataset}/{entry.request_id}"
+
+
 class Governance:
     """Only apply_record changes the tables. The other methods check an entry, or read."""
 
@@ -105,7 +109,10 @@ class Governance:
                 self._update_request(key, **{column: record.position})
             case entries.VetoEntry():
                 key = (entry.request_id, entry.dataset)
-                self._update_request(key, block_position=record.position)
+                previous = self.requests[key]
+                if previous.approval_position:
+                    self._ledger.values[_get_veto_key(entry)] = record.position
+                self._update_request(key, block_position=previous.block_position or record.position)
             case IntegrationEntry():
                 request = decode(entry.request.payload, RequestDocument)
                 request_id = compute_request_id(entry.request.payload)
@@ -224,10 +231,14 @@ class Governance:
         """A veto shows as pending, so a data owner's rejection is recorded after it too."""
         return isinstance(self._read_entry(request.block_position), DecisionEntry)
 
-    def veto_request(self, entry: entries.VetoEntry) -> None:
-        """A dataset's first decision is its only vote, so a veto follows no other."""
+    def veto_request(self, entry: entries.VetoEntry, is_reopened: bool) -> None:
+        """A dataset's first decision is its only vote, unless the hub has reopened an approval."""
         record = self.requests[entry.request_id, entry.dataset]
-        if not (record.approval_position or record.block_position):
+        if record.approval_position and is_reopened:
+            is_final = record.integration_position or _get_veto_key(entry) in self._ledger.values
+        else:
+            is_final = record.approval_position or record.block_position
+        if not is_final:
             self._ledger.append_entry(entry)
 
     def integrate_request(self, entry: IntegrationEntry, dataset: str) -> None:

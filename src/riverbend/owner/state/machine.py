@@ -168,7 +168,8 @@ class OwnerState:
                 if command.session_id is not None:
                     self.check_session(command.session_id)
                 for entry in command.entries:
-                    self.governance.veto_request(entry)
+                    is_reopened = entry.request_id in command.reopened_request_ids
+                    self.governance.veto_request(entry, is_reopened)
             case commands.AbandonPublication():
                 self.governance.abandon_publication(command.publication_id)
             case commands.Integrate():

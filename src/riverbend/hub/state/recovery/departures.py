@@ -60,7 +60,7 @@ class DepartureRecovery:
             if departure.number <= self._get_number(name) or not owners.get_issue_limit(name):
                 continue
             for request_id, dataset, cause in departure.negative_votes:
-                if get_owner(dataset) == name and not self._votes.has_record(request_id, name):
+                if get_owner(dataset) == name:
                     veto = Cancellation(request_id, dataset, cause)
                     self._votes.add_record(DecisionRecord.from_veto(0, veto))
             self._set_departure(name, departure)

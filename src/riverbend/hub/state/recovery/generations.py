@@ -149,6 +149,9 @@ class Generations:
         is_lost = record.copy_state == "lost"
         self._memberships.resolve_removals(command.revocations if is_lost else RevocationList())
         owners.unsaved_names.add(holder)
+        # A further holder can rule out that their approvals were reopened.
+        for name in sorted(filter(owners.is_copy_lost, owners.removed_names)):
+            self._votes.recount_votes(name)
 
     def resolve_removals(self) -> None:
         """Decide the provisional removals if the stored revocation list is known to be current."""
@@ -270,7 +273,7 @@ class Generations:
         names = [
             name
             for name in filter(self._votes.may_have_lost_vote, votes)
-            if has_outcome or not votes[name]
+            if has_outcome or not votes[name] or self._votes.may_have_lost_reopening(name, votes)
         ]
         if names := names or self._list_lost_approvers(request_id, votes):
             return UnavailableError(
