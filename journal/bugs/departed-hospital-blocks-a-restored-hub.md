@@ -29,6 +29,11 @@ A run that only the revoked hospital knew is lost with it, so its idempotency ke
 A hospital that disappears with the hub's loss has no departure. The lost history may have had its veto, so a rejection by another hospital stays unreadable.
 That remains open, with an expected failure in `tests/hub/test_restore_limits.py`.
 
-## Test
+## Hospitals that left under 0.4
 
-`tests/hub/test_departures.py`.
+Their departures were recorded at the next epoch. An independent model tester of upgrades showed that an upgrade by the guide starts none, so a later restore lost their votes.
+The conversion of the tables now records them.
+
+## Tests
+
+`tests/hub/test_departures.py` and `tests/formats/test_departure_conversion.py`.

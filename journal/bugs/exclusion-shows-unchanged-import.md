@@ -27,7 +27,10 @@ majority has answered, it commits `AbandonPublication`. No run reads rows under 
 import is then refused. Waiting runs continue under the next publication.
 
 A random salt in each snapshot's id was rejected, because equal rows must give an equal id. A check in the waiting run alone would have missed a run
-that arrives between the upload and the publication. The cost: an upload needs a synced ledger to finish, and a dataset whose only copy is down or
-unverified during any import has to be published again.
+that arrives between the upload and the publication. The cost: an upload needs a synced ledger to finish, and a dataset whose only copy is down
+during any import has to be published again.
+
+At first that command changed only a setting, so a restore brought the publication back, and it then ran exactly if an unpublished upload had equal rows.
+It now appends a ledger entry, and the upload waits for its receipt.
 
 The tests are in `tests/owner/test_lost_rows.py`.

@@ -118,7 +118,7 @@ def generate_command(rng, state):
         (build_approval(request, rng.choice(["approve"] * 6 + ["reject", "revoke"]), nonce), 2),
         (commands.Veto(NOW, [ledger.VetoEntry(request_id, DATASET, "withdrawn")]), 1),
         (build_integration(request), 2),
-        (commands.AbandonPublication(rng.choice(["id", *["other"] * 9])), 1),
+        (commands.AbandonPublication(NOW, rng.choice(["id", *["other"] * 9])), 1),
         (commands.RecordLostVerdicts(NOW, session_id), 1),
         (hold, 8),
         (resume, 4),

@@ -1,23 +1,61 @@
 """An upload of equal rows does not serve an import whose rows the replicas have lost."""
 
+import asyncio
 import shutil
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
+from riverbend import UnavailableError
+from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.state import commands
 from tests.deploy.waiting import wait_until
+from tests.owner.restore_harness import RestoreHarness
 from tests.owner.state_harness import DATA_OWNER, DATASET, OwnerHarness
+from tests.owner.unsigned_audit import check_audit
 
 
 def test_no_debit_names_an_abandoned_publication():
     owner = OwnerHarness()
     owner.integrate()
     hold = owner.build_hold("run")
-    owner.apply_command(commands.AbandonPublication(hold.publication_id))
+    owner.apply(commands.AbandonPublication, hold.publication_id)
     owner.publish_dataset("a")
     owner = owner.copy()
     assert owner.apply_command(hold) == "not_ready"
     assert owner.hold("run") == "held"
+
+
+def start_upload(harness, call_peer):
+    """Check the publications on a replica without rows, whose peers' statuses list none."""
+    peers = [SimpleNamespace(status=True, endpoint=SimpleNamespace(call=call_peer))] * 2
+    owner_api = mock.AsyncMock()
+    owner_api.wait_for_receipt.side_effect = lambda *_: harness.send_receipts()
+    snapshots = SimpleNamespace(install_snapshot=mock.AsyncMock(return_value=False))
+    parts = (harness, snapshots, SimpleNamespace(list_peers=lambda: peers), None, owner_api)
+    api = DatasetApi("hospital-01-1", harness.owner.state, *parts)
+    api._list_copies = mock.AsyncMock(return_value=dict.fromkeys("123", frozenset()))
+    asyncio.run(api._abandon_lost_publications())
+
+
+def test_no_publication_is_abandoned_while_a_peer_verifies_its_rows():
+    harness = RestoreHarness()
+    call_peer = mock.AsyncMock(side_effect=[UnavailableError("no reply"), False, True])
+    with pytest.raises(UnavailableError):
+        start_upload(harness, call_peer)
+    start_upload(harness, call_peer)
+    assert harness.owner.hold("run") == "held"
+
+
+def test_a_restore_brings_back_no_abandoned_publication():
+    harness = RestoreHarness()
+    backup = harness.owner.copy()
+    start_upload(harness, mock.AsyncMock(return_value=False))
+    harness.restore_hospital(backup)
+    harness.run_session()
+    assert harness.owner.hold("run") == "not_ready"
+    check_audit(harness.owner)
 
 
 @pytest.mark.parametrize("lost_count", [1, 3])

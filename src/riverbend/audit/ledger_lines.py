@@ -27,6 +27,7 @@ _CURRENT_ENTRY_NAMES: dict[type, str] = {
     ledger.VerdictEntry: "verdict",
     ledger.EvidenceEntry: "evidence",
     ledger.LossEntry: "loss",
+    ledger.AbandonmentEntry: "abandonment",
     ledger.LostRunsEntry: "lost_runs",
     ledger.LostVerdictsEntry: "lost_verdicts",
     ledger.BudgetConfirmationEntry: "budget_confirmation",

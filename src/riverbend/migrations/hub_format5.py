@@ -2,6 +2,7 @@
 
 import apsw
 
+from riverbend.hub.state.machine import HubState
 from riverbend.migrations.format4.documents import RequestDocument
 from riverbend.migrations.format4.hub.machine import HubState as Format4State
 from riverbend.protocol.encoding import Signed, decode
@@ -22,3 +23,8 @@ def convert_tables(old: Format4State, database: apsw.Connection, _epoch: int) ->
             database.execute(
                 "INSERT INTO model_requests VALUES (?, ?)", (sequence, model.round_count)
             )
+    new = HubState()
+    new.open(database)
+    # Release 0.4 recorded none.
+    new.departures.record_departures()
+    new.flush()

@@ -143,7 +143,7 @@ class OwnerApi:
         await self._replica.read_barrier()
         await self._wait_until(lambda: self._state.ledger.is_confirmed, UNCONFIRMED_MESSAGE)
 
-    async def _wait_for_receipt(self, position: int, failure: str, seconds: float) -> None:
+    async def wait_for_receipt(self, position: int, failure: str, seconds: float) -> None:
         """Raise UnavailableError unless the hub has the record that is at position now."""
         state, record_hash = self._state, self._state.ledger.find_record_hash(position)
         await self._wait_until(
@@ -155,7 +155,7 @@ class OwnerApi:
     async def _confirm_read(self, position: int) -> bool:
         """Tell whether no restore can undo the records up to position, after a short wait."""
         with contextlib.suppress(UnavailableError):
-            await self._wait_for_receipt(position, "no receipt", _RECEIPT_WAIT_SECONDS)
+            await self.wait_for_receipt(position, "no receipt", _RECEIPT_WAIT_SECONDS)
             return True
         return False
 
@@ -170,7 +170,7 @@ class OwnerApi:
         )
         if not (position := self._state.changes.find_position(command.nonce)):
             raise UnavailableError(UNCONFIRMED_MESSAGE)
-        await self._wait_for_receipt(position, failure, _REPORT_WAIT_SECONDS)
+        await self.wait_for_receipt(position, failure, _REPORT_WAIT_SECONDS)
         return position
 
     def _is_returnable(self, request: Signed | None, request_id: str) -> bool:
@@ -216,7 +216,7 @@ class OwnerApi:
             await self.wait_for_confirmed_ledger()
         if position:
             failure = "the hospital has committed the decision, and the hub has not yet answered"
-            await self._wait_for_receipt(position, failure, _REPORT_WAIT_SECONDS)
+            await self.wait_for_receipt(position, failure, _REPORT_WAIT_SECONDS)
         return position
 
     async def _start_change(self, caller: Identity, _call: owner_calls.StartChange) -> bytes:

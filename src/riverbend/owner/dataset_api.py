@@ -15,7 +15,7 @@ from riverbend.engine.version import ENGINE_VERSION
 from riverbend.model.epsilon import validate_epsilon
 from riverbend.model.request_file import check_dataset_name
 from riverbend.model.schema import validate_schema
-from riverbend.node.base import commit_command, get_unix_milliseconds
+from riverbend.node.base import get_unix_milliseconds, record_command
 from riverbend.node.service import Service
 from riverbend.owner.api import OwnerApi, check_own_dataset
 from riverbend.owner.compute import tasks
@@ -37,6 +37,8 @@ from riverbend.transport.identity import Identity
 _JOINER_TIMEOUT_SECONDS = 5.0
 # The end of an upload waits this long for an election, and for a sync with the hub.
 _MANIFEST_TIMEOUT_SECONDS = 25.0
+# After this long, the other replicas' statuses are read again.
+_VERIFICATION_TIMEOUT_SECONDS = 5.0
 
 
 @dataclass
@@ -57,7 +59,7 @@ class DatasetApi:
         register(owner_calls.GetDatasetSchema, ["operator", "data_owner"], self._get_schema)
         register(owner_calls.GetThresholdSecret, ["operator"], self._get_threshold_secret)
         register(owner_calls.WriteSnapshotChunk, ["operator"], self._write_chunk)
-        register(owner_calls.InstallSnapshot, ["operator"], self._install_snapshot)
+        register(owner_calls.InstallSnapshot, ["operator", "owner"], self._install_snapshot)
         register(owner_calls.PublishDataset, ["operator"], self._publish_dataset)
         register(tasks.RunTask, ["owner"], self._run_task)
         register(tasks.SelectArrays, ["owner"], self._select_arrays)
@@ -156,8 +158,9 @@ class DatasetApi:
                     await retry_while_unavailable(self._abandon_lost_publications)
             except TimeoutError:
                 raise UnavailableError(
-                    f"{self._name} cannot finish an upload: it needs a majority of the replicas "
-                    "and, after a restore or a reboot, the hub"
+                    f"{self._name} cannot finish an upload: it needs a majority of the replicas, "
+                    "their verification of the stored datasets and, after a restore or a reboot, "
+                    "the hub"
                 ) from None
         await self._snapshots.write_chunk(call)
 
@@ -169,16 +172,32 @@ class DatasetApi:
         # A recovery may still bring a publication.
         await self._api.wait_for_confirmed_ledger()
         for entry in list(self._state.governance.datasets.values()):
-            if entry.publication_id in self._state.governance.abandoned_ids:
-                continue
-            if await self._snapshots.install_snapshot(entry.snapshot_id):
-                continue
-            copies = list((await self._list_copies()).values())
-            if any(entry.snapshot_id in (ids or ()) for ids in copies):
-                continue
-            if copies.count(None) * 2 >= len(copies):
-                raise UnavailableError(f"no majority has said whether it has {entry.dataset}")
-            await commit_command(self._replica, commands.AbandonPublication(entry.publication_id))
+            await self._abandon_if_lost(entry)
+
+    async def _abandon_if_lost(self, entry: Publication) -> None:
+        while not (position := self._state.governance.abandoned_ids.get(entry.publication_id)):
+            if await self._has_any_copy(entry):
+                return
+            await record_command(self._replica, commands.AbandonPublication, entry.publication_id)
+        # A restore must not bring the publication back to the uploaded rows.
+        failure = f"the hub has no receipt of the loss of {entry.dataset}"
+        await self._api.wait_for_receipt(position, failure, _MANIFEST_TIMEOUT_SECONDS)
+
+    async def _has_any_copy(self, entry: Publication) -> bool:
+        """Raise UnavailableError while no majority answers, or a replica is verifying its files."""
+        if await self._snapshots.install_snapshot(entry.snapshot_id):
+            return True
+        copies = list((await self._list_copies()).values())
+        if any(entry.snapshot_id in (ids or ()) for ids in copies):
+            return True
+        if copies.count(None) * 2 >= len(copies):
+            raise UnavailableError(f"no majority has said whether it has {entry.dataset}")
+        # A status lists only verified snapshots. This call waits for the verification.
+        call = owner_calls.InstallSnapshot(entry.snapshot_id)
+        for endpoint in [peer.endpoint for peer in self._peers.list_peers() if peer.status]:
+            if await endpoint.call(call, _VERIFICATION_TIMEOUT_SECONDS):
+                return True
+        return False
 
     async def _install_snapshot(self, _caller: Identity, call: owner_calls.InstallSnapshot) -> bool:
         self._snapshots.touch_snapshot(call.snapshot_id)

@@ -56,6 +56,12 @@ class PublicationEntry(_Entry, frozen=True):
     ciphertext: bytes
 
 
+class AbandonmentEntry(_Entry, frozen=True):
+    """No replica had the rows of a publication when an upload began, so no run scans it again."""
+
+    publication_id: Name
+
+
 class PolicyEntry(_Entry, frozen=True):
     """The policy of a dataset from year onward."""
 
@@ -257,6 +263,7 @@ LedgerEntry = (
     | VerdictEntry
     | EvidenceEntry
     | LossEntry
+    | AbandonmentEntry
     | LostRunsEntry
     | LostVerdictsEntry
     | CheckpointEntry

@@ -123,7 +123,7 @@ class HubState:
         """
         self.blobs.close_stores()
         self.attempts.delete_refusals()
-        # Release 0.4 recorded none.
+        # A revocation that a hospital has returned records no departure by itself.
         self.departures.record_departures()
         self.generations.end_generation(is_history_lost)
         self._save_changes()

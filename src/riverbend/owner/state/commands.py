@@ -66,7 +66,7 @@ class PublishDataset(CallCommand, frozen=True):
     budget: Count
 
 
-class AbandonPublication(Command, frozen=True):
+class AbandonPublication(RecordedCommand, frozen=True):
     """Let no run read the rows of a publication any more, because the replicas have lost them.
 
     Otherwise an upload would serve it again exactly if no patient has changed.

@@ -17,6 +17,8 @@ from riverbend.protocol.ledger import DataOwnerEntry, DecisionEntry, Integration
 from riverbend.protocol.owner_calls import RecordedDecisions
 from riverbend.system.errors import ConflictError, NotFoundError, PermissionDeniedError
 
+_ABANDONMENT_PREFIX = "abandoned_at/"
+
 
 class RequestRecord(NamedTuple):
     """A request on one dataset. Each position is that of a ledger entry, or 0 if there is none."""
@@ -83,9 +85,12 @@ class Governance:
         self.datasets: dict[str, Publication] = {}
         for entry in self.publications.values():
             self._load_dataset(entry)
-        # The publication ids of all AbandonPublication commands.
-        query = "SELECT value FROM settings WHERE name GLOB 'abandoned_publication/*'"
-        self.abandoned_ids: set[str] = {row[0].decode() for row in store.execute(query)}
+        # The position of each AbandonmentEntry, by publication id.
+        self.abandoned_ids = {
+            key.removeprefix(_ABANDONMENT_PREFIX): position
+            for key, position in ledger.values.items()
+            if key.startswith(_ABANDONMENT_PREFIX)
+        }
 
     def _load_dataset(self, entry: entries.PublicationEntry) -> None:
         if publication := decrypt_publication(entry, self.read_noise_secret()):
@@ -102,6 +107,9 @@ class Governance:
                 self.publications[entry.dataset] = entry
                 self._ledger.values[_get_publication_key(entry)] = record.position
                 self._load_dataset(entry)
+            case entries.AbandonmentEntry():
+                self._ledger.values[_ABANDONMENT_PREFIX + entry.publication_id] = record.position
+                self.abandoned_ids[entry.publication_id] = record.position
             case DecisionEntry():
                 decision = decode(entry.decision.payload, DecisionDocument)
                 column = "approval_position" if decision.kind == "approve" else "block_position"
@@ -137,8 +145,8 @@ class Governance:
 
     def abandon_publication(self, publication_id: str) -> None:
         """Apply AbandonPublication."""
-        self._store.set_setting(f"abandoned_publication/{publication_id}", publication_id.encode())
-        self.abandoned_ids.add(publication_id)
+        if publication_id not in self.abandoned_ids:
+            self._ledger.append_entry(entries.AbandonmentEntry(publication_id))
 
     def count_debit(self, debit: entries.DebitEntry) -> None:
         """Count a new debit toward its request's max_runs."""
