@@ -21,5 +21,5 @@ arithmetic progression from the expression, or evaluates a date's period on the 
 
 The check binds the SQL again in the client, for a new request and before a run of an earlier one. It needs all hospitals' schemas, so no hospital can apply it.
 
-**Not detected.** A key with neither a listed domain nor such a form, such as `strftime` of an unbounded date, and values that are possible but
+**Not detected.** A misspelled value of a column of free text, and values that are possible but
 are not the intended bins, such as `age` with `step = 10`.

@@ -1,4 +1,4 @@
-# A Cox model was biased with times in years, and when nearly all patients had the event
+# A Cox model was biased with times in years, and when nearly all patients had the event (partly open)
 
 Found by an independent model tester of studies. Under 60% of the intervals covered in both cases.
 
@@ -25,4 +25,20 @@ Fits without an estimate changed from 0 to 35% to 0 to 29%.
 
 **Cost.** Intervals of cohorts with common events are up to 60% wider, and cover more than they need to. A bias of up to 0.8 of their standard error remains.
 
+**Open.** On the test's cohort of 60,000, the coefficient of -0.690 is too small in magnitude by 0.06, which is half of its standard error. The bias is 0.025 for 240,000 patients, and 0.008 for 960,000.
+It vanishes (0.001) if the sums by period are exact, and halves if only the expected events of earlier periods are. Noise hides the end of the risk set, where the estimate must rest on a prior.
+These corrections were tried, with 200 fits each:
+
+| Change | Bias | Deviation of the estimates | Standard error |
+|---|--:|--:|--:|
+| None | 0.063 | 0.075 | 0.114 |
+| Smoothing 4 times in place of twice | 0.056 | 0.105 | 0.114 |
+| Smoothing 16 times | 0.039 | 0.127 | 0.123 |
+| Simulation-extrapolation, with the noise variance of the periods doubled | 0.055 | 0.097 | 0.114 |
+| Four times the weight for the expected events of earlier periods | 0.038 | 0.038 | 0.077 |
+
+The first three raise the error more than they lower the bias. The last lowers both, but leaves the bias at half a standard error. It also changes the release of every approved Cox model,
+and takes epsilon from the other sums: on a cohort in which 14% have the event, which has no bias, the estimates deviate 11% more.
+
 **Test.** `test_cox_model_of_one_year_in_years` and `test_cox_model_in_which_every_patient_has_the_event` in `tests/inference/test_model_coverage.py`.
+`test_cox_model_with_a_common_event_has_no_bias` is an expected failure.

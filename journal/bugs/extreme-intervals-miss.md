@@ -8,6 +8,24 @@ A square's interval reaches its minimum through the curvature of its replicates,
 **Fix.** A maximum or a quantile allows for the noise of every possible cell. Where `LEAST`, `GREATEST`, `CASE` or `COALESCE` has several possible results, each is extended to its tangent before they are merged.
 Stored results get the new intervals, since intervals are computed on reading.
 
-**Open.** The estimates of `MAX`, `MIN` and `COUNT(DISTINCT)` of values within their noise of each other stay biased, within their intervals. No correction was tried.
+**Open.** The estimates of `MAX`, `MIN` and `COUNT(DISTINCT)` of values within their noise of each other stay biased, within their intervals. Three corrections of `MAX` were tried
+on 366 cells, each with the sum of three Laplace noises of scale 10, whose deviation is 24.5. The table has the mean error of 400 trials, with its deviation in parentheses.
 
-**Tests.** `tests/aggregator/test_extreme_values.py`.
+| Cells | Plain maximum | Bootstrap correction | James-Stein shrinkage | Nonparametric empirical Bayes |
+|---|--:|--:|--:|--:|
+| All equal | 85 (15) | 58 (24) | 3 (5) | 18 (27) |
+| One is 50 larger | 36 (15) | 9 (24) | -46 (5) | -29 (29) |
+| One is 100 larger | 5 (20) | -12 (29) | -93 (8) | -41 (44) |
+| One is 250 larger | -1 (25) | -1 (25) | -195 (19) | -1 (25) |
+
+Each moves the bias to other data. With any of them, `WHERE n = (SELECT max(n) FROM cells)` would also match no row.
+
+**Why no estimate can do it.** Let P be the distribution of the release if all k cells are equal, and Q that if one random cell is larger by d. With p as the distribution of one cell's
+noise, Q's chi-square divergence from P is c / k, where c is the sum over x of p(x - d)² / p(x), less 1. By the Cauchy-Schwarz inequality, the means of any estimate under P and Q differ by at
+most its deviation under P times the root of c / k.
+
+- For d = 50, c is 13.3 and that root is 0.19. The true maxima differ by 50. So an estimate without bias in both cases has a deviation of at least 262, and one that is as precise as a single
+  cell has a bias of at least 22 in one of them. `MIN` is symmetric.
+- For d = 1, the root is 0.0022, and the true distinct counts are 1 and 2. An unbiased count then has a deviation of at least 450, which is more than the number of cells.
+
+**Tests.** `tests/aggregator/test_extreme_values.py`, which has an expected failure for the bias.

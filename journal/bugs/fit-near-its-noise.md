@@ -1,4 +1,4 @@
-# A fit near its noise converged with less than half of the slope
+# A fit near its noise converged with less than half of the slope (partly open)
 
 Found by an independent model tester of studies. Of 1,600 linear fits, 124 gave an estimate. They averaged 6.2 for 15, and 32 covered it.
 
@@ -13,5 +13,20 @@ against 0 to 68% before. At half a deviation they covered 93 to 96%. Six fresh c
 
 **Cost.** The same fits give an estimate as before, but near the threshold their intervals are up to about 7 times wider.
 
+**Open.** The intervals cover, but the estimate of a fit that barely passes is still shrunk. A correction was tried: the slope was rescaled by the median-unbiased estimate of the
+information, conditional on passing the test. The table has 1,000 fits of each size of the test's cohort, whose slope is 14.9.
+
+| Patients | Fits with an estimate | Mean now | Root mean square error | Corrected mean | Its error |
+|--:|--:|--:|--:|--:|--:|
+| 20,000 | 121 | 7.2 | 8.0 | 27.5 | 23.7 |
+| 40,000 | 692 | 13.4 | 3.4 | 30.7 | 36.0 |
+| 60,000 | 987 | 15.3 | 3.3 | 17.7 | 16.6 |
+| 100,000 | 1,000 | 15.1 | 2.1 | 15.1 | 2.1 |
+
+It was rejected, since it triples the error where it should help, and ruins the sizes that have no bias. The cause is that the information of the fits that pass averages 3.3 deviations of its
+noise in the first cohort, and 3.8 in the second. A release near that threshold is about equally typical of both, though one needs twice the slope and the other almost no correction.
+A higher threshold moves the same band to larger cohorts.
+
 **Test.** `test_linear_model_whose_information_is_near_its_noise` in `tests/inference/test_model_coverage.py`, and
 `test_level_with_hidden_events_has_an_infinite_limit` in `tests/inference/test_regression.py`.
+`test_linear_model_near_its_noise_has_no_bias` is an expected failure.

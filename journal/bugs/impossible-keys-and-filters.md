@@ -1,4 +1,4 @@
-# Keys and conditions that can never match were charged, and counted 0 (partly open)
+# Keys and conditions that can never match were charged, and counted 0
 
 Independent model testers of the SQL, the console and the clients found them: weeks from a Wednesday, bands from 18, month ends from 30 April, one entry for two
 branches of a union, `LIKE '%I214%'`, `hba1c = NULL`, and literals in Unicode's form NFD.
@@ -11,7 +11,14 @@ Literals, keys and parameters are converted to NFC. `request check` warns of an 
 
 Generating month ends from a `min` on a month's last day was rejected, since it would change the keys of approved requests.
 
-**Open.** A text key whose values cannot be listed, such as `strftime` of an unbounded date, is not checked. Nor are a run's numbers and dates, so `min_age` 80 with `max_age` 18 is charged.
-That check would bind the SQL again for every run, also in a burst, and was not built.
+**Unlisted texts.** `'2020-1'` passed for `strftime` of an unbounded date, and `'None'` for `coalesce(procedure_code, 'none')`. `query/analysis/key_texts.py` builds a regular expression
+that matches every text of a key from its formats, concatenations and branches, and a declared value must match it. A word that resembles an undeclared label of the key is refused too.
+A column of free text remains unchecked, and must: a check that told a stored value from a misspelled one would reveal, without noise, that some patient has it.
 
-**Tests.** `tests/query/test_unmatched_keys.py` and `tests/query/test_sql_ambiguities.py`. Each has an expected failure for one open part.
+**Reversed ranges.** `min_age` 80 with `max_age` 18 was charged. Binding the SQL for every run would slow a burst, so the author's client records in the request the pairs of limits that
+some parameter values reverse (`query/parameter_ranges.py`), and a run compares only those. An earlier request gets them from its plan. A range that every row must meet is refused even
+if one end is a constant. Any other can be empty on purpose, so it is refused only if both ends are parameters that bound nothing from the other side. `NOT BETWEEN` and
+SQL that compares the parameters itself are left alone. Of the repository's 228 request files without a model, only four of the starter library have such a range.
+A new client's first run of such a request takes another round trip, since the hub refuses a run that its client has not checked.
+
+**Tests.** `tests/query/test_unmatched_keys.py`, `tests/query/test_sql_ambiguities.py` and `tests/cli/test_empty_ranges.py`.

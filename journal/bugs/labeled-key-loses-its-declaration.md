@@ -11,6 +11,10 @@ or chooses only between the key and constants that the entry does not list. Othe
 **Wrong guess.** Checking every `SELECT` over cells refused `year + 1 AS year`, with which a query joins each year to the previous one.
 
 **Cost.** An approved request that groups its cells by `left(code, 3) AS code`, and has an entry `code`, needs revision even if the entry suited it.
-A band that a subquery computes without `GROUP BY` is still not noticed; that case of the second test is an expected failure.
+
+**Bands without `GROUP BY`.** A subquery's `age // 10 * 10 AS age` still took the entry, so each band had one age. `query/analysis/key_bands.py` now infers that column's values from
+the key's undeclared domain. The entry is refused if the column merges values, and at least half of the entry's are among its results. A shift merges none, and each of its
+rows is complete, so `year + 1 AS year` passes. So does an entry of single ages. A first version matched the key's alias in place of the entry's name, and refused
+`k // 2 AS k` over `age AS k` with an entry `age`. An approved request with such bands needs revision.
 
 **Tests.** `test_an_entry_applies_to_a_key_that_its_output_column_labels` and `test_an_entry_that_names_two_values_is_refused` in `tests/query/test_sql_ambiguities.py`.

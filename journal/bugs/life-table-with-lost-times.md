@@ -13,7 +13,7 @@ another value of the patient, and refuses every other test of the time.
 **Wrong guess.** An earlier attempt matched sqlglot's classes for `least`, `nullif` and aggregates. The project's parser gives every function
 as `Anonymous`, so none of those branches ran.
 
-**Cost.** The refusal comes after the charge, since the same SQL is a valid histogram. A filter on a second copy of the time, in a
-subquery, is still not traced.
+**Cost.** The same SQL is a valid histogram, so its request is accepted. Later fixes cover [a second copy of the time](life-table-filter-on-a-copy.md), and
+[the refusal before a charge](estimators-refuse-after-the-charge.md).
 
 **Test.** `test_life_table_with_lost_times_is_refused` and `test_complete_life_table_is_accepted` in `tests/inference/test_estimator_inputs.py`.

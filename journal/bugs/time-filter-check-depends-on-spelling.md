@@ -12,8 +12,8 @@ whichever function computes it. Qualifiers and column lists are resolved. `IS TR
 
 **Wrong guess.** The count of patients outside the declared keys could have shown whether such a `CASE` drops anybody. A plain table does not release that count.
 
-**Cost.** A result has no schema. So an upper limit that no patient can exceed is still refused, as are bins without `ELSE` that cover only whole numbers.
-Accepting them would also accept the filters that bias a curve.
+**Cost.** A result has no schema. So an upper limit that no patient can exceed was still refused, as were bins without `ELSE` that cover only whole numbers,
+until [a later fix](estimators-refuse-after-the-charge.md).
 
 **Tests.** `test_life_table_with_lost_times_is_refused`, `test_exhaustive_case_needs_no_else` and `test_lower_limit_is_accepted_in_any_spelling`
-in `tests/inference/test_estimator_inputs.py`. The last case of the latter is an expected failure.
+in `tests/inference/test_estimator_inputs.py`.

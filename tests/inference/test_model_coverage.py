@@ -68,14 +68,31 @@ def test_poisson_variance_follows_the_dispersion_of_each_group(random):
     assert estimate.covariance[1, 1] == pytest.approx(expected, 0.02)
 
 
-def test_linear_model_whose_information_is_near_its_noise(random):
+@pytest.fixture(scope="module")
+def weak_linear_fits():
+    random = np.random.default_rng(7)
     marker = random.normal(6.5, 1.2, SIZE).clip(3, 10)
     amount = 60 + 15 * marker + random.normal(0, 12, SIZE)
     columns = {"marker": marker, "amount": amount, "exposed": random.random(SIZE) < 0.5}
     fields = {"noise": "gaussian", "bounds": {"marker": [0, 25], "amount": [0, 300]}}
     formula = "amount ~ marker + exposed"
-    estimates, expected = repeat_fit("linear", formula, columns, 2, 400, 0.1476, **fields)
+    return repeat_fit("linear", formula, columns, 2, 400, 0.1476, **fields)
+
+
+def test_linear_model_whose_information_is_near_its_noise(weak_linear_fits):
+    estimates, expected = weak_linear_fits
     assert len(estimates) >= 30 and measure_least_coverage(estimates, expected) >= 0.9
+
+
+def measure_bias(estimates, expected):
+    """Return the largest mean error of a term, in standard errors of that mean."""
+    errors = np.array([item.coefficients for item in estimates]) - expected
+    return np.abs(errors.mean(0) / errors.std(0) * np.sqrt(len(errors))).max()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only inflated information passes")
+def test_linear_model_near_its_noise_has_no_bias(weak_linear_fits):
+    assert measure_bias(*weak_linear_fits) < 3
 
 
 def test_cox_model_of_one_year_in_years(random):
@@ -87,10 +104,21 @@ def test_cox_model_of_one_year_in_years(random):
     assert len(estimates) >= 27 and measure_least_coverage(estimates, expected) >= 0.9
 
 
-def test_cox_model_in_which_every_patient_has_the_event(random):
+@pytest.fixture(scope="module")
+def common_event_fits():
+    random = np.random.default_rng(7)
     exposed = random.random(SIZE) < 0.3
     days = np.ceil(2 * (random.exponential(size=SIZE) / 0.5**exposed) ** (1 / 1.5))
     columns = {"exposed": exposed, "event": True, "days": days}
     formula, bounds = "Surv(days, event) ~ exposed", {"days": [0, 30]}
-    estimates, expected = repeat_fit("cox", formula, columns, 6, 30, bounds=bounds)
+    return repeat_fit("cox", formula, columns, 6, 30, bounds=bounds)
+
+
+def test_cox_model_in_which_every_patient_has_the_event(common_event_fits):
+    estimates, expected = common_event_fits
     assert len(estimates) >= 24 and measure_least_coverage(estimates, expected) >= 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise hides the last risk sets")
+def test_cox_model_with_a_common_event_has_no_bias(common_event_fits):
+    assert measure_bias(*common_event_fits) < 3
