@@ -3,6 +3,7 @@
 import math
 import types
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -468,3 +469,10 @@ def test_a_complete_life_table_passes_the_check_and_the_dry_run():
     assert len(inference.estimate_survival(dry_run, "t", "d", "n").rows) == 6
     with pytest.raises(InvalidRequestError, match="must be a plain AVG"):
         inference.estimate_mean(dry_run, "d", "d", "n")
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="it records no redundant tests")
+def test_an_earlier_request_may_have_an_upper_limit_that_drops_nobody(run_sql):
+    result = run_sql(select_rows("patients WHERE age <= 110", "age // 20"))
+    result.request = msgspec.structs.replace(result.request, redundant_tests=msgspec.UNSET)
+    assert inference.estimate_survival(result, "t", "d", "n").rows

@@ -178,3 +178,10 @@ def test_a_misspelled_text_of_an_unlisted_domain_is_refused(key, expected, missp
     check_key(key, [expected])
     with pytest.raises(InvalidRequestError, match=re.escape(repr(misspelled))):
         check_key(key, [misspelled])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="stored texts are private")
+def test_a_misspelled_value_of_free_text_is_refused():
+    columns = (replace(c, values=()) if c.name == "visit_type" else c for c in SCHEMA.columns)
+    with pytest.raises(InvalidRequestError):
+        check_key("visit_type", ["inpatinet"], [replace(SCHEMA, columns=tuple(columns))])
