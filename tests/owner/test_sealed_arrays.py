@@ -59,7 +59,9 @@ class Replica:
         )
         self.snapshot = open_snapshot(directory / snapshot_id)
         paths = {"snapshot_directory": directory, "verification_directory": directory / "verified"}
-        self.config = SimpleNamespace(**paths, shares_cores=False)
+        self.config = SimpleNamespace(
+            **paths, padding_directory=directory / "padding", shares_cores=False
+        )
         self.store = SnapshotStore(self.config)
         asyncio.run(self.store.verify_installed_snapshots())
 
@@ -220,8 +222,8 @@ def test_preferred_segments_are_loaded_first_and_displace_the_others(tmp_path):
 
 
 @pytest.mark.parametrize("seconds", [0.001, 0.5, 3, 200])
-def test_the_padded_time_of_repeated_loads_soon_ignores_their_real_time(seconds):
-    padding, generator = LoadPadding(0, 1e-9), random.Random(0)
+def test_the_padded_time_of_repeated_loads_soon_ignores_their_real_time(tmp_path, seconds):
+    padding, generator = LoadPadding(0, 1e-9, tmp_path), random.Random(0)
     real_times = [seconds * generator.uniform(0.98, 1) for _ in range(1000)]
     padded_times = [padding.pad_duration(10**9, item) for item in real_times]
     assert all(padded >= real for padded, real in zip(padded_times, real_times, strict=True))

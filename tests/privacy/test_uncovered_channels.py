@@ -1,5 +1,6 @@
 """Ways in which one patient could change a scan's time by more than padding covers."""
 
+import itertools
 import statistics
 import time
 from decimal import Decimal
@@ -175,11 +176,29 @@ def test_padding_covers_the_recovery_from_an_engine_error(tmp_path, monkeypatch)
     assert min(measure_seconds(plan, snapshot) for _ in range(20)) - seconds < plan.patient_seconds
 
 
-@mark_uncovered("late loads are neither stored nor charged as evidence")
-def test_load_padding_that_has_grown_survives_a_restart():
-    padding = LoadPadding(0.02, 0)
+def test_load_padding_that_has_grown_survives_a_restart(tmp_path):
+    padding = LoadPadding(0.02, 0, tmp_path)
     for _ in range(20):
         padding.pad_duration(1000, 0.1)
-    # A restart builds the padding from its two constants alone.
-    durations = {LoadPadding(0.02, 0).pad_duration(1000, seconds) for seconds in (0.05, 0.1)}
-    assert durations == {padding.pad_duration(1000, 0.1)}
+    durations = {LoadPadding(0.02, 0, tmp_path).pad_duration(1000, item) for item in (0.01, 0.05)}
+    assert durations == {padding.pad_duration(1000, 0.05)}
+
+
+def test_restarts_allow_no_more_late_loads_until_the_next_year(tmp_path, monkeypatch):
+    def pad_after_restart(seconds):
+        return LoadPadding(0.02, 0, tmp_path).pad_duration(1000, seconds)
+
+    monkeypatch.setattr(time, "time", lambda: 1.9e9)
+    durations = [pad_after_restart(2) for _ in range(200)]
+    # 0.02 s times 1.5 ** 13 exceeds 2 s at any threshold.
+    assert sum(first != second for first, second in itertools.pairwise(durations)) <= 2 * 13
+    assert pad_after_restart(0) >= 2
+    monkeypatch.setattr(time, "time", lambda: 1.9e9 + 366 * 86_400)
+    assert pad_after_restart(0) == 0.02
+
+
+def test_late_load_succeeds_if_its_count_cannot_be_stored(tmp_path):
+    (tmp_path / "file").touch()
+    padding = LoadPadding(0.02, 0, tmp_path / "file/loads")
+    assert padding.pad_duration(1000, 1) >= 1
+    assert padding.pad_duration(1000, 0) == 0.03

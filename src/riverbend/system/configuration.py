@@ -92,6 +92,11 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
         return Path(self.data_directory, "verified")
 
     @property
+    def padding_directory(self) -> Path:
+        """The directory that counts a hospital node's late loads and mappings of arrays."""
+        return Path(self.data_directory, "padding")
+
+    @property
     def blob_directory(self) -> Path:
         """The directory of a hub node's partials, receipts and archives."""
         return Path(self.data_directory, "blobs")

@@ -59,7 +59,9 @@ class ArrayCache:
         self._max_count = min(descriptor_limit // _DESCRIPTORS_PER_CHUNK, _MAX_CHUNK_COUNT)
         self._snapshots = snapshots
         self._shares_cores = config.shares_cores
-        self._padding = LoadPadding(_LOAD_SECONDS, LOAD_SECONDS_PER_BYTE)
+        self._padding = LoadPadding(
+            _LOAD_SECONDS, LOAD_SECONDS_PER_BYTE, config.padding_directory / "loads"
+        )
         self._loads: dict[ChunkKey, Load] = {}
         # By CacheId and segment index: the groups in _loads, by number.
         self._groups: dict[tuple[str, int], dict[int, ArrayGroup]] = {}

@@ -41,7 +41,9 @@ class WorkerChunks:
         self.mapped_bytes = 0
         self._config = config
         self._channel = channel
-        self._padding = LoadPadding(_MAPPING_SECONDS, _MAPPING_SECONDS_PER_BYTE)
+        self._padding = LoadPadding(
+            _MAPPING_SECONDS, _MAPPING_SECONDS_PER_BYTE, config.padding_directory / "mappings"
+        )
         self._snapshots = weakref.WeakValueDictionary[str, Snapshot]()
         self._mapped_chunks: dict[tasks.ChunkKey, _MappedChunk] = {}
         # The descriptor of each chunk that has to be mapped, or None if it has to be unmapped.
