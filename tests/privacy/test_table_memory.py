@@ -1,4 +1,4 @@
-"""The bound on memory covers the lookup tables that one patient's own codes enlarge."""
+"""The bound on memory covers the lookup tables over the largest dictionary."""
 
 import tracemalloc
 
@@ -8,9 +8,9 @@ from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.memory import compute_min_memory_bytes
 from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
-from riverbend.owner.compute.memory_shares import divide_memory
+from riverbend.owner.compute.memory_shares import divide_available_memory, divide_memory
 from riverbend.query.compiler import compile_statistic
-from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
+from riverbend.query.limits import MAX_DICTIONARY_SIZE
 from tests.engine.test_engine_differential import assert_same_values
 from tests.examples import EXAMPLES_DIRECTORY
 from tests.privacy.test_code_lists import compile_join
@@ -31,7 +31,7 @@ def snapshot(tmp_path_factory):
 
 
 def measure_largest_bytes(plan, snapshot):
-    """Return the peak memory, scaled to the codes of the largest patient."""
+    """Return the peak memory, scaled to the most codes that an import accepts."""
     statistic = prepare_statistic(plan, snapshot)
     tracemalloc.start()
     try:
@@ -39,7 +39,7 @@ def measure_largest_bytes(plan, snapshot):
         _, peak_bytes = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
-    return peak_bytes * MAX_PATIENT_ROW_COUNT / CODE_COUNT
+    return peak_bytes * MAX_DICTIONARY_SIZE / CODE_COUNT
 
 
 def build_sql(term, term_count):
@@ -65,6 +65,22 @@ def test_bound_covers_the_matches_of_a_left_out_patient(snapshot):
     plan = compile_join(400, "diagnosis_code <> code")
     assert plan.aggregations[0].max_row_product < CODE_COUNT
     assert measure_largest_bytes(plan, snapshot) < plan.patient_bytes
+
+
+def test_bound_covers_a_table_of_long_texts(tmp_path):
+    codes = list(map(str, range(CODE_COUNT)))
+    snapshot = write_patients(tmp_path, [1] * CODE_COUNT, diagnosis_code=codes)
+    sql = "SELECT count(*) FROM visits WHERE lpad(diagnosis_code, 500, '\U0001f600') LIKE '%7'"
+    plan = compile_plan(sql)
+    assert measure_largest_bytes(plan, snapshot) < plan.patient_bytes
+
+
+def test_widest_tables_of_the_kernels_fit_one_worker_of_a_node_with_16_gibibytes():
+    plan = compile_plan(build_sql("strpos(diagnosis_code, prefix) * {} < age", 3))
+    min_bytes = compute_min_memory_bytes(plan.patient_bytes)
+    assert not plan.duckdb_reason
+    assert 8 << 30 < min_bytes <= divide_available_memory(16 << 30, 15 << 30, 1)[0] <= 14 << 30
+    assert divide_available_memory(128 << 30, 20 << 30, 3) == (8 << 30, 8 << 30, 4 << 30)
 
 
 def test_tables_past_the_limit_select_duckdb():

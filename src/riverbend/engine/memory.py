@@ -37,8 +37,9 @@ _cache_sizes: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary
 
 def compute_min_memory_bytes(patient_bytes: int) -> int:
     """Return the memory with which a process can execute a plan with patient_bytes on any data."""
-    scaled_share = (MAX_PATIENT_BYTES // 2 + MAX_STATIC_TABLE_BYTES) / FULL_MEMORY_BYTES
-    return int((patient_bytes + _PROCESS_BYTES) / (1 - scaled_share))
+    scaled_bytes = MAX_PATIENT_BYTES // 2 + MAX_STATIC_TABLE_BYTES
+    byte_count = patient_bytes + _PROCESS_BYTES
+    return min(int(byte_count / (1 - scaled_bytes / FULL_MEMORY_BYTES)), byte_count + scaled_bytes)
 
 
 def keep_freed_memory() -> None:

@@ -40,6 +40,8 @@ MAX_PATIENT_BYTES = 4 * 2**30
 MAX_SCRATCH_BYTES = 2**29
 # The most rows of one patient that an import accepts.
 MAX_PATIENT_ROW_COUNT = 100_000
+# The most distinct texts in one column that an import accepts.
+MAX_DICTIONARY_SIZE = 250_000
 # The most texts in one column that an import accepts for one patient, if no other patient has them.
 MAX_OWN_TEXT_COUNT = 256
 MAX_OUTPUT_ROWS = 250_000

@@ -10,11 +10,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from riverbend.model.schema import Column, Schema
+from riverbend.query.limits import MAX_DICTIONARY_SIZE
 from riverbend.storage.arrow_columns import Array, get_arrow_type, read_stored_values
 from riverbend.storage.format import get_bit_width
 from riverbend.system.errors import InvalidRequestError
-
-MAX_DICTIONARY_SIZE = 250_000
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ import resource
 
 from riverbend.system.memory_limits import read_spare_bytes
 
-# Enough for any plan.
+# Enough for any plan but the widest joins with constant rows, whose tables grow with a dictionary.
 MAX_WORKER_BYTES = 8 << 30
 # A node starts at most one worker per this much memory, unless worker_count is set.
 _DEFAULT_BYTES_PER_WORKER = 1 << 30
@@ -51,6 +51,7 @@ def divide_available_memory(
     """Like divide_memory, if other programs leave the workers only available_bytes.
 
     The first workers get those. The others keep enough for an ordinary plan, even if it is missing.
+    Worker 0 also gets what remains after all shares, so that a lower worker_count fits any plan.
     """
     # Rounded, so that no plan's need can be tuned to a small change of available_bytes.
     spare_bytes = int(min(available_bytes, 2 * memory_bytes)) // _STEP_BYTES * _STEP_BYTES
@@ -58,6 +59,7 @@ def divide_available_memory(
     for share in divide_memory(memory_bytes, worker_count):
         shares.append(min(share, max(spare_bytes, ORDINARY_PLAN_BYTES)))
         spare_bytes -= shares[-1]
+    shares[0] += max(min(spare_bytes, int(memory_bytes * _WORKERS_SHARE) - sum(shares)), 0)
     return tuple(shares)
 
 

@@ -5,7 +5,7 @@ patient. DuckDB evaluates expressions on 2,048 rows at a time, so it executes th
 factors are measured by tests/query/test_sql_memory.py.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from riverbend.model.expressions import (
     TEXT,
@@ -85,14 +85,23 @@ class KernelMemory:
             sum(max(count, min_count) * size for count, size in item) for item in steps
         )
         # Without a limit, the rows of her joins take more than these lists.
-        self.patient_bytes += min_count * _MATCH_BYTES * sum(map(_count_text_matches, aggregations))
+        match_bytes = _MATCH_BYTES * sum(map(_count_text_matches, aggregations))
+        self.patient_bytes += min_count * match_bytes
         self.row_bytes = max(sum(size for _, size in item) for item in steps)
-        # The lookup tables with several entries for each text that only she has.
-        self.table_bytes = sum(map(self._measure_tables, aggregations))
+        tables = [item for aggregation in aggregations for item in self._list_tables(aggregation)]
+        # _list_steps covers a table with one entry for each of MAX_PATIENT_ROW_COUNT texts.
+        self._own_table_bytes = limits.MAX_PATIENT_ROW_COUNT * sum(
+            count * size for count, size in tables if count > 1
+        )
+        # The texts of other patients do not choose the executor, on which approved releases depend.
+        other_text_count = limits.MAX_DICTIONARY_SIZE - limits.MAX_PATIENT_ROW_COUNT
+        text_bytes = match_bytes + sum(count * size for count, size in tables)
+        # What the largest dictionaries need besides patient_bytes.
+        self.table_bytes = self._own_table_bytes + other_text_count * text_bytes
 
     def find_duckdb_reason(self) -> str | None:
         """Return why DuckDB executes the plan, or None if the kernels do."""
-        byte_count = self.patient_bytes + self.table_bytes
+        byte_count = self.patient_bytes + self._own_table_bytes
         if byte_count <= limits.MAX_PATIENT_BYTES:
             return None
         return (
@@ -100,8 +109,9 @@ class KernelMemory:
             f"patient, and the limit of the kernels is {limits.MAX_PATIENT_BYTES / 2**30:g} GiB"
         )
 
-    def _measure_tables(self, aggregation: Aggregation) -> int:
-        tables, byte_count = LookupTables(aggregation.input, self._inference), 0
+    def _list_tables(self, aggregation: Aggregation) -> Iterator[tuple[int, int]]:
+        """Yield each function's table entries for one stored text, and the bytes of an entry."""
+        tables = LookupTables(aggregation.input, self._inference)
         for part in (aggregation, *walk_relation(aggregation.input)):
             nodes = list_distinct_nodes(*list_expressions(part))
             functions = [node for node in nodes if isinstance(node, Operation | Call)]
@@ -116,10 +126,8 @@ class KernelMemory:
                     kept_nodes.update(list_expressions(part))
             for node in functions:
                 copy_count = row_count if node in kept_nodes else min(row_count, 2)
-                # _list_steps covers a table with one entry per text.
-                if (count := tables.count_entries_per_text(node, copy_count)) > 1:
-                    byte_count += count * self._measure_entry(node)
-        return byte_count * limits.MAX_PATIENT_ROW_COUNT
+                if count := tables.count_entries_per_text(node, copy_count):
+                    yield count, self._measure_entry(node)
 
     def _measure_entry(self, node: Expression) -> int:
         byte_count = _ENTRY_BYTES + 2 * _VALUE_BYTES.get(node.type.kind, 8)
