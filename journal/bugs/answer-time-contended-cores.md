@@ -24,3 +24,17 @@ noise of finite width. One count of overruns per dataset would bound it, but the
 
 **Tests.** `test_waits_outside_the_scan_do_not_change_the_time_of_a_long_job` in `tests/privacy/test_large_patients.py`, which has
 an expected failure for each of those two.
+
+## A later attempt: noise for the slowed time
+
+If the scheduler knew that a core is s times slower, it could widen the noise by s. The model was given that knowledge free, as a larger p. At s = 10 the best test then fell from 93% to 57%.
+But bursts of 300 runs on three workers, whose scans take four times their CPU time, no longer completed:
+
+| Factor on p | Late runs in four bursts, seed 0 | Seed 1 |
+|--:|---|---|
+| 1 | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| 4 | 6, 55, 98, 130 | 0, 66, 72, 119 |
+| 10 | 105, 156, 158, 171 | 64, 91, 111, 121 |
+
+So on shared cores this is a refusal of bursts by other means, as requiring a core for each worker would be. It was not adopted. A worker that spins through its padded time needs five to nine times
+the CPU time, and the Burst already takes about two thirds of what its machine has in 30 s.

@@ -51,3 +51,14 @@ that removed the late runs of `test_the_margin_of_one_statistic_stops_growing_in
 not: runs were late again from the fifth burst. With 40 statistics and waits of three times the scan, a limit of 50 ms made runs late from the fifth
 burst, 80 ms from the seventh, 120 ms from the tenth, and no limit from the eleventh. The tester's script passed with 60 ms and failed with 100 ms,
 each once and on a machine with other load. So the limit is a compromise, and margins still grow under heavy contention.
+
+## What remains (open)
+
+In the model of `tests/owner/test_contended_padding.py`, each burst has 300 runs of 20 ms on three workers. Each case below has an expected failure there.
+
+| Mean slowdown of a scan | Late runs in successive bursts |
+|--:|---|
+| 4 | 0, 0, 0, 0, 0, 5, 55, 56, 64, 76, 86, 87 |
+| 12 | 45, 71, 25, 48 |
+
+No fixed noise avoids the growth. N overruns within the pool's evidence E need a scale of p × √(N / E). A daily burst of 150 batches makes that 330 p, or 0.2 s at p = 0.6 ms, and the noise averages 3.3 scales for each run.

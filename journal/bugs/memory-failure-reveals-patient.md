@@ -30,3 +30,7 @@ On a full machine, a large patient in another node's worker can decide a refusal
 allocation fails would put the same noise on two exact values, and the kernel usually kills the worker instead. `tests/privacy/test_large_patients.py` has an expected failure for it.
 
 **Tests.** `tests/owner/test_worker_limits.py`.
+
+**A failed attempt.** Reserving the texts of the largest patient before each scan, as for her vectors. With 4,096 rows and `lpad` to 300 or 900 characters, her scan still failed
+under an address limit that a small patient's passed, also with 512 MiB more reserved. The kernels have DuckDB evaluate text functions, and it does not take the reserved
+pages. Holding DuckDB's own 2 GiB would cost 1.8 s for each fresh reservation on a loaded machine. Declining such plans unless a control group guarantees their memory would refuse them on every default installation.

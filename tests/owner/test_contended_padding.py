@@ -12,19 +12,18 @@ from tests.simulation.hospital_model import (
 )
 
 
-def create_contended_hospital(seed):
-    """Return a hospital whose scans take 1 to about 20 times their CPU time, and 4 on average."""
+def create_contended_hospital(seed, mean_slowdown=4):
+    """Return a hospital whose scans take 1 to about 5 * mean_slowdown times their CPU time."""
     hospital, generator = HospitalModel(seed), random.Random(seed)
-    hospital.draw_slowdown = lambda: 1 + generator.expovariate(1 / 3)
+    hospital.draw_slowdown = lambda: 1 + generator.expovariate(1 / (mean_slowdown - 1))
     hospital.outside_wait_seconds = 0.02
     return hospital
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_every_run_of_repeated_bursts_completes_on_contended_cores(seed):
-    hospital, generator = create_contended_hospital(seed), random.Random(seed)
+def assert_bursts_complete(hospital, seed, burst_count):
+    generator = random.Random(seed)
     statistics = [create_unmeasured_statistic(generator.uniform(2e-4, 1e-3)) for _ in range(40)]
-    for _ in range(4):
+    for _ in range(burst_count):
         works = []
         for index in range(300):
             [statistic] = generator.choices(statistics, [1 / rank for rank in range(1, 41)])
@@ -32,6 +31,22 @@ def test_every_run_of_repeated_bursts_completes_on_contended_cores(seed):
             hospital.run_for(1 / 300)
         hospital.run_for(60)
         assert max(map(hospital.get_wait, works)) < 30
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_every_run_of_repeated_bursts_completes_on_contended_cores(seed):
+    assert_bursts_complete(create_contended_hospital(seed), seed, 4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the noise grows with the waits")
+def test_burst_completes_on_starved_cores_that_could_scan_its_rows_in_time():
+    # Without padding, the three workers would need about 24 s.
+    assert_bursts_complete(create_contended_hospital(0, mean_slowdown=12), 0, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each burst widens the margins")
+def test_every_run_of_twelve_bursts_completes_on_contended_cores():
+    assert_bursts_complete(create_contended_hospital(0), 0, 12)
 
 
 def test_waits_do_not_raise_an_estimate_or_discard_a_result():
