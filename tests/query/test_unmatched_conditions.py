@@ -44,6 +44,11 @@ def check_condition(condition, value=None, other_schema=SCHEMA):
         "EXISTS (FROM (VALUES ('E119%'), ('I214%')) t(p) WHERE code LIKE p)",
         f"NOT EXISTS ({SUBQUERY} AND b.diagnosis_code LIKE 'I214%')",
         "visit_type = 'Inpatient'",
+        "code = 'I10 '",
+        "code LIKE ' I10%'",
+        "procedure_code = '99213 '",
+        "procedure_code <> ' 99213'",
+        "upper(procedure_code) IN ('99213.0', '99214.0')",
         "sex <> 'f'",
         "age > CASE WHEN sex = 'female' THEN 50 ELSE 40 END",
     ],
@@ -70,6 +75,12 @@ def test_an_unmatched_condition_is_refused(condition):
         "code LIKE 'u%'",
         "regexp_matches(code, '[a-z]')",
         "procedure_code = '992%'",
+        "procedure_code <> ' '",
+        "procedure_code = '470.0'",
+        "procedure_code LIKE '99213 %'",
+        "left(procedure_code, 3) = 'AB '",
+        "replace(procedure_code, '-', '.') = '99213.0'",
+        "coalesce(procedure_code, ' none') = ' none'",
     ],
 )
 def test_a_legitimate_condition_is_accepted(condition):
@@ -90,3 +101,9 @@ def test_one_hospital_may_lack_a_value_but_not_spell_it_differently():
         check_condition("sex = 'F'", other_schema=other_schema)
     columns = (replace(c, values=("M", "X")) if c.name == "sex" else c for c in SCHEMA.columns)
     check_condition("sex = 'X'", other_schema=replace(SCHEMA, columns=tuple(columns)))
+
+
+@pytest.mark.parametrize("value", ["99213 ", "99213.0"])
+def test_a_parameter_that_import_would_change_is_refused(value):
+    with pytest.raises(InvalidRequestError, match="Import writes '99213'"):
+        check_condition("procedure_code = $p", value)

@@ -166,8 +166,13 @@ def _choose_decimal_places(values: Sequence[object], ranges: Sequence[tuple[Any,
         return 0
     widths = [high - low for low, high in ranges if is_number(low) and is_number(high)]
     narrowest = min((width for width in widths if 0 < width < math.inf), default=0.01)
-    # A value near 0 is mostly noise, so no value asks for more than two places.
-    magnitudes = [max(abs(value), 0.1) for value in values if isinstance(value, float) and value]
+    # A value whose noise can give it either sign asks for at most two places. A cut-off opens an
+    # interval to infinity or to the value's own limits, and leaves its digits meaningful.
+    magnitudes = [
+        max(abs(value), 0.1 * (is_number(low) and -math.inf < low < 0 < high < math.inf))
+        for value, (low, high) in zip(values, ranges, strict=True)
+        if isinstance(value, float) and value
+    ]
     narrowest = min(narrowest, max(magnitudes, default=narrowest))
     largest = max((abs(e) for e in ends if is_number(e) and 0 < abs(e) < math.inf), default=1)
     max_places = _MAX_DECIMAL_PLACES - min(math.ceil(math.log10(largest)), 0)

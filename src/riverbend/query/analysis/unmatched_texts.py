@@ -51,8 +51,13 @@ from riverbend.system.text import quote_value
 _Origin = SchemaColumn | Expression
 # By name, the values of the text parameters whose values are known.
 ParameterTexts = Mapping[str, Sequence[str]]
-# The texts of a column: those of its schema, their spellings in a source file, or any.
-_Domain = Literal["declared", "spellings", "any"]
+# The texts of a column: those of its schema, their spellings in a source file, those without
+# padding, or any.
+_Domain = Literal["declared", "spellings", "trimmed", "any"]
+# The usual ones of the characters that import removes around a text.
+_PADDING = " \t\r\n\u00a0"
+# Import reads such a code as an integer that was exported as a float.
+_FLOAT_CODE_PATTERN = re.compile(r"([1-9][0-9]{3,})\.0+")
 _MAX_LISTED_VALUES = 10
 # A few seconds. A list of 2,000 codes takes about a tenth of it.
 MAX_STEP_COUNT = 2_000_000
@@ -292,6 +297,8 @@ class TextChecker:
     def _build_domain(self, column: SchemaColumn, domain: _Domain) -> Automaton:
         if domain == "spellings":
             return build_spelling_automaton(column, self._steps)
+        if domain == "trimmed":
+            return parse_regexp(f"([^{_PADDING}](.*[^{_PADDING}])?)?")
         return build_column_automaton(column) if domain == "declared" else parse_regexp(".*")
 
     def _apply_function(
@@ -324,11 +331,18 @@ class TextChecker:
         if not source or not source.column or not isinstance(text, str):
             return None
         column, hint = source.column, _find_syntax_hint(operator, text)
-        if not column.values and not column.pattern:
-            summary = f"{source.sql} is compared with {quote_value(text)}"
-            return Mismatch("unusual", summary, hint) if hint else None
         can_match = functools.partial(self._can_match, operator=operator, arguments=arguments)
         summary = f"{source.sql} {_describe_failure(operator, arguments)}"
+        trimmed_text = text.strip(_PADDING)
+        is_padded = trimmed_text not in ("", text) and operator in ("equal", "like", "starts_with")
+        if is_padded and not column.values and not can_match(list_sources("trimmed")):
+            return Mismatch("misspelled", summary, f"Import writes {quote_value(trimmed_text)}.")
+        if not column.values and not column.pattern:
+            match = operator == "equal" and _FLOAT_CODE_PATTERN.fullmatch(text)
+            if match and all(map(_is_copy, sources)):
+                return Mismatch("misspelled", summary, f"Import writes {quote_value(match[1])}.")
+            summary = f"{source.sql} is compared with {quote_value(text)}"
+            return Mismatch("unusual", summary, hint) if hint else None
         if _is_placeholder(column, operator, text):
             return None
         if can_match(sources):
@@ -375,6 +389,12 @@ class TextChecker:
         texts = [match[1] + spelling + match[3] for spelling in list_code_spellings(match[2])]
         texts = [t for t in texts if self._can_match(sources, operator, [t, *arguments[1:]])]
         return f"Import writes {quote_value(texts[0])}." if len(texts) == 1 else None
+
+
+def _is_copy(source: _Source) -> bool:
+    """Return whether source has a column's digits and dots as they are stored."""
+    functions = re.findall(r"(\w+)\(", source.sql)
+    return source.column is not None and {"upper", "lower", "trim"}.issuperset(functions)
 
 
 def _is_placeholder(column: SchemaColumn, operator: str, text: str) -> bool:

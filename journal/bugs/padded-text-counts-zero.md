@@ -1,0 +1,13 @@
+# A text that import never stores was charged, and counted 0
+
+An independent model tester of the clients found it. `procedure_code = $code` gave 0 for 1,340 with `'99213 '` or `'99213.0'`, without a warning. Such values come from a padded
+column or from floats.
+
+**Cause.** The check skipped a column without `values` or a `pattern`, and took a column that allows other text to allow any. Import trims every text, and removes such a code's decimals.
+
+**Fix.** A padded text is refused if no trimmed text passes through the SQL's functions to match it, so `left(code, 3) = 'AB '` and `<> ' '` stay valid. An equality with four or more digits
+and zero decimals is refused too. In a list with matching values, either gets a warning.
+
+**Cost.** A column under `verbatim_columns` can hold `99213.0`, and the client cannot see that option. `LIKE '99213.0'` selects it.
+
+**Test.** `test_an_unmatched_condition_is_refused` and `test_a_parameter_that_import_would_change_is_refused` in `tests/query/test_unmatched_conditions.py`.
