@@ -7,7 +7,7 @@ import pytest
 from riverbend import ConflictError, UnavailableError
 from riverbend.protocol import hub_calls
 from riverbend.protocol.network_records import Departure, NetworkRecords
-from tests.hub.histories import LOSSES
+from tests.hub.histories import LOSSES, ScriptedHospital
 
 
 def revoke_hospital(network, name):
@@ -218,3 +218,32 @@ def test_a_warning_names_the_generation_while_users_are_refused(network):
     with contextlib.suppress(UnavailableError):
         network.publish_revocations()
     assert network.hub.get_warnings() == []
+
+
+def test_one_revoked_node_does_not_take_its_hospital_out_of_the_count(network):
+    network.set_membership("c", is_removed=True)
+    network.b.session = None
+    with pytest.raises(UnavailableError, match="most hospitals have not stored"):
+        network.publish_revocations("b-1", "rika")
+    network.b.credentials = network.issue_credentials("b-2", "owner", "b")
+    network.sync("b")
+    network.publish_revocations()
+
+
+@pytest.mark.parametrize("is_new", [False, True], ids=["admitted again", "first sync"])
+def test_an_added_hospital_counts_only_once_most_earlier_members_know_it(network, is_new):
+    network.set_membership("c", is_removed=True)
+    network.a.session = None
+    if is_new:
+        network.hospitals["d"] = ScriptedHospital(network, "d")
+        network.sync("d")
+    else:
+        with pytest.raises(UnavailableError, match="most hospitals have not stored"):
+            network.set_membership("c", is_removed=False)
+    with pytest.raises(UnavailableError, match="most hospitals have not stored"):
+        network.publish_revocations("rika")
+    network.sync("a")
+    network.pull_work()
+    network.a.session = None
+    network.issue_credentials("other", "researcher", "consortium")
+    network.publish_revocations("other")

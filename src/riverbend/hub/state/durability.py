@@ -1,46 +1,69 @@
-"""Whether enough hospitals have stored a version of the network records to survive a restore."""
+"""Whether enough hospitals have stored a version of the network records to survive a restore.
+
+A restored hub opens once half of the members that it knows of have returned. It may or may not know
+of a removal or an admission that is not durable, so the holders must be a majority in either case.
+"""
 
 from riverbend.hub.state.owners import OwnerTable
 
 
-def _list_stored_versions(owners: OwnerTable, excluded_owner: str = "") -> list[int]:
-    """Return the version of the network records at each member that can still connect.
+def _list_possible_members(owners: OwnerTable) -> set[str]:
+    """Return the hospitals that a restored hub may take for members, and that can still connect."""
+    names = {*owners.list_members(), *owners.list_unstored_removals()}
+    return {name for name in names if not owners.is_group_revoked(name)}
 
-    A hospital whose removal is not durable counts too, since a restored hub may take it for one.
-    """
-    names = {*owners.list_members(), *owners.list_unstored_removals()} - {excluded_owner}
-    return [owners.records[name].records_version for name in names if not owners.is_revoked(name)]
+
+def _is_stored_by_majority(
+    owners: OwnerTable, version: int, names: set[str], certain_name: str = ""
+) -> bool:
+    """Among the names whose membership is uncertain, count only those that lack version."""
+    records = {name: owners.records[name] for name in names}
+    missing_count = sum(record.records_version < version for record in records.values())
+    holder_count = sum(
+        name == certain_name or not (record.removal_version or record.admission_version)
+        for name, record in records.items()
+        if record.records_version >= version
+    )
+    return not missing_count or holder_count > missing_count
 
 
 def is_membership_durable(owners: OwnerTable, version: int, owner: str) -> bool:
-    """Return whether any half of the members, owner included, has one that has stored version.
+    """Return whether any half of the earlier members has one that has stored version.
 
-    owner may be gone for good, so all the others suffice too. It cannot be the only holder.
+    A removed owner may be gone for good, so all the others suffice too.
     """
-    versions = _list_stored_versions(owners, owner)
-    holder_count = sum(item >= version for item in versions)
-    if holder_count == len(versions):
-        return True
-    record = owners.records.get(owner)
-    is_owner_holder = record is not None and record.records_version >= version
-    return 2 * (holder_count + is_owner_holder) > len(versions) + 1
+    names = _list_possible_members(owners)
+    other_names = names - {owner}
+    if owner not in owners.removed_names:
+        return _is_stored_by_majority(owners, version, other_names)
+    is_stored_by_others = all(
+        owners.records[name].records_version >= version for name in other_names
+    )
+    return is_stored_by_others or _is_stored_by_majority(owners, version, names, owner)
 
 
 def is_catalog_durable(owners: OwnerTable, version: int) -> bool:
     """Return whether a member has stored version, or there is none."""
-    return max(_list_stored_versions(owners), default=version) >= version
+    versions = (owners.records[name].records_version for name in _list_possible_members(owners))
+    return max(versions, default=version) >= version
 
 
 def is_revocation_durable(owners: OwnerTable, version: int) -> bool:
     """Return whether more than half of the members have stored version, or there are none."""
-    versions = _list_stored_versions(owners)
-    return not versions or 2 * sum(item >= version for item in versions) > len(versions)
+    return _is_stored_by_majority(owners, version, _list_possible_members(owners))
 
 
-def clear_durable_removals(owners: OwnerTable) -> None:
-    """Stop counting the removed hospitals whose removal has become durable."""
+def clear_durable_changes(owners: OwnerTable) -> None:
+    """Make each membership certain whose removal or admission has become durable."""
     for name in owners.list_unstored_removals():
         record = owners.records[name]
         if is_membership_durable(owners, record.removal_version, name):
             record.removal_version = 0
             owners.unsaved_names.add(name)
+    items = owners.records.items()
+    admissions = [(item.admission_version, name) for name, item in items if item.admission_version]
+    for version, name in sorted(admissions):
+        if not is_membership_durable(owners, version, name):
+            return
+        owners.records[name].admission_version = 0
+        owners.unsaved_names.add(name)

@@ -10,7 +10,7 @@ from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.state import commands
 from riverbend.hub.state.attempts import AttemptTable
 from riverbend.hub.state.blobs import BlobTable
-from riverbend.hub.state.durability import clear_durable_removals
+from riverbend.hub.state.durability import clear_durable_changes
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.receipts import ReceiptTable
 from riverbend.hub.state.recovery.departures import DepartureRecovery
@@ -356,7 +356,7 @@ class HubState:
             self.on_report(owner)
             if record.has_returned_records and report.records_version > record.records_version:
                 record.records_version = report.records_version
-                clear_durable_removals(self.owners)
+                clear_durable_changes(self.owners)
             self.owners.unsaved_names.add(owner)
         inbox = self.runs.inboxes[owner]
         open_run_count = len(inbox)

@@ -52,6 +52,8 @@ class OwnerRecord(msgspec.Struct, array_like=True):
     exempt_request_ids: list[str] = []
     # The pending requests for which it is asked to replace its approval by a veto.
     reopened_request_ids: list[str] = []
+    # As removal_version, for its admission or its first sync.
+    admission_version: int = 0
 
 
 def rank_membership(membership: MembershipDocument) -> tuple[int, bool]:
@@ -116,6 +118,10 @@ class OwnerTable:
         leader = self.records[owner].leader
         return self._store.revocations.is_revoked(leader) if leader else self.has_departed(owner)
 
+    def is_group_revoked(self, owner: str) -> bool:
+        """Return whether every node of owner is revoked, and not just its last leader."""
+        return self.is_revoked(owner) and bool(self.get_issue_limit(owner))
+
     def is_removed_and_revoked(self, owner: str) -> bool:
         """Return whether owner is removed, and has not connected since its group was revoked."""
         if not (owner in self.removed_names and owner in self.records):
@@ -134,6 +140,9 @@ class OwnerTable:
         record = self.records.setdefault(owner, OwnerRecord())
         if record.copy_state == "new":
             self.advance_records_version()
+            # A hospital with any other state was on the roster of a lost history.
+            if copy_state == "confirmed":
+                record.admission_version = self._store.get_setting("records_version")
         record.copy_state = copy_state
         self.unsaved_names.add(owner)
         if copy_state == "confirmed":
