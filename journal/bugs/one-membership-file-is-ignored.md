@@ -9,8 +9,6 @@ acknowledged request was lost. In a restore whose newest backup was on a machine
 
 **Fix.** Vote requests and responses carry the file's position and members while the sender's log ends before them. A leaderless member that knows no later entry adopts them,
 and drops its open election. The entry is committed on a majority of those members, so a candidate that lacks it wins only if disks have lost it, and then needs
-every member or a vouch. A machine that the record omits gets the vote of a replica with that record only after a vouch.
-
-**Cost.** A restore from the backup of a removed machine always needs a vouch.
+every member or a vouch. A machine that the record omits [gets no vote](removed-machine-wins-after-restore.md) from a replica with that record.
 
 **Tests.** `test_one_current_file_prevents_the_election_of_an_uninformed_voter` and `test_group_is_restored_after_most_founders_were_replaced` in `tests/consensus/test_restored_members.py`.

@@ -4,11 +4,13 @@ import asyncio
 import time
 from unittest import mock
 
+import msgspec
 import pytest
 
 from riverbend.consensus.epochs import EpochCause, compute_first_term
 from riverbend.consensus.membership_witness import MembershipWitness
 from riverbend.consensus.records import Membership, Position, SnapshotInfo
+from riverbend.deploy.addresses import choose_addresses
 from riverbend.system.configuration import Member
 from riverbend.system.errors import ConflictError
 from tests.consensus.process_group import wait_until
@@ -154,3 +156,45 @@ def test_vouch_for_an_intact_majority_is_refused_where_it_requires_a_loss(group)
     absent.start()
     first.wait_until_active()
     assert first.call("get_value", "key") == 1
+
+
+def test_removed_machine_that_still_runs_takes_no_part_in_a_restore(group):  # noqa: F811
+    first, second, removed = group.sort_by_role()
+    first.call("put_value", "key", 1)
+    removed.call("get_value", "key")
+    removed.stop()
+    replicas = [first, second, replace_replica(group, removed, first)]
+    wait_for_records(replicas, removed)
+    group.stop()
+    removed.start()
+    for replica in replicas:
+        replica.replace_disk()
+        replica.delete_witness()
+        replica.start()
+    for replica in replicas:
+        wait_until(lambda replica=replica: "node vouch" in replica.call("get_status")["detail"])
+    for replica in replicas[:2]:
+        replica.call("vouch", "operator")
+    for replica in replicas:
+        replica.wait_until_active()
+    first.call("put_value", "later", 1)
+    assert first.get_addresses().keys() == {item.name for item in replicas}
+
+
+def test_empty_replacement_of_a_joined_replica_announces_its_new_address(group):  # noqa: F811
+    first, second, third = group.sort_by_role()
+    joiner = replace_replica(group, third, first)
+    first.call("put_value", "key", 1)
+    wait_for_records([first, second, joiner], third)
+    group.stop()
+    [address] = choose_addresses(1)
+    members = [first.config.get_own_member(), second.config.get_own_member()]
+    members.append(Member(joiner.name, address, address))
+    joiner.config = msgspec.structs.replace(joiner.config, members=members)
+    joiner.replace_disk()
+    get_membership_path(joiner).unlink()
+    for replica in (first, second, joiner):
+        replica.delete_witness()
+        replica.start()
+    joiner.wait_until_active()
+    assert joiner.call("get_value", "key") == 1

@@ -181,12 +181,14 @@ def vouch_for_node(name: str, profile: Path, is_confirmed: bool) -> None:
         rows = [row for row in members if name in (row["name"], row["address"])]
         if not rows:
             raise NotFoundError(f"the group has no replica {name!r}; see `riverbend group status`")
+        # A replica that has moved can also be listed under its earlier address.
+        row = min(rows, key=lambda item: item["role"] == "unreachable")
         question = f"Vouch for {name}, and lose whatever no running replica holds?"
         if absent:
             print_text(f"No answer from {', '.join(absent)}, which may have newer data.")
         require_confirmation(question, is_confirmed)
         with show_progress(f"Calling {name}"):
-            client.vouch(rows[0]["address"])
+            client.vouch(row["address"])
     print_text(f"{name} now counts as current. Its vouch.log records that {client.name} vouched.")
 
 

@@ -168,6 +168,7 @@ class RaftCore(RaftState):
             name: position
             for name, (position, request_time) in self.candidacies.items()
             if self._compare_log(position) > 0
+            and not self._is_known_removed(name, position)
             and (
                 name in self._awaited_names
                 or self.clock.is_recent(request_time, timing.UNREACHABLE_SECONDS)
@@ -201,9 +202,9 @@ class RaftCore(RaftState):
             self._update_members()
 
     def _is_known_removed(self, name: str, last_position: Position) -> bool:
-        """Return whether name lacks its own removal, and no vouch has given that entry up."""
+        """Return whether name lacks its own removal. A vouch gives up entries, but no record."""
         later = self.later_membership
-        if not later or later.has_member(name) or self._precedes_vouch(last_position):
+        if not later or later.has_member(name):
             return False
         return later.position.compare_to(last_position) > 0
 

@@ -165,6 +165,7 @@ class PeerNetwork:
         listener = sockets.bind_socket(self._own_member.peer_address, self._config.listen_host)
         self._server = await sockets.listen(listener, self._credentials, self._accept)
         self._responder = ProbeResponder(partial(self._open_channel, purpose="probe"))
+        self._update_links()
 
     def close(self) -> None:
         """Stop listening, and close every connection."""
@@ -197,7 +198,10 @@ class PeerNetwork:
     def _update_links(self) -> None:
         self.members = tuple(map(self._locate_member, self._members))
         callers = (greeting.member for greeting in self._greetings.values())
-        peers = {m.name: self._locate_member(m) for m in (*callers, *self._joiners, *self._members)}
+        # A joining replica may replace a member, whose address in the others' logs is out of date.
+        is_joining = self._server and self._config.joining and not self._members
+        members = self._config.members if is_joining else self._members
+        peers = {m.name: self._locate_member(m) for m in (*callers, *self._joiners, *members)}
         peers.pop(self._config.name, None)
         if self._responder:
             voters = (item for item in self.members if item.name in peers and not item.is_learner)
