@@ -30,16 +30,14 @@ def _is_stored_by_majority(
 def is_membership_durable(owners: OwnerTable, version: int, owner: str) -> bool:
     """Return whether any half of the earlier members has one that has stored version.
 
-    A removed owner may be gone for good, so all the others suffice too.
+    owner may be gone for good, so all the others suffice too.
     """
-    names = _list_possible_members(owners)
-    other_names = names - {owner}
-    if owner not in owners.removed_names:
-        return _is_stored_by_majority(owners, version, other_names)
-    is_stored_by_others = all(
-        owners.records[name].records_version >= version for name in other_names
-    )
-    return is_stored_by_others or _is_stored_by_majority(owners, version, names, owner)
+    names = _list_possible_members(owners) - {owner}
+    if all(owners.records[name].records_version >= version for name in names):
+        return True
+    if owner in owners.records and not owners.records[owner].admission_version:
+        names.add(owner)
+    return _is_stored_by_majority(owners, version, names, owner)
 
 
 def is_catalog_durable(owners: OwnerTable, version: int) -> bool:
