@@ -11,6 +11,7 @@ from tests.formats.fixture import ARCHIVE_DIRECTORY, DATA_OWNER, DATASET
 from tests.formats.old_states import MemoryReplica
 from tests.formats.test_owner_conversion import LOGS
 from tests.formats.test_stored_releases import replace_addresses
+from tests.owner.restore_harness import RestoreHarness
 
 
 def test_only_a_second_upgrade_needs_a_confirmation(tmp_path):
@@ -30,10 +31,46 @@ def test_only_a_second_upgrade_needs_a_confirmation(tmp_path):
             shutil.copytree(original / path.relative_to(directory), path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upgrade ignores old restores")
+def sync_converted_ledger(replica):
+    """Return whether the ledger needs a confirmation after its first two sessions."""
+    harness = RestoreHarness()
+    harness.owner.state = state = replica.state
+    # The recorded logs have no sessions with a hub.
+    state.ledger.set_copy_state("confirmed")
+    harness.restore_hub([], "new")
+    for _ in range(2):
+        harness.run_session()
+    query = "SELECT count(*) FROM ledger WHERE instr(record, CAST('LossEntry' AS BLOB))"
+    assert state.store.fetch_value(query) <= 1
+    return all(map(state.budgets.needs_confirmation, state.governance.list_dataset_names()))
+
+
+def convert_ledger(last_entry_name):
+    """Convert a ledger of 0.2 in which that entry is the last year's opening or a recovery."""
+    query = (
+        "SELECT instr(record, CAST(? AS BLOB)) FROM ledger WHERE instr(record, CAST('YearEntry' AS"
+        " BLOB)) OR instr(record, CAST('RecoveryEntry' AS BLOB)) ORDER BY position DESC LIMIT 1"
+    )
+    replicas = (MemoryReplica("owner").apply_log(log) for log in LOGS["0.2.0"])
+    return next(
+        item for item in replicas if item.database.execute(query, (last_entry_name,)).get
+    ).migrate()
+
+
 def test_a_ledger_that_release_0_2_restored_needs_a_confirmation():
     """That release sent an envelope before its receipt, so the restore may have lost its debit."""
-    query = "SELECT 1 FROM ledger WHERE instr(record, CAST('RecoveryEntry' AS BLOB))"
-    replicas = (MemoryReplica("owner").apply_log(log).migrate() for log in LOGS["0.2.0"])
-    state = next(item.state for item in replicas if item.database.execute(query).fetchall())
-    assert all(map(state.budgets.needs_confirmation, state.governance.list_dataset_names()))
+    assert sync_converted_ledger(convert_ledger("RecoveryEntry"))
+
+
+@pytest.mark.parametrize(
+    "has_lost_debit",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, reason="such a restore leaves no trace")
+        ),
+    ],
+)
+def test_a_ledger_without_a_recovery_needs_a_confirmation_only_after_a_loss(has_lost_debit):
+    """A restore to a backup with every receipted record gives the ledger that never lost any."""
+    assert sync_converted_ledger(convert_ledger("YearEntry")) == has_lost_debit

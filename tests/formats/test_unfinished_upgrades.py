@@ -188,8 +188,8 @@ def test_open_runs_resume_under_their_debits(open_network, release, is_rebooted)
     network.assert_requests_are_kept()
     network.assert_results_are_kept()
     network.assert_ledgers_are_kept()
-    # The hub of release 0.1 did not record whether it had rebooted.
-    is_double_loss = is_rebooted or release == "0.1.0"
+    # The hub can lack the receipt of a debit of release 0.1 or 0.2.
+    is_double_loss = is_rebooted or release != "0.3.0"
     assert network.list_unconfirmed_hospitals() == [RECOVERING] * is_double_loss
 
     reason = "budget_unconfirmed" * is_double_loss if release == "0.3.0" else "needs_revision"

@@ -4,6 +4,7 @@ import collections
 
 import apsw
 
+from riverbend.migrations.earlier_restores import find_unreceipted_year, has_recovery_in_last_year
 from riverbend.migrations.format4.owner.machine import OwnerState as Format4State
 from riverbend.owner.state.debits import CONVERTED_POSITION_SETTING, get_lost_verdict_key
 from riverbend.owner.state.machine import OwnerState
@@ -17,6 +18,8 @@ def convert_tables(old: Format4State, database: apsw.Connection, _epoch: int) ->
     new.open(database)
     _derive_unresolved_charges(new)
     new.store.set_setting(CONVERTED_POSITION_SETTING, new.ledger.position)
+    if year := find_unreceipted_year(new.store):
+        new.recovery.record_unreceipted_year(year, has_recovery_in_last_year(new.store))
     new.flush()
 
 

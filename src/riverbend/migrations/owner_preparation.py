@@ -10,6 +10,7 @@ import os
 from dataclasses import dataclass
 
 from riverbend.consensus.replica import Replica
+from riverbend.migrations.earlier_restores import find_unreceipted_year
 from riverbend.migrations.format3 import store as old_store
 from riverbend.migrations.format3.identity import RevocationList as OldRevocationList
 from riverbend.migrations.format3.ledger import EarlierRunsEntry
@@ -102,7 +103,11 @@ class LedgerPreparation:
             )
         if self._get_old_state().restoration.list_revoked_positions(position):
             await self._commit_old_command(old_commands.UndoRevokedChanges(now, position))
-        if not is_double_loss(copies):
+        # See Recovery.may_lack_earlier_debits.
+        is_incomplete = copies.own_state == "lost" and find_unreceipted_year(
+            self._get_old_state().store
+        )
+        if not (is_incomplete or is_double_loss(copies)):
             await self._commit_old_command(
                 old_commands.ConfirmLedger(now, epoch, EarlierRunsEntry([], []), position)
             )

@@ -62,6 +62,7 @@ class LedgerSync:
         loss, origins = None, self.list_lost_origins()
         # Both groups have returned to a time before the chain's first receipt.
         is_forgotten = self._had_receipts and not (copies.receipted_position or copies.hub_position)
+        is_forgotten |= self._state.recovery.may_lack_earlier_debits(copies)
         if origins or is_forgotten or recovery.is_double_loss(copies):
             _logger.error("both copies of the ledger may have lost records", extra=copies._asdict())
             loss = LossEntry(max(self._state.budgets.year, get_utc_year(time.time()), 1), origins)

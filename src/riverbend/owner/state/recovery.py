@@ -132,6 +132,20 @@ class Recovery:
         for debit in self._debits.outbox.values():
             debit.sender = ANY_SENDER
 
+    def record_unreceipted_year(self, year: int, has_recovery: bool) -> None:
+        """Note that release 0.1 or 0.2 ran in year, and whether the ledger was recovered in it."""
+        self._store.set_setting("unreceipted_year", year)
+        self._store.set_setting("has_unreceipted_recovery", has_recovery)
+
+    def may_lack_earlier_debits(self, copies: Copies) -> bool:
+        """Tell whether a restore may have lost debits of the open year that never had a receipt."""
+        year = self._store.get_setting("unreceipted_year")
+        if not year or year < self._budgets.year or "loss_position" in self._ledger.values:
+            return False
+        # A chain at the hub restates every debit that the ledger had at its conversion.
+        is_restored = copies.own_state == "lost" and not copies.hub_position
+        return is_restored or bool(self._store.get_setting("has_unreceipted_recovery"))
+
     def is_replaying(self) -> bool:
         """Tell whether the tables lack some of the ledger's records."""
         return bool(self._store.get_setting("replay_position"))
