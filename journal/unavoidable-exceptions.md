@@ -14,12 +14,13 @@ The numbers are those of `docs/guarantees.md`.
    treats every debit that it takes over as sent.
 2. **No copy is left.** No rule can derive a record from disks that never had it. A further copy before each reply would only
    change which disks must be lost, and a hospital's copy of a submission would let absent hospitals stop submissions. When the loss
-   is known and concerns a ledger, the hospital refuses.
+   is known and concerns a ledger, the hospital refuses. The cases have their own arguments: [a request](bugs/undecided-request-lost-with-hub.md),
+   [a failed run](bugs/failed-run-is-lost.md), [a closure](bugs/resumption-replaces-lost-closure.md) and [an idempotency key](bugs/second-partial-after-double-loss.md).
 3. **Every holder is absent.** In one history the absent hospital holds a closure or a removal, and in the other it does not.
    Refusing is safe in both, so after a known loss the hub refuses what that hospital could contradict. The first version let runs and resumptions go ahead,
    and a reviewer showed that this was avoidable. What remains are the admin's and the authority's statements that hospitals will not return, without which a
-   restore could end their requests or the network for good; a network of two, in which either member would stop the other; and a closure that only an
-   offline client has. None affects a hospital's approval, budget or single partial. A rollback to images is the same case without the
+   restore could end their requests or the network for good; a network of two, in which either member would stop the other; and revoked hospitals that return
+   before any other. See [`max_runs`](bugs/restored-hub-passes-max-runs.md), [removals](bugs/membership-lost-with-hub.md) and [revocations](bugs/overlapping-removals-undo-a-revocation.md). None affects a hospital's approval, budget or single partial. A rollback to images is the same case without the
    knowledge that anything was lost.
 4. **Both copies are rolled back.** Images of both groups from one moment equal their disks after a power loss at that moment.
    Refusing would ask every data owner to confirm every budget after each power loss of the network. A hardware counter would tell
@@ -30,18 +31,13 @@ The numbers are those of `docs/guarantees.md`.
 6. **An unknown revocation.** A client that has never got the list, and reaches only the stolen keys, exchanges the bytes that it
    did before the theft. Lists that expire would bound the time, but need an online authority. An authority's disk image equals
    its disk before the later signatures; [the revocation counter](revocation-counter.md) has that case.
-7. **Debits of 0.1 and 0.2.** This is case 2 for records that those releases never copied.
+7. **Debits of 0.1 and 0.2.** This is case 2 for records that those releases never copied, where [the restore left no trace](bugs/going-back-forgets-debits.md).
 
 ## A majority after a power loss
 
 A rebooted replica cannot show that its disk is current, so in 0.3 a group waited for all of its replicas, and one machine that
-never returned stopped a hospital. A hospital acknowledges and releases only what the hub's copy has, and compares the copies after
-every epoch. So a majority that was silently rolled back can drop only records without a receipt, and a hospital now resumes with one.
-
-It first waits 10 s. Resuming at once would be as safe for receipted records, but the slowest machine to boot can still hold a
-revocation that has no receipt yet. A disk that is known to be old, empty or restored counts toward no such majority, and an empty
-log founds no group. The hub still waits for every replica: nothing holds a whole copy of its state, so one silently old disk,
-which the fault model allows, could lose an acknowledged request.
+never returned stopped a hospital. Release 0.4 let a hospital resume with a rebooted majority after 10 s, since it compares its ledger with the hub's copy.
+That [lost committed entries](bugs/majority-election-loses-commits.md) that had no receipt yet, so both kinds of group wait for every replica again.
 
 ## The client's copy
 

@@ -10,7 +10,9 @@
 the run then read `budget_exhausted` although it fitted, and the original call was refused. No record has the run's fingerprint. A run that excluded a hospital at its admission
 also stayed lost. A false reason is worse than a refusal, so the attempt was reverted.
 
-**What is left to try.** If no hospital pulled the run, two runs that differ only in their parameters leave equal disks. Each decline and each witness's entry
-would have to carry the fingerprint, and a read by id needs the whole document, which an outside witness must not get.
+**Today** the run is not found, and its idempotency key starts a new one. A run that the backup has is `interrupted`, and fails again when it is resumed.
 
-**Test.** `test_a_failed_run_since_the_backup_stays_readable` in `tests/hub/test_restore_limits.py`, as an expected failure.
+**Why no fix removes it.** A run can fail while none of its hospitals is reachable. If its client has not read it either, only the hub's disks ever had it, and after the restore
+every disk is as if it had never been submitted. A copy at a hospital before each acknowledgment would let absent hospitals stop submissions. Nothing was charged or shown for the lost run.
+
+**Test.** `test_a_failed_run_that_nobody_has_read_or_debited_is_not_computed_again` in `tests/hub/test_restore_limits.py`, as an expected failure.

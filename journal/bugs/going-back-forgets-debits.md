@@ -10,7 +10,16 @@ Found by an independent model tester of the operator's tools.
 exists and neither copy has a receipt of a chain, the hospital records a loss of both copies.
 
 **Open.** While the earlier release runs, only its data owner can make up for the loss, so the guide now gives her the steps. New data directories, or a
-first upgrade to 0.4, leave no file. A ledger that 0.1 or 0.2 restored may also lack debits without a receipt. Recording a loss for each such ledger was not
-attempted: it would stop hospitals after the loss of one copy, which the simulations of upgrades forbid.
+first upgrade to 0.4, leave no file.
 
-**Test.** `tests/formats/test_second_upgrade.py`, whose second test is expected to fail.
+## Ledgers that lost debits of 0.1 or 0.2
+
+Those releases sent an envelope before its receipt, so one restore can lose a debit from both copies. A model reviewer of the recorded faults noted that the upgrade can often see such a restore.
+
+The conversion now notes whether 0.1 or 0.2 ran in the open year. If so, and the old records have a recovery in that year or the ledger is being restored at the upgrade, the first session records
+a loss of both copies. The entry is not appended by the conversion, whose chain must equal the one that 0.4 built. The cost is one confirmation and new approvals, also where 0.3 made the restore in such a year and lost nothing.
+
+No fix can find the rest. An earlier release that restored a backup with every receipted record appended nothing. Its ledger and the hub's copy equal those of a hospital that
+was never restored and never answered that run. Refusing in both would void the approvals of every hospital that upgrades from those releases.
+
+**Tests.** `tests/formats/test_second_upgrade.py`, with an expected failure for the rest, and `test_open_runs_resume_under_their_debits`.

@@ -21,5 +21,6 @@ Each of them sends that partial once more.
 ## What remains
 
 The hospital still learns of the closure after its reader: 0.2 and 1.2 s later in two trials on a loaded machine, and for as long as its link is down. Until then a budget read
-shows that epsilon as reserved. Asking the hospital again instead of keeping its partial would close this, but a resumption would then wait for an absent hospital that has
-already answered. `tests/simulation/test_kept_partials.py` is the expected failure.
+shows that epsilon as unresolved, which says that it may have been read, and never as a plain reserve. A hospital that is cut off gets the same messages whether or not the run was resumed, so it can say no more.
+Asking it again instead of keeping its partial would close the gap, but would exclude an absent hospital whose partial a provisional result may have shown.
+`tests/simulation/test_kept_partials.py` is the expected failure.

@@ -17,7 +17,10 @@ its hospitals needs `certificate revoke --generation` at the authority.
 
 ## What remains
 
-With two members, the one that returns may be the removed one. Waiting for the other would let either stop the network after a restore.
+With two members, the one that returns may be the removed one. In one history it was removed while it was down, and in the other nobody was. Until the other member returns, the disks and
+messages are equal. Waiting for both would let either stop the network after a restore. Withholding the acknowledgment until the removed one is revoked would change the exit code, but not what the restored hub does.
+
+After a rollback to images, the hub's disks equal those after a power loss, until a hospital shows a later receipt. Refusing until every hospital has returned would let one paused hospital stop all reads after each power loss.
 
 ## Tests
 

@@ -19,8 +19,9 @@ After a restore, an absent hospital stops the runs of every request that names i
 
 ## What remains
 
-The admin's removal ends that wait, and the runs that only the removed hospital holds are then not counted. Otherwise one hospital that has left would end all
-of its requests at every later restore. Each remaining hospital still enforces `max_runs` on its own debits.
+The admin's removal ends that wait, and the runs that only the removed hospital holds are then not counted. In one history that hospital alone has answered `max_runs` lost runs,
+and in the other none. While it is absent, the disks and messages are equal. Refusing in both would let one hospital that has left end all of its requests at every later restore.
+Waiting for its revocation too would only move the same guess to the authority. Each remaining hospital still enforces `max_runs` on its own debits, so none answers more runs than it approved.
 
 ## Tests
 

@@ -12,7 +12,9 @@ The client stores each request that it submits beside its results. When the auth
 
 ## What remains
 
-Until that read, lists and the data owners' inboxes lack the request. A hospital's copy of every submission would let any researcher fill its disks.
+Until that read, lists and the data owners' inboxes lack the request. Only the lost disks and the author's client ever had it, so until she connects, the hub's disks and messages
+are those of a history without the request. It must answer an inbox in that history, and cannot tell the two apart. The only remedy is a further copy before the acknowledgment.
+At a hospital, that would stop submissions while it is absent, and let any researcher fill its disks with requests that nobody there has accepted.
 
 ## Tests
 

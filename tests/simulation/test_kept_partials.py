@@ -31,4 +31,6 @@ def test_a_budget_read_includes_a_kept_partial_that_has_been_read():
         assert scenario.get_budget().reserved
         scenario.is_lost = fetches_records
         assert scenario.resume_run(run_id).state == "complete"
-        require_outcome(scenario.get_budget().reserved, 0)
+        budget = scenario.get_budget()
+        assert budget.reserved == budget.unresolved
+        require_outcome(budget.unresolved, 0)
