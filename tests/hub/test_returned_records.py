@@ -6,9 +6,10 @@ from msgspec.structs import replace
 from riverbend import ConflictError, InvalidRequestError, NotFoundError, PermissionDeniedError
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import RunRecord, decode_closure
-from riverbend.protocol.documents import PartialDocument
+from riverbend.protocol.documents import PartialDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.network_records import MembershipDocument
+from tests.hub.harness import build_request
 from tests.hub.histories import get_run_id
 from tests.hub.test_closures import finish_run
 
@@ -147,3 +148,17 @@ def test_a_removed_hospital_cannot_return_its_own_admission(network, signer):
     network.b.network_records = replace(network.b.network_records, memberships=[signed])
     network.sync("bac")
     assert network.list_members() == "ac"
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_a_request_with_invented_hospitals_stops_no_hub_that_has_lost_nothing(network, is_rebooted):
+    datasets = tuple(f"{name}/visits" for name in "awxyz")
+    network.request = network.rika.sign("request", encode(build_request(datasets, 1)))
+    network.request_id = compute_request_id(network.request.payload)
+    network.a.decide("approve")
+    if is_rebooted:
+        network.reboot()
+        network.sync("abc")
+    data_owner = network.issue_credentials("a-owner", "data_owner", "a")
+    network.call(hub_calls.ReturnRequest(network.request), data_owner)
+    assert network.list_members() == "abc"

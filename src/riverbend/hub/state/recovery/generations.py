@@ -111,6 +111,9 @@ class Generations:
 
     def expect_owners(self, names: Iterable[str]) -> None:
         """Await the hospitals of a returned request. Just after an upgrade, none has a roster."""
+        # Without a loss the roster is whole, and the request's author has invented any other name.
+        if not any(map(self._owners.is_copy_lost, self._owners.unsynced_names)):
+            return
         for name in sorted(set(names) - self._owners.get_network_records().roster.keys()):
             self.lose_copy(name)
 
