@@ -174,6 +174,9 @@ def _start_cluster(cluster: LocalCluster, data_directory: Path | None) -> None:
     names = cluster.get_node_names()
     snapshot_ids = install_snapshots(cluster, names, data_directory)
     stopped_names = [name for name in names if cluster.get_pid(name) is None]
+    if stopped_names == names:
+        paths = find_snapshots(cluster, names)
+        cluster.resize_nodes([paths[hospital] for hospital in cluster.hospitals])
     started_at = time.monotonic()
     for name in stopped_names:
         cluster.start(name)

@@ -4,12 +4,17 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
+from riverbend.deploy import provisioning
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings, plan_data_memory, plan_worker_counts
-from riverbend.engine.synthetic import create_synthetic_snapshot, split_row_counts
+from riverbend.engine.synthetic import create_synthetic_snapshot, generate_batches, split_row_counts
 from riverbend.protocol.schema import load_default_schema
+from riverbend.storage.array_groups import count_nominal_bytes, list_array_groups
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.writer import write_snapshot
 from riverbend.system.configuration import Member, Profile, load_config, split_address
 from riverbend.system.errors import UnavailableError
 
@@ -43,6 +48,28 @@ def test_only_hospitals_that_divide_their_segments_get_workers_for_margins():
     assert undivided == plan_worker_counts(settings, row_counts, 32)
     added_counts = [divided[name] - undivided[name] for name in settings.get_hospital_names()]
     assert added_counts == sorted(added_counts) and set(added_counts) == {0, 3}
+
+
+def test_nodes_hold_their_segments_of_a_snapshot_with_more_than_its_rows_need(
+    tmp_path, monkeypatch
+):
+    def edit_config(config):
+        return replace(config, worker_count=9) if config.name == "hospital-01-3" else config
+
+    # The rows need 12 segments, and the machine's memory holds a third of them on each replica.
+    monkeypatch.setattr(provisioning, "SEGMENT_ROW_COUNT", 1000)
+    monkeypatch.setattr(provisioning, "read_memory_bytes", lambda: 15 << 30)
+    schema = load_default_schema()
+    batches = generate_batches(schema, 11_700, seed=0)
+    path = tmp_path / write_snapshot(batches, schema, tmp_path, segment_row_count=800)
+    assert len(open_snapshot(path).segments) == 15
+    settings = ClusterSettings(hospital_count=1, snapshot_paths=[str(path)])
+    cluster = LocalCluster.provision(tmp_path / "cluster", settings, edit_config=edit_config)
+    cluster.load_data()
+    config = cluster.load_node_config("hospital-01-1")
+    assert config.data_memory_bytes >= 5 * count_nominal_bytes(list_array_groups(schema))
+    assert cluster.get_config_path(config.name).stat().st_mode & 0o777 == 0o600
+    assert cluster.load_node_config("hospital-01-3").worker_count == 9
 
 
 def test_directory_for_other_machines_can_be_moved(tmp_path):

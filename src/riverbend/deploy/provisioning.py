@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -118,6 +118,13 @@ class ClusterManifest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     is_initialized: bool = False
 
 
+class NodeSize(NamedTuple):
+    """The fields of NodeConfig that divide one machine among a cluster's nodes."""
+
+    worker_count: int = 0
+    data_memory_bytes: int = 0
+
+
 def get_profile_path(directory: Path, name: str) -> Path:
     """Return the profile of a user of the cluster in directory."""
     return directory / "profiles" / f"{name}.toml"
@@ -165,11 +172,10 @@ def provision_network(
 ) -> None:
     """Write authority/, keys/, nodes/ and profiles/. members gives addresses by node name."""
     node_groups = settings.get_node_groups()
-    # Nodes on other machines derive both from their own machine.
-    worker_counts, data_bytes = {}, {}
+    # Nodes on other machines derive their sizes from their own machine.
+    sizes = {}
     if members is None:
-        data_bytes = plan_data_memory(settings, row_counts, read_memory_bytes())
-        worker_counts = plan_worker_counts(settings, row_counts, count_cores(), data_bytes)
+        sizes = plan_node_sizes(settings, row_counts)
         addresses = iter(choose_addresses(2 * len(node_groups)))
         members = {name: Member(name, next(addresses), next(addresses)) for name in node_groups}
     groups: dict[str, list[Member]] = {}
@@ -192,8 +198,8 @@ def provision_network(
             data_directory=f"../../data/{name}",
             witness_directory=choose_witness_directory(name),
             hub_addresses=[] if group == HUB_GROUP else hub_addresses,
-            worker_count=worker_counts.get(group, 0),
-            data_memory_bytes=data_bytes.get(group, 0),
+            worker_count=sizes.get(group, NodeSize()).worker_count,
+            data_memory_bytes=sizes.get(group, NodeSize()).data_memory_bytes,
             **get_relative_paths(files, node_directory),
         )
         write_config(node_directory / "node.toml", edit_config(config) if edit_config else config)
@@ -207,11 +213,21 @@ def provision_network(
         write_profile(profile_path, files, role, hub_addresses, owner_addresses)
 
 
+def plan_node_sizes(
+    settings: ClusterSettings, row_counts: list[int], segment_counts: list[int] | None = None
+) -> dict[str, NodeSize]:
+    """Return the size of each group's nodes on this machine. By default, segments are full."""
+    data_bytes = plan_data_memory(settings, row_counts, read_memory_bytes(), segment_counts)
+    counts = plan_worker_counts(settings, row_counts, count_cores(), data_bytes, segment_counts)
+    return {group: NodeSize(count, data_bytes.get(group, 0)) for group, count in counts.items()}
+
+
 def plan_worker_counts(
     settings: ClusterSettings,
     row_counts: list[int],
     core_count: int,
     data_bytes: dict[str, int] | None = None,
+    segment_counts: list[int] | None = None,
 ) -> dict[str, int]:
     """Return worker_count for the nodes of each group, when all share core_count cores.
 
@@ -225,20 +241,28 @@ def plan_worker_counts(
     worker_counts = {HUB_GROUP: max(1, gateway_count)}
     workers_per_row = _WORKERS_PER_CORE * core_count / max(1, sum(row_counts))
     segment_bytes = count_nominal_bytes(list_array_groups(settings.schema))
-    for hospital, row_count in zip(settings.get_hospital_names(), row_counts, strict=True):
+    for row_count, hospital, segment_count in _list_hospitals(settings, row_counts, segment_counts):
         share = round(workers_per_row * row_count / settings.replica_count)
-        if data_bytes and data_bytes[hospital] < _count_segments(row_count) * segment_bytes:
+        if data_bytes and data_bytes[hospital] < segment_count * segment_bytes:
             share += _MARGIN_WORKER_COUNT
         worker_counts[hospital] = max(1, min(share, math.ceil(row_count / _MIN_ROWS_PER_WORKER)))
     return worker_counts
 
 
-def _count_segments(row_count: int) -> int:
-    return max(math.ceil(row_count / SEGMENT_ROW_COUNT), 1)
+def _list_hospitals(
+    settings: ClusterSettings, row_counts: list[int], segment_counts: list[int] | None
+) -> list[tuple[int, str, int]]:
+    """Return each hospital's row count, name and segment count, which is at least 1."""
+    counts = segment_counts or [math.ceil(count / SEGMENT_ROW_COUNT) for count in row_counts]
+    names = settings.get_hospital_names()
+    return list(zip(row_counts, names, (max(count, 1) for count in counts), strict=True))
 
 
 def plan_data_memory(
-    settings: ClusterSettings, row_counts: list[int], memory_bytes: int
+    settings: ClusterSettings,
+    row_counts: list[int],
+    memory_bytes: int,
+    segment_counts: list[int] | None = None,
 ) -> dict[str, int]:
     """Return data_memory_bytes for the nodes of each hospital, when all share memory_bytes.
 
@@ -251,8 +275,7 @@ def plan_data_memory(
     spare_bytes = max(spare_bytes, memory_bytes // 8)
     # From here on, the unit is a full segment on each replica of one hospital.
     capacity = spare_bytes / (_REAL_SIZE_SHARE * segment_bytes * replica_count)
-    for row_count, name in sorted(zip(row_counts, settings.get_hospital_names(), strict=True)):
-        count = _count_segments(row_count)
+    for row_count, name, count in sorted(_list_hospitals(settings, row_counts, segment_counts)):
         parts = (list_part_segments(count, index, replica_count) for index in range(replica_count))
         preferred_count = count if count < replica_count else max(map(len, parts))
         sizes[name] = preferred_count, count, row_count / SEGMENT_ROW_COUNT / count

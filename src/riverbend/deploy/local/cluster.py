@@ -23,6 +23,7 @@ import msgspec
 
 import riverbend
 from riverbend.client.synchronous import Client
+from riverbend.deploy.files import write_config
 from riverbend.deploy.local.data import (
     ProgressCallback,
     create_snapshots,
@@ -42,6 +43,7 @@ from riverbend.deploy.provisioning import (
     ClusterSettings,
     ConfigEditor,
     get_profile_path,
+    plan_node_sizes,
     provision_network,
     validate_settings,
 )
@@ -50,6 +52,7 @@ from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig, Profil
 from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
 from riverbend.system.files import read_file, replace_file
 from riverbend.system.retries import iterate_attempts
+from riverbend.system.toml_files import read_toml_file
 from riverbend.transport.identity import Credentials
 
 MANIFEST_NAME = "cluster.json"
@@ -244,9 +247,31 @@ class LocalCluster:
             for directory in other_directories:
                 link_snapshot(first_directory / snapshot_ids[hospital], directory)
         if names is None:
+            if self.settings.data_files or self.settings.snapshot_paths:
+                self.resize_nodes([first_directories[n] / snapshot_ids[n] for n in self.hospitals])
             self._manifest.snapshot_ids = snapshot_ids
             self._save_manifest()
         return snapshot_ids
+
+    def resize_nodes(self, snapshot_paths: list[Path]) -> None:
+        """Before the nodes start, size them for each hospital's snapshot. Edited sizes are kept.
+
+        A file's size only estimates its rows, and an import has up to a quarter more segments than
+        they need. A node that cannot hold its preferred segments would load some for every scan.
+        """
+        from riverbend.storage.snapshot import open_snapshot
+
+        snapshots = list(map(open_snapshot, snapshot_paths))
+        counts = [item.row_count for item in snapshots], [len(item.segments) for item in snapshots]
+        estimated_sizes = plan_node_sizes(self.settings, estimate_row_counts(self.settings))
+        sizes = plan_node_sizes(self.settings, *counts)
+        for path in map(self.get_config_path, self.get_node_names()):
+            config = read_toml_file(path, NodeConfig, "node configuration")
+            if (config.worker_count, config.data_memory_bytes) == estimated_sizes[config.group]:
+                config = msgspec.structs.replace(config, **sizes[config.group]._asdict())
+                (new_path := path.with_suffix(".new")).unlink(missing_ok=True)
+                write_config(new_path, config)
+                new_path.replace(path)
 
     def get_snapshot_path(self, hospital: str) -> Path:
         """Return the snapshot with which a hospital was created, on its first replica."""
