@@ -58,7 +58,7 @@ def test_nodes_hold_their_segments_of_a_snapshot_with_more_than_its_rows_need(
 
     # The rows need 12 segments, and the machine's memory holds a third of them on each replica.
     monkeypatch.setattr(provisioning, "SEGMENT_ROW_COUNT", 1000)
-    monkeypatch.setattr(provisioning, "read_memory_bytes", lambda: 15 << 30)
+    monkeypatch.setattr(provisioning, "read_memory_bytes", lambda: 6 << 30)
     schema = load_default_schema()
     batches = generate_batches(schema, 11_700, seed=0)
     path = tmp_path / write_snapshot(batches, schema, tmp_path, segment_row_count=800)
