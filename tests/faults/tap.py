@@ -6,9 +6,11 @@ import time
 
 import msgspec
 
+from riverbend.hub.gateway.uploads import UploadStore
 from riverbend.protocol.documents import PartialDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import Answer, Outcome, Report, ReturnRecords
+from riverbend.protocol.uploads import UploadSlice
 from riverbend.transport.rpc import FrameKind
 from tests.faults import history
 
@@ -31,6 +33,8 @@ class Tap:
         self._record_event, self._owner, self._node = record_event, owner, node
         self._owner_bytes, self._hub_bytes = bytearray(), bytearray()
         self._run_ids_by_call = {}
+        # An uploaded envelope leaves with its key.
+        self._uploads = UploadStore()
 
     def observe_owner(self, data):
         self._owner_bytes += data
@@ -40,7 +44,9 @@ class Tap:
                 report = decode(body, Report)
                 self._run_ids_by_call[call_id] = [answer.run_id for answer in report.answers]
                 for answer in report.answers:
-                    self._record_answer(answer)
+                    self._record_answer(self._uploads.resolve_answer(self._owner, answer))
+            elif call_name == UploadSlice.__name__:
+                self._uploads.add_slice(self._owner, decode(body, UploadSlice))
             elif call_name == ReturnRecords.__name__:
                 for record in decode(body, ReturnRecords).runs:
                     run_id = decode(record.run.payload, RunDocument).compute_id()

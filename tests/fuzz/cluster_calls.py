@@ -15,6 +15,7 @@ from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.network_records import MembershipDocument, NetworkRecords
 from riverbend.protocol.reservations import ReserveDebits
+from riverbend.protocol.uploads import UploadSlice
 from riverbend.system.configuration import Member
 from tests.fuzz import corpus
 from tests.fuzz.hub_state import build_report
@@ -124,6 +125,7 @@ class CallGenerator:
         node_calls = [
             hub_calls.OpenSession(rng.randbytes(16)),
             hub_calls.ListReceipts(100),
+            UploadSlice(bytes(32), rng.choice([0, 100]), bytes(100)),
             hub_calls.PullWork(0, 0, 0, 0.01),
             hub_calls.PullWork(rng.randrange(3), 0, 0, 0.01, self.session, rng.random() < 0.5),
             hub_calls.GetIntegration(request_id),

@@ -87,7 +87,8 @@ def test_only_a_backlog_makes_a_pull_skip_late_runs(
     call = PullWork(
         0, 0, 0, max_byte_count=max_byte_count, min_remaining_seconds=min_remaining_seconds
     )
-    assert [run.sequence for run in _select_runs(stream, call, now=0)] == expected
+    page, deferred = _select_runs(stream, call, now=0)
+    assert [run.sequence for run in page] == expected and not deferred
 
 
 def test_a_large_envelope_is_not_timely_until_the_upload_rate_is_measured(link):

@@ -1,60 +1,147 @@
-"""One researcher's large messages on a link of 1 Mbit/s, beside another researcher's count."""
+"""One researcher's large messages on a link of 1 Mbit/s, beside other runs."""
 
 import asyncio
-import math
-from types import SimpleNamespace
-from unittest import mock
+import functools
 
-from riverbend.hub.gateway.pulls import _select_runs, _Stream
+import pytest
+
+from riverbend.hub.gateway import pulls
+from riverbend.hub.gateway.uploads import UploadStore
 from riverbend.hub.messages import OpenedRun
-from riverbend.owner.leader.envelopes import Sender
-from riverbend.owner.leader.escrow_window import EscrowWindow
-from riverbend.owner.leader.hub_link import HubLink
-from riverbend.owner.leader.reports import ReportStream
-from riverbend.protocol.hub_calls import PullWork
-from tests.owner.state_harness import DATASET, SENDER, UNIT, OwnerHarness
-from tests.simulation.network_scenario import mark_known_issue, require_outcome
+from riverbend.protocol import uploads
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.hub_calls import Answer, PullWork, Report
+from tests.simulation.network_scenario import OWNER, open_scenario
 
 BYTES_PER_SECOND = 125_000
 
 
-async def build_claims(owner, remaining_seconds):
-    """Return the next report's claims on the measured link, while the run "large" is open."""
-    link, sender = HubLink(mock.Mock()), Sender(witness=None)
-    link.estimator.record_report(0, 1, BYTES_PER_SECOND)
-    link.record_answer(link.get_time() + 3600)
-    link.expiry_times["large"], sender.id = link.get_time() + remaining_seconds, SENDER
-    queue = SimpleNamespace(sender=sender, window=EscrowWindow(owner.state), verdicts={})
-    receipts = SimpleNamespace(position=owner.state.ledger.position)
-    return list(ReportStream(owner.state, link, 1, queue, receipts)._build_claims()[0].values())
+class NarrowLink:
+    """Each direction carries one message at a time."""
+
+    def __init__(self, scenario):
+        self.calls, self.max_transfer_seconds = [], 0
+        for node in scenario.deployment.list_nodes(OWNER):
+            locks = asyncio.Lock(), asyncio.Lock()
+            node.hub.call = functools.partial(self._call_hub, node.hub.call, locks)
+
+    async def _transfer_message(self, lock, message):
+        seconds = len(encode(message)) / BYTES_PER_SECOND
+        self.max_transfer_seconds = max(self.max_transfer_seconds, seconds)
+        async with lock:
+            await asyncio.sleep(seconds)
+
+    async def _call_hub(self, call_hub, locks, call, *arguments):
+        self.calls.append(call)
+        await self._transfer_message(locks[0], call)
+        reply = await call_hub(call, *arguments)
+        await self._transfer_message(locks[1], reply)
+        return reply
 
 
-@mark_known_issue("a debit whose envelope would be late stays held until its run ends")
-def test_an_envelope_that_cannot_arrive_in_time_does_not_fill_the_escrow_window():
-    owner = OwnerHarness()
-    owner.integrate()
-    assert owner.hold("large", UNIT // 2, partial=bytes(60 * BYTES_PER_SECOND)) == "held"
-    (claim,) = asyncio.run(build_claims(owner, remaining_seconds=60))
-    assert not claim.partial
-    has_room = EscrowWindow(owner.state).may_hold(DATASET, owner.get_budget().held, UNIT // 2)
-    require_outcome(has_room or bool(claim.decline_reason), True)
+@pytest.fixture
+def scenario():
+    with open_scenario(seed=1) as scenario:
+        scenario.set_policy(accountant="basic", request_cap=None, researcher_cap=None)
+        scenario.set_policy(escrow_allowance=0, budget=100 * scenario.workload.epsilon)
+        scenario.link = NarrowLink(scenario)
+        yield scenario
 
 
-@mark_known_issue("an envelope is one message, on the connection that also carries pulls")
-def test_no_report_takes_the_link_for_over_two_seconds():
-    owner = OwnerHarness()
-    owner.integrate()
-    assert owner.hold("large", partial=bytes(15 * BYTES_PER_SECOND)) == "held"
-    byte_count = sum(len(claim.partial) for claim in asyncio.run(build_claims(owner, math.inf)))
-    assert byte_count
-    require_outcome(byte_count <= 2 * BYTES_PER_SECOND, True)
+def start_large_runs(scenario, run_count, transfer_seconds, deadline_seconds):
+    scenario.deployment.envelope_padding = bytes(transfer_seconds * BYTES_PER_SECOND)
+    run_ids = [scenario.submit_run(deadline_seconds) for _ in range(run_count)]
+    scenario.simulation.run_for(3)
+    scenario.deployment.envelope_padding = b""
+    return run_ids
 
 
-@mark_known_issue("pulls carry runs strictly in the order of their admission")
-def test_a_run_with_a_near_deadline_is_pulled_before_a_backlog_of_long_parameter_lists():
+def execute_small_runs(scenario, run_count):
+    answers = []
+    for _ in range(run_count):
+        answers.append(scenario.wait_for_answer(scenario.submit_run(deadline_seconds=4)))
+        scenario.simulation.run_for(2)
+    return set(answers)
+
+
+def test_small_runs_pass_large_envelopes_whose_slices_are_sent_once(scenario):
+    run_ids = start_large_runs(scenario, 3, transfer_seconds=8, deadline_seconds=50)
+    assert execute_small_runs(scenario, 8) == {"delivered"}
+    assert set(map(scenario.wait_for_answer, run_ids)) == {"delivered"}
+    assert scenario.link.max_transfer_seconds < 1
+    byte_count = sum(len(encode(call)) for call in scenario.link.calls)
+    assert byte_count < 1.1 * 3 * 8 * BYTES_PER_SECOND
+
+
+def test_many_envelopes_of_medium_size_do_not_form_one_long_report(scenario):
+    scenario.set_policy(escrow_allowance=10**10)
+    scenario.deployment.envelope_padding = bytes(30_000)
+    run_ids = [scenario.submit_run() for _ in range(40)]
+    assert set(map(scenario.wait_for_answer, run_ids)) == {"delivered"}
+    assert scenario.link.max_transfer_seconds < 2
+
+
+def test_an_envelope_that_cannot_arrive_in_time_has_no_debit_and_delays_no_other(scenario):
+    [late_id] = start_large_runs(scenario, 1, transfer_seconds=25, deadline_seconds=20)
+    [timely_id] = start_large_runs(scenario, 1, transfer_seconds=5, deadline_seconds=14)
+    assert execute_small_runs(scenario, 4) == {"delivered"}
+    assert scenario.wait_for_answer(timely_id) == "delivered"
+    assert scenario.wait_for_answer(late_id) == "deadline"
+    assert late_id not in scenario.checker.ledgers.models[OWNER].debits
+    slices = [call.data for call in scenario.link.calls if isinstance(call, uploads.UploadSlice)]
+    assert slices and not any(bytes(64) in data for data in slices)
+
+
+def test_an_upload_that_its_gateway_has_lost_is_sent_again(scenario, monkeypatch):
+    add_slice, lost_counts = UploadStore.add_slice, []
+
+    def lose_upload(store, owner, call):
+        byte_count = add_slice(store, owner, call)
+        is_checker = store is scenario.checker.envelopes._uploads
+        if byte_count > 3 * BYTES_PER_SECOND and not (lost_counts or is_checker):
+            lost_counts.append(len(store._uploads[owner].pop(call.upload_id)))
+        return byte_count
+
+    monkeypatch.setattr(UploadStore, "add_slice", lose_upload)
+    [run_id] = start_large_runs(scenario, 1, transfer_seconds=3, deadline_seconds=30)
+    assert scenario.wait_for_answer(run_id) == "delivered" and lost_counts
+    reports = [call for call in scenario.link.calls if isinstance(call, Report)]
+    assert len({item.upload_key for call in reports for item in call.answers} - {b""}) == 2
+
+
+def test_a_new_leader_uploads_the_envelope_of_a_held_debit(scenario):
+    scenario.deployment.envelope_padding = bytes(3 * BYTES_PER_SECOND)
+    scenario.start_run(on_hold=lambda: scenario.deployment.groups[OWNER].find_leader().pause())
+    assert scenario.wait_for_answer(scenario.run_id) == "delivered"
+
+
+def test_an_upload_serves_only_its_owner_and_only_when_complete():
+    store, key = UploadStore(), bytes(range(32))
+    ciphertext, upload_id = uploads.encrypt_upload(key, b"partial"), uploads.compute_upload_id(key)
+    claim = Answer("run", commitment=b"commitment", upload_key=key)
+    for offset, expected_count in ((5, 0), (0, 5), (0, 5)):
+        call = uploads.UploadSlice(upload_id, offset, ciphertext[offset : offset + 5])
+        assert store.add_slice("a", call) == expected_count
+    assert store.resolve_answer("a", claim) == Answer("run")
+    store.add_slice("a", uploads.UploadSlice(upload_id, 5, ciphertext[5:]))
+    assert store.resolve_answer("a", claim) == Answer("run", "", b"partial", b"commitment")
+    assert store.resolve_answer("b", claim) == Answer("run")
+
+
+def test_a_small_run_is_pulled_ahead_of_a_backlog_of_long_parameter_lists():
     runs = {number: OpenedRun(number, 3600, bytes(30_000)) for number in range(1, 220)}
     runs[220] = OpenedRun(220, 30, bytes(500))
     call = PullWork(0, 0, 0, max_byte_count=BYTES_PER_SECOND)
-    page = _select_runs(_Stream(runs=runs), call, now=0)
-    assert page
-    require_outcome(runs[220] in page, True)
+    page, deferred = pulls._select_runs(pulls._Stream(runs=runs), call, now=0)
+    assert page == [runs.pop(220)] and deferred == list(runs.values())
+
+
+def test_announced_runs_are_fetched_and_answered(scenario, monkeypatch):
+    monkeypatch.setattr(pulls, "_MAX_BACKLOG_RUN_BYTES", 0)
+    monkeypatch.setattr(pulls.messages, "MAX_PULL_BYTES", 1000)
+    announce_run, announced = pulls._announce_run, []
+    monkeypatch.setattr(
+        pulls, "_announce_run", lambda *items: announced.append(items) or announce_run(*items)
+    )
+    run_ids = [scenario.submit_run() for _ in range(30)]
+    assert set(map(scenario.wait_for_answer, run_ids)) == {"delivered"} and announced

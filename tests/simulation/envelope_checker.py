@@ -4,10 +4,12 @@ import collections
 import math
 from dataclasses import dataclass, field
 
+from riverbend.hub.gateway.uploads import UploadStore
 from riverbend.protocol import hub_calls, ledger
 from riverbend.protocol.closures import DELIVERED, RunRecord
 from riverbend.protocol.documents import PartialDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.uploads import UploadSlice
 
 
 @dataclass
@@ -40,6 +42,8 @@ class EnvelopeChecker:
         self._sent_commitments = {}
         # By (owner, session number).
         self._sessions = {}
+        # An uploaded envelope leaves with its key, whichever gateway has its slices.
+        self._uploads = UploadStore()
         self._follower_pull_times = collections.defaultdict(set)
 
     def has_left(self, commitment):
@@ -67,11 +71,15 @@ class EnvelopeChecker:
         if isinstance(call, hub_calls.Report):
             is_deposed = replica is not self._deployment.groups[owner].find_leader()
             self._path_counts["report of a deposed leader"] += is_deposed
-            for answer in call.answers:
+            for sent in call.answers:
+                answer = self._uploads.resolve_answer(owner, sent)
+                assert answer.partial or not sent.upload_key, "a key was sent before its upload"
                 if answer.partial:
                     self._check_claim(owner, self._sessions.get((owner, call.session)), answer)
                 elif not answer.decline_reason:
                     self._path_counts["query"] += 1
+        elif isinstance(call, UploadSlice):
+            self._uploads.add_slice(owner, call)
         elif isinstance(call, hub_calls.ReturnRecords):
             for record in call.runs:
                 run_id = decode(record.run.payload, RunDocument).compute_id()

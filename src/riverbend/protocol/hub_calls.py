@@ -418,6 +418,16 @@ class OpenRun(msgspec.Struct, frozen=True, array_like=True):
     follows_loss: bool = False
 
 
+class DeferredRun(msgspec.Struct, frozen=True, array_like=True):
+    """An OpenRun whose document the owner must read with FetchRunRecords."""
+
+    sequence: Count
+    remaining_seconds: float
+    run_id: Name
+    researcher: Name
+    follows_loss: bool = False
+
+
 class Cancellation(msgspec.Struct, frozen=True, array_like=True):
     """Asks a hospital to veto a request for one dataset, unless it has decided it."""
 
@@ -464,6 +474,8 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     previous_sequence: Count = 0
     # Set if the call has with_closures.
     closures: ClosurePage | None = None
+    # The large runs of a backlog. With runs, they are consecutive among the owner's open runs.
+    deferred_runs: list[DeferredRun] = []
 
 
 class PullWork(Call[Work], frozen=True):
@@ -520,6 +532,8 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     charge: Count | None = None
     # The hub drops it. An owner measures its link with it.
     padding: bytes = b""
+    # In place of partial, the key of its upload. A gateway that lacks that treats this as a query.
+    upload_key: Digest = b""
 
 
 class Outcome(enum.IntEnum):

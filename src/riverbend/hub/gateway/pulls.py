@@ -14,12 +14,15 @@ from riverbend.hub.gateway.closure_queue import ClosureQueue
 from riverbend.hub.link import ReplicaLink
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
-from riverbend.protocol.encoding import Signed
+from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.network_records import NetworkRecords
 from riverbend.transport.identity import Identity
 
 # A stream that has had no pull for this long is dropped: its owner uses another gateway.
 _IDLE_STREAM_SECONDS = 3.0
+# In a backlog, a larger run is only announced. That takes about the second number of bytes.
+_MAX_BACKLOG_RUN_BYTES, _DEFERRED_RUN_BYTES = 2**11, 64
 
 
 @dataclass(slots=True)
@@ -169,7 +172,7 @@ class PullStreams:
         self, stream: _Stream, call: hub_calls.PullWork, started_at: float
     ) -> hub_calls.Work:
         now, previous_sequence = self._loop.time(), stream.sent_sequence
-        page = _select_runs(stream, call, now) if stream.is_synced else []
+        page, deferred = _select_runs(stream, call, now) if stream.is_synced else ([], [])
         runs = [
             hub_calls.OpenRun(
                 run.sequence,
@@ -179,8 +182,9 @@ class PullStreams:
             )
             for run in page
         ]
-        if runs:
-            stream.sent_sequence = runs[-1].sequence
+        stream.sent_sequence = max(
+            (run.sequence for run in page + deferred), default=previous_sequence
+        )
         if not call.with_closures:
             stream.closures.discard_items()
         free_byte_count = _get_page_bytes(call) - sum(len(run.signed) for run in page)
@@ -200,6 +204,7 @@ class PullStreams:
             preferred_address=self._preferred_address,
             previous_sequence=previous_sequence,
             closures=closures,
+            deferred_runs=[_announce_run(run, now) for run in deferred],
         )
 
 
@@ -207,15 +212,34 @@ def _get_page_bytes(call: hub_calls.PullWork) -> int:
     return min(call.max_byte_count, messages.MAX_PULL_BYTES)
 
 
-def _select_runs(stream: _Stream, call: hub_calls.PullWork, now: float) -> list[messages.OpenedRun]:
-    """Under overload the oldest runs are all late, and would take the whole of a narrow link."""
+def _announce_run(run: messages.OpenedRun, now: float) -> hub_calls.DeferredRun:
+    document = decode(decode(run.signed, Signed).payload, RunDocument)
+    fields = (run.expiry_time - now, document.compute_id(), document.researcher)
+    return hub_calls.DeferredRun(run.sequence, *fields, run.follows_loss)
+
+
+def _select_runs(
+    stream: _Stream, call: hub_calls.PullWork, now: float
+) -> tuple[list[messages.OpenedRun], list[messages.OpenedRun]]:
+    """Return the runs to send whole, and those to announce, so that they delay no later run."""
     runs = [run for run in stream.runs.values() if run.sequence > stream.sent_sequence]
     page, has_more_runs = messages.take_page(runs, call.max_byte_count)
-    if has_more_runs:
-        timely_runs = (run for run in runs if run.expiry_time - now > call.min_remaining_seconds)
-        # Only a run moves the owner's cursor.
-        page = messages.take_page(timely_runs, call.max_byte_count)[0] or runs[-1:]
-    return page
+    if not has_more_runs:
+        return page, []
+    # Under overload the oldest runs are all late, and would take the whole of a narrow link.
+    timely_runs = [run for run in runs if run.expiry_time - now > call.min_remaining_seconds]
+    page, deferred, byte_count = [], [], 0
+    # Only a run moves the owner's cursor.
+    for run in timely_runs or runs[-1:]:
+        if len(run.signed) > _MAX_BACKLOG_RUN_BYTES:
+            deferred.append(run)
+            byte_count += _DEFERRED_RUN_BYTES
+        else:
+            page.append(run)
+            byte_count += len(run.signed)
+        if byte_count >= _get_page_bytes(call):
+            break
+    return page, deferred
 
 
 def _has_work(stream: _Stream, call: hub_calls.PullWork) -> bool:

@@ -9,11 +9,13 @@ from riverbend.hub import messages
 from riverbend.hub.batching import Batcher
 from riverbend.hub.blobs.format import BlobBuilder, Item, get_item_length
 from riverbend.hub.blobs.store import BlobStore
+from riverbend.hub.gateway.uploads import UploadStore
 from riverbend.hub.link import ReplicaLink, decode_errors
 from riverbend.hub.state.commands import LoggedReport, LoggedReturn, ReportGroup, StartSession
 from riverbend.protocol import hub_calls
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.protocol.hub_calls import Outcome, Report
+from riverbend.protocol.uploads import UploadSlice
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.identity import Identity
 
@@ -67,6 +69,7 @@ class ReportApi:
     def __init__(self, link: ReplicaLink, store: BlobStore) -> None:
         self._link = link
         self._store = store
+        self._uploads = UploadStore()
         # One chunk is written at a time, and the commits of earlier ones overlap with it.
         self._reports: Batcher[_Logged, _PendingCommit] = Batcher(
             self._write_reports, 0, max_concurrent_count=1
@@ -79,7 +82,15 @@ class ReportApi:
 
     async def apply_report(self, caller: Identity, call: Report) -> list[Outcome]:
         """Answer Report."""
-        return await self.commit_input(split_report(caller.group, call))
+        owner = caller.group
+        answers = [self._uploads.resolve_answer(owner, answer) for answer in call.answers]
+        outcomes = await self.commit_input(split_report(owner, replace(call, answers=answers)))
+        self._uploads.delete_uploads(owner, call.answers)
+        return outcomes
+
+    async def add_slice(self, caller: Identity, call: UploadSlice) -> int:
+        """Answer UploadSlice."""
+        return self._uploads.add_slice(caller.group, call)
 
     async def commit_input(self, logged: _Logged) -> list[Outcome]:
         """Store the contents in logged, and commit the rest."""

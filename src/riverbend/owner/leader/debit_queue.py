@@ -199,6 +199,8 @@ class DebitQueue:
         taken, blocking_holds, byte_count = [], dict[str, _QueuedHold](), 0
         self._blocking_holds = {}
         max_byte_count = self._holds.choose_batch_bytes(self._get_time(), _MAX_BATCH_BYTES)
+        # The receipt of the batch has the parameters of each run, and is one message.
+        free_receipt_bytes = self.estimator.compute_report_bytes()
         for queued in self._list_holds():
             terms = queued.hold.terms
             if self._needs_window(queued.hold):
@@ -209,7 +211,10 @@ class DebitQueue:
                     blocking_holds[terms.dataset] = queued
                     continue
             taken.append(queued)
-            if (byte_count := byte_count + self._holds.serve_item(queued)) >= max_byte_count:
+            byte_count += self._holds.serve_item(queued)
+            if isinstance(queued.hold, Hold):
+                free_receipt_bytes -= len(encode(queued.hold.parameters))
+            if byte_count >= max_byte_count or free_receipt_bytes <= 0:
                 return taken
         self._blocking_holds = blocking_holds
         return taken

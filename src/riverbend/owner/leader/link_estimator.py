@@ -26,6 +26,9 @@ _ROUND_TRIP_PERIOD_SECONDS, _RATE_PERIOD_SECONDS = 4.0, 2.0
 # A smaller rise of the round trip may be a lack of CPU time, which more calls would worsen.
 _MIN_ROUND_TRIP_RISE_SECONDS = 0.15
 _MAX_REPORT_AGE_SECONDS = 10.0
+# The envelopes in reports may take the first time, and a slice the second, beyond their latency.
+_REPORT_SECONDS, _SLICE_SECONDS = 1.0, 0.4
+_MIN_SLICE_BYTES, _MAX_SLICE_BYTES = 2**14, 2**21
 _MAX_OVERLAPPING_REPLY_COUNT = 16
 
 
@@ -77,6 +80,8 @@ class LinkEstimator:
         self._pulls, self._reports = _SustainedDuration(), _SustainedDuration()
         self._commit_seconds = 0.0
         self._upload_seconds_per_byte = 1 / _UNMEASURED_BYTES_PER_SECOND
+        # It includes the latency, so that no message is sized by a rate that the link lacks.
+        self._message_seconds_per_byte = self._upload_seconds_per_byte
         self._padding_time = -math.inf
         # The last result of choose_padding_bytes, before the envelope's length capped it.
         self._padding_limit_bytes = _BASE_PADDING_BYTES
@@ -131,6 +136,28 @@ class LinkEstimator:
         else:
             self._commit_seconds = min(self._commit_seconds, seconds)
             self._upload_seconds_per_byte = (seconds - self._commit_seconds) / byte_count
+
+    def record_upload(self, byte_count: int, seconds: float, is_full: bool) -> None:
+        """Note a slice or a report. Unless is_full, latency or others may have taken the time."""
+        seconds_per_byte = max(seconds, TIMER_RESOLUTION_SECONDS) / max(byte_count, 1)
+        if is_full or seconds_per_byte < self._message_seconds_per_byte:
+            self._message_seconds_per_byte = seconds_per_byte
+
+    def estimate_upload_seconds(self, byte_count: int) -> float:
+        """Return the time that slices of byte_count bytes need."""
+        return byte_count * self._message_seconds_per_byte
+
+    def compute_slice_bytes(self) -> int:
+        """Return the size of the next slice."""
+        seconds = _SLICE_SECONDS + 2 * self.round_trip_seconds
+        byte_count = int(seconds / self._message_seconds_per_byte)
+        return min(max(byte_count, _MIN_SLICE_BYTES), _MAX_SLICE_BYTES)
+
+    def compute_report_bytes(self) -> int:
+        """Return how many bytes of envelopes may be outstanding in reports."""
+        # A small report may have waited for a slice, which is no latency of the link or the hub.
+        seconds = max(_REPORT_SECONDS + 2 * self.round_trip_seconds, 2 * self._commit_seconds)
+        return max(int(seconds / self._message_seconds_per_byte), _MIN_MEASURED_BYTES)
 
     def estimate_delivery_seconds(self, byte_count: int) -> float:
         """Return the time that a report needs if byte_count bytes must be transferred first."""

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from riverbend.owner.leader.deferred_runs import DeferredRunFetcher
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import PullWork, Work
@@ -33,7 +34,7 @@ _QUEUE_SECONDS, _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 0.5, 2**15, 2**30
 
 @dataclass
 class PullStream:
-    """Passes each run and integration to _handle_work once, in the hub's order."""
+    """Passes each run and integration to _handle_work once."""
 
     _link: HubLink
     _session: int
@@ -46,6 +47,9 @@ class PullStream:
     _needs_rewind = True
     _last_run_time = -math.inf
     _timeout_seconds = _TIMEOUT_SECONDS
+
+    def __post_init__(self) -> None:
+        self._fetcher = DeferredRunFetcher(self._link, self._handle_work)
 
     def start_pulls(self) -> None:
         """Fill the link's window with pulls. The first never stops."""
@@ -65,7 +69,8 @@ class PullStream:
             if work.previous_sequence > self._run_sequence:
                 self._needs_rewind = True
             else:
-                await self._handle_work(self._advance_cursors(work), answered_at)
+                await self._handle_work(work := self._advance_cursors(work), answered_at)
+                self._fetcher.add_work(work, answered_at)
         self._pull_count -= 1
 
     async def _send_pull(self, wait_seconds: float) -> tuple[Work, float]:
@@ -108,6 +113,7 @@ class PullStream:
     def _advance_cursors(self, work: Work) -> Work:
         """Return the part of work that no earlier reply had."""
         runs = [run for run in work.runs if run.sequence > self._run_sequence]
+        deferred_runs = [run for run in work.deferred_runs if run.sequence > self._run_sequence]
         integrations = [item for item in work.integrations if item[0] > self._integration_sequence]
         if integrations:
             self._integration_sequence = max(integrations)[0]
@@ -115,7 +121,7 @@ class PullStream:
             self._records_version = work.network_records.version
         else:
             work = replace(work, network_records=None)
-        if runs:
-            self._run_sequence, self._last_run_time = runs[-1].sequence, self._link.get_time()
+        if sequences := [run.sequence for run in runs] + [run.sequence for run in deferred_runs]:
+            self._run_sequence, self._last_run_time = max(sequences), self._link.get_time()
             self.start_pulls()
-        return replace(work, runs=runs, integrations=integrations)
+        return replace(work, runs=runs, deferred_runs=deferred_runs, integrations=integrations)

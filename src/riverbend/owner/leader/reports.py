@@ -14,6 +14,7 @@ from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.fair_queue import Demand, FairQueue
 from riverbend.owner.leader.hub_link import CALL_TIMEOUT_SECONDS, HubLink
 from riverbend.owner.leader.receipts import ReceiptBuilder
+from riverbend.owner.leader.uploads import EnvelopeUploader
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.hub_calls import REPORT_INTERVAL_SECONDS, Answer, Outcome, OwnerLoad, Report
@@ -37,6 +38,11 @@ _RECEIPT_DELAY_SECONDS = 1.0
 _RESUMPTION_GRACE_SECONDS = 10.0
 
 
+def _count_sent_bytes(claim: Answer) -> int:
+    """A claim keeps its partial beside the upload_key that is sent in its place."""
+    return 0 if claim.upload_key else len(claim.partial or claim.padding)
+
+
 @dataclass
 class ReportStream:
     """Claims are keyed by the position of their debit."""
@@ -46,6 +52,7 @@ class ReportStream:
     _session: int
     _queue: DebitQueue
     _receipts: ReceiptBuilder
+    _uploader: EnvelopeUploader
     # That of the committed NetworkRecords, and the last that a report has carried.
     records_version: int = 0
     # Returns the first two fields of OwnerLoad, the second in seconds.
@@ -210,12 +217,24 @@ class ReportStream:
     def _build_claim(self, debit: Debit) -> Answer:
         fields = (self.receipted_position, self._queue.sender.id, self.get_latest_day())
         claim = self._state.release.build_claim(debit, *fields)
-        return Answer(claim.run_id) if claim.partial and not self._may_send(debit) else claim
+        if not claim.partial:
+            return claim
+        if key := self._uploader.find_key(claim.run_id, claim.partial):
+            claim = replace(claim, upload_key=key)
+        elif self._uploader.needs_upload(len(claim.partial)):
+            if self._queue.sender.may_send(debit) and self._link.is_run_open(claim.run_id):
+                self._uploader.start_upload(claim.run_id, debit.entry.researcher, claim.partial)
+            return Answer(claim.run_id)
+        is_deliverable = self._is_deliverable(debit, _count_sent_bytes(claim))
+        return (
+            claim if is_deliverable and self._queue.sender.may_send(debit) else Answer(claim.run_id)
+        )
 
     def _add_envelopes(self, claims: dict[int, Answer]) -> collections.Counter[str]:
         """Move the envelopes that may leave now into claims, and return their charges."""
         window, charges = self._queue.window, collections.Counter[str]()
-        full_datasets, byte_count = set[str](), 0
+        full_datasets, byte_count, estimator = set[str](), 0, self._estimator
+        max_outstanding_bytes = estimator.compute_report_bytes()
         unix_time = get_unix_milliseconds() / 1000
         max_byte_count = self._envelopes.choose_batch_bytes(unix_time, _MAX_PARTIAL_BYTES)
         for position in self._envelopes.list_items():
@@ -226,9 +245,12 @@ class ReportStream:
             if charge and dataset in full_datasets:
                 continue
             claim = self._build_claim(debit)
+            outstanding_bytes = estimator.outstanding_byte_count + _count_sent_bytes(claim)
+            # Pulls share the connection, and must not wait long behind the envelopes.
+            if _count_sent_bytes(claim) and outstanding_bytes > max_outstanding_bytes:
+                break
             if charge and claim.partial:
-                earlier_byte_count = self._estimator.outstanding_byte_count + byte_count
-                if not self._is_deliverable(debit, earlier_byte_count):
+                if not self._is_deliverable(debit, outstanding_bytes):
                     continue
                 # Later, smaller charges would keep the window from ever having room for this one.
                 if not window.may_send(dataset, charge):
@@ -239,20 +261,17 @@ class ReportStream:
             claims[position] = claim
             self._envelopes.serve_item(position)
             byte_count += len(claim.partial)
-        self._estimator.outstanding_byte_count += byte_count
+            estimator.outstanding_byte_count = outstanding_bytes
         return charges
 
     def _risks_reserve(self, debit: Debit) -> bool:
         """Tell whether sending the envelope is what would make a refusal reserve its charge."""
         return bool(debit.entry.charge) and not self._queue.sender.may_have_left(debit)
 
-    def _is_deliverable(self, debit: Debit, earlier_byte_count: int = 0) -> bool:
-        """Tell whether the run is open, and would be when an envelope first sent now arrives."""
-        seconds = self._estimator.estimate_delivery_seconds(earlier_byte_count + len(debit.partial))
+    def _is_deliverable(self, debit: Debit, byte_count: int) -> bool:
+        """Tell whether the run is open, and would be once byte_count bytes sent now arrive."""
+        seconds = self._estimator.estimate_delivery_seconds(byte_count)
         return self._link.is_run_open(debit.entry.run_id, seconds * self._risks_reserve(debit))
-
-    def _may_send(self, debit: Debit) -> bool:
-        return self._is_deliverable(debit) and self._queue.sender.may_send(debit)
 
     def _add_padding(self, claims: dict[int, Answer]) -> None:
         """Add padding to one query, if only the estimated time withholds its envelope."""
@@ -260,7 +279,9 @@ class ReportStream:
             debit = self._state.debits.outbox[position]
             is_query = not (claims[position].partial or claims[position].decline_reason)
             is_open_query = is_query and self._link.is_run_open(debit.entry.run_id)
-            if is_open_query and not self._is_deliverable(debit):
+            # The slices of a large envelope measure the link themselves.
+            is_small = not self._uploader.needs_upload(len(debit.partial))
+            if is_open_query and is_small and not self._is_deliverable(debit, len(debit.partial)):
                 byte_count = self._estimator.choose_padding_bytes(len(debit.partial))
                 claims[position] = replace(claims[position], padding=bytes(byte_count))
                 self._estimator.outstanding_byte_count += byte_count
@@ -287,6 +308,9 @@ class ReportStream:
         verdicts: dict[int, bool] = {}
         for (position, claim), outcome in zip(claims.items(), outcomes, strict=False):
             debit = self._state.debits.outbox.get(position)
+            # Without a verdict, the gateway lacked the upload or has dropped it.
+            if claim.upload_key or outcome != Outcome.OPEN:
+                self._uploader.drop_upload(claim.run_id)
             if debit and self._is_verdict(debit, outcome):
                 verdicts[position] = outcome == Outcome.ACCEPTED
                 is_urgent |= not (verdicts[position] and claim.partial)
@@ -298,7 +322,7 @@ class ReportStream:
     async def _measure_report(self, report: Report, claims: dict[int, Answer]) -> list[Outcome]:
         """Time all attempts together, since a slow transfer can outlast the first."""
         estimator, started_at = self._estimator, self._link.get_time()
-        byte_count = sum(len(claim.partial or claim.padding) for claim in claims.values())
+        byte_count = sum(map(_count_sent_bytes, claims.values()))
         has_padding = any(claim.padding for claim in claims.values())
         outstanding_byte_count = estimator.outstanding_byte_count
         outcomes = await self._repeat_report(report, claims)
@@ -307,6 +331,9 @@ class ReportStream:
         # A report without bytes may have waited for those of others, or overtaken them.
         if byte_count or not outstanding_byte_count:
             estimator.record_report(started_at, now, outstanding_byte_count)
+        sent_bytes = byte_count + len(report.receipt.payload if report.receipt else b"")
+        is_full = outstanding_byte_count == byte_count >= estimator.compute_report_bytes() // 2
+        estimator.record_upload(sent_bytes, now - started_at, is_full)
         if has_padding:
             estimator.record_padding(min(now - started_at, CALL_TIMEOUT_SECONDS), now)
         return outcomes
@@ -340,7 +367,10 @@ class ReportStream:
                 else:
                     claims[position] = Answer(claim.run_id)
         sender.record_sent(sent_positions)
-        call = replace(report, answers=[*report.answers, *claims.values()])
+        answers = [
+            replace(item, partial=b"") if item.upload_key else item for item in claims.values()
+        ]
+        call = replace(report, answers=[*report.answers, *answers])
         link, sent_at = self._link, self._link.get_time()
         is_first_envelope = sent_positions and not self._has_failed[report.number]
         expiry_times = (link.expiry_times[claims[position].run_id] for position in sent_positions)

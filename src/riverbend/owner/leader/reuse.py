@@ -52,10 +52,14 @@ class DrawReuser:
         fields = (run.parameters, publication_id, ENGINE_VERSION)
         return self._state.release.reuse.compute_question(terms, *fields)
 
+    def count_values(self, terms: RunTerms) -> int:
+        """Return the number of values in one draw of a run."""
+        request = self._code.get_request(terms.request_id, terms.dataset).limits.request
+        return request.release.value_count
+
     def plan_run(self, terms: RunTerms, run: RunDocument) -> RunTerms:
         """Return terms with the cheapest plan for run."""
-        release = self._code.get_request(run.request_id, terms.dataset).limits.request.release
-        max_count = count_max_draws(release.value_count, len(run.datasets))
+        max_count = count_max_draws(self.count_values(terms), len(run.datasets))
         return self._state.release.plan_reuse(terms, self.compute_question(terms, run), max_count)
 
     @contextlib.contextmanager

@@ -17,6 +17,7 @@ from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.integrations import Integrator
 from riverbend.owner.leader.reuse import DrawReuser
+from riverbend.owner.leader.uploads import EnvelopeUploader
 from riverbend.owner.state import release
 from riverbend.owner.state.commands import Candidate, Hold, Resume, ReusePlan, RunTerms
 from riverbend.owner.state.debits import Debit
@@ -32,6 +33,7 @@ from riverbend.protocol.documents import (
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.envelope import read_draws
 from riverbend.protocol.hub_calls import HUB_RESTORED_REASON, RESTORED_REASON, OpenRun
+from riverbend.protocol.values import VALUE_BYTES
 from riverbend.system.errors import (
     InvalidRequestError,
     NeedsImportError,
@@ -96,6 +98,7 @@ class RunServer:
     _compute: ComputeDriver
     _integrator: Integrator
     _queue: DebitQueue
+    _uploader: EnvelopeUploader
     # Called with a run's id and one of RUN_RESULTS, or a reason such as "needs_deadline_45s".
     _on_result: Callable[[str, str], None]
     # Returns RunTerms.day.
@@ -163,6 +166,8 @@ class RunServer:
         elif self._state.debits.find_early_debit(terms.run_id):
             # An early debit that gets no partial must not fill the escrow window.
             self._link.expiry_times.pop(terms.run_id, None)
+        if result != release.HELD:
+            self._uploader.drop_upload(terms.run_id)
         self._run_ids.remove(terms.run_id)
         self._queue.expects_holds = bool(self._run_ids)
         self._on_result(terms.run_id, result)
@@ -252,6 +257,11 @@ class RunServer:
             self._queue.withdraw_early_hold(terms.run_id)
         if not candidate:
             return await self._prepare_hold(offer._replace(terms=replace(terms, plan=None)))
+        # A debit would fill the escrow window during the upload, which may even end too late.
+        if self._uploader.needs_upload(len(candidate.partial)):
+            await self._uploader.start_upload(
+                terms.run_id, terms.researcher, candidate.partial
+            ).wait()
         return Hold(get_unix_milliseconds(), *fields, candidate, self._queue.sender.id)
 
     def _is_latency_bound(self) -> bool:
@@ -264,6 +274,7 @@ class RunServer:
         return (
             self._is_latency_bound()
             and not terms.plan
+            and not self._uploader.needs_upload(VALUE_BYTES * self._reuser.count_values(terms))
             # A run that has waited this long may be late, or find an equal run's draw.
             and offer.deadline - link.get_time() > offer.run.deadline_milliseconds / 2000
             # During an upgrade, a worker's value could have other inputs than the pinned ones.

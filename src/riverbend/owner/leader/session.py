@@ -18,6 +18,7 @@ from riverbend.owner.leader.record_fetcher import RecordFetcher
 from riverbend.owner.leader.recovery import LedgerSync
 from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.leader.runs import RunServer
+from riverbend.owner.leader.uploads import EnvelopeUploader
 from riverbend.owner.leader.years import (
     UptimeClock,
     choose_day,
@@ -103,14 +104,15 @@ class HubSession:
         self._opened_at, self._records_lock = link.get_time(), asyncio.Lock()
         self._fetcher = RecordFetcher(state, self._replica, link, credentials, queue)
         self._integrator = Integrator(state, self._replica, link, self._compute)
-        parts = (credentials, state, link, self._compute, self._integrator, queue)
+        uploader = EnvelopeUploader(link, queue.needs_report.set)
+        parts = (credentials, state, link, self._compute, self._integrator, queue, uploader)
         callbacks = (self._finish_run, self._get_latest_day, lambda: bool(self.blocked_year))
         self._runs = RunServer(*parts, *callbacks)
         receipts = ReceiptBuilder(state, credentials.sign, position, max_position=position)
         version = state.read_network_records().version
         getters = (self._compute.measure_queue, self._get_latest_day)
         self._reports = ReportStream(
-            state, link, session.number, queue, receipts, version, *getters
+            state, link, session.number, queue, receipts, uploader, version, *getters
         )
         PullStream(link, session.number, version, self._handle_work).start_pulls()
         link.tasks.create_task(self._reports.send_reports())

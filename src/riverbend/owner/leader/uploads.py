@@ -1,0 +1,111 @@
+"""Uploads the envelopes that would block the link as one message. See protocol/uploads.py.
+
+One slice is outstanding at a time, so a pull or a report waits for at most one.
+"""
+
+import asyncio
+import collections
+import functools
+import os
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from riverbend.owner.leader.hub_link import CALL_TIMEOUT_SECONDS, HubLink
+from riverbend.protocol import uploads
+from riverbend.system.retries import retry_while_unavailable
+
+
+@dataclass
+class _Upload:
+    researcher: str
+    partial: bytes
+    expiry_time: float
+    key: bytes = field(default_factory=functools.partial(os.urandom, uploads.UPLOAD_KEY_BYTES))
+    # The ciphertext exists from the first slice until the gateway has all of it.
+    ciphertext: bytes = b""
+    offset: int = 0
+    is_complete: bool = False
+    # Set once it is complete or dropped.
+    has_ended: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class EnvelopeUploader:
+    """One per session. Researchers take turns by slices. on_upload is called after each upload."""
+
+    def __init__(self, link: HubLink, on_upload: Callable[[], None]) -> None:
+        self._link = link
+        self._on_upload = on_upload
+        # By run id, oldest first.
+        self._uploads: dict[str, _Upload] = {}
+        # The number of the last slice of each researcher.
+        self._turn_numbers = collections.Counter[str]()
+        self._slice_count = 0
+        self._is_sending = False
+
+    def needs_upload(self, byte_count: int) -> bool:
+        """Tell whether an envelope of byte_count bytes is too large for a report."""
+        return byte_count > self._link.estimator.compute_report_bytes()
+
+    def find_key(self, run_id: str, partial: bytes) -> bytes:
+        """Return the key of a complete upload of partial, or else empty bytes."""
+        upload = self._uploads.get(run_id)
+        return upload.key if upload and upload.is_complete and upload.partial == partial else b""
+
+    def start_upload(self, run_id: str, researcher: str, partial: bytes) -> asyncio.Event:
+        """Upload partial while its run is open, and return an event that the end of that sets."""
+        upload = self._uploads.get(run_id)
+        if not (upload and upload.partial == partial):
+            self.drop_upload(run_id)
+            expiry_time = self._link.expiry_times.get(run_id, 0.0)
+            upload = self._uploads[run_id] = _Upload(researcher, partial, expiry_time)
+            if not self._is_sending:
+                self._is_sending = True
+                self._link.tasks.create_task(self._send_slices())
+        return upload.has_ended
+
+    def drop_upload(self, run_id: str) -> None:
+        """Forget the upload of a run, if it has one."""
+        if upload := self._uploads.pop(run_id, None):
+            upload.has_ended.set()
+
+    def _choose_upload(self) -> _Upload | None:
+        """Under overload the oldest uploads would all be late, so those that will be come last."""
+        now, estimator = self._link.get_time(), self._link.estimator
+        for run_id, upload in list(self._uploads.items()):
+            # The first slices can show that the link is fast.
+            is_needed = upload.offset or self.needs_upload(len(upload.partial))
+            if now >= upload.expiry_time or not is_needed:
+                self.drop_upload(run_id)
+
+        def rank_upload(upload: _Upload) -> tuple[bool, int]:
+            seconds = estimator.estimate_upload_seconds(len(upload.partial) - upload.offset)
+            return now + seconds > upload.expiry_time, self._turn_numbers[upload.researcher]
+
+        candidates = (upload for upload in self._uploads.values() if not upload.is_complete)
+        return min(candidates, key=rank_upload, default=None)
+
+    async def _send_slices(self) -> None:
+        while upload := self._choose_upload():
+            self._slice_count += 1
+            self._turn_numbers[upload.researcher] = self._slice_count
+            await retry_while_unavailable(functools.partial(self._send_slice, upload))
+        self._is_sending = False
+        self._turn_numbers.clear()
+        self._on_upload()
+
+    async def _send_slice(self, upload: _Upload) -> None:
+        link, estimator = self._link, self._link.estimator
+        upload.ciphertext = upload.ciphertext or uploads.encrypt_upload(upload.key, upload.partial)
+        byte_count, started_at = estimator.compute_slice_bytes(), link.get_time()
+        data = upload.ciphertext[upload.offset : upload.offset + byte_count]
+        call = uploads.UploadSlice(uploads.compute_upload_id(upload.key), upload.offset, data)
+        # A hedge would reach a gateway that lacks the earlier slices, and so start again.
+        expected_seconds = 2 * (
+            estimator.estimate_upload_seconds(len(data)) + estimator.transit_seconds
+        )
+        upload.offset = await link.call_once(call, CALL_TIMEOUT_SECONDS, expected_seconds)
+        estimator.record_upload(len(data), link.get_time() - started_at, len(data) == byte_count)
+        if upload.offset >= len(upload.ciphertext):
+            upload.ciphertext, upload.is_complete = b"", True
+            upload.has_ended.set()
+            self._on_upload()
