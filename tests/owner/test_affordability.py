@@ -1,16 +1,20 @@
 """The client's rule of affordability, against the hospital's on random policies and histories."""
 
+import asyncio
+import calendar
 import datetime
 import functools
 import itertools
 import math
 import random
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from riverbend.client import affordability, forecasts
 from riverbend.client.affordability import RunPricing
+from riverbend.client.base import BaseClient
 from riverbend.client.models import build_spending
 from riverbend.model.epsilon import to_decimal
 from riverbend.protocol.owner_calls import SpendingRows
@@ -140,15 +144,22 @@ def test_no_request_spends_more_than_its_preview(seed):
             assert preview.charge == 0
 
 
-@pytest.mark.parametrize("days_after_expiry", [0, 1])
-def test_request_costs_nothing_after_its_last_day(monkeypatch, days_after_expiry):
+@pytest.mark.parametrize("client_day_count", [0, 1])
+@pytest.mark.parametrize("node_day_count", [0, 1])
+def test_request_costs_nothing_once_the_client_and_a_node_have_passed_its_last_day(
+    monkeypatch, client_day_count, node_day_count
+):
     last_day, budget = datetime.date(2027, 12, 31), OwnerHarness().get_budget()
-    today = last_day + datetime.timedelta(days_after_expiry)
+    today = last_day + datetime.timedelta(client_day_count)
     monkeypatch.setattr(affordability, "get_utc_date", lambda: today)
+    node_time = calendar.timegm((last_day + datetime.timedelta(node_day_count)).timetuple())
+    client = mock.AsyncMock(role="data_owner", _node_date=datetime.date.min)
+    client.call_hospital.return_value.clock = node_time
     request = build_request(expires_on=last_day)
-    runs = forecasts.UnusedRuns("id", 5, 1, request)
+    is_expired = asyncio.run(BaseClient.is_expired(client, request.draft))
+    runs = forecasts.UnusedRuns("id", 5, 1, request, is_expired=is_expired)
     spending = build_spending(SpendingRows(budget, {}, {}, {}))
     preview = forecasts.build_preview(spending, [runs], [runs])
-    expected = 0 if days_after_expiry else 5
+    expected = 0 if client_day_count and node_day_count else 5
     assert preview.charge == preview.other_charge == expected
-    assert RunPricing("id", request, "rika").find_max_epsilon(budget) == expected * UNIT
+    assert RunPricing("id", request, "rika", is_expired).find_max_epsilon(budget) == expected * UNIT

@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import datetime
 from decimal import Decimal
 
 import pytest
@@ -9,7 +10,7 @@ import pytest
 from riverbend import ConflictError, InvalidRequestError, OverloadedError
 from riverbend.audit.export import export_ledger
 from riverbend.audit.verify import verify_export
-from riverbend.client import run_sender
+from riverbend.client import affordability, run_sender
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.client.result_store import ResultStore
 from riverbend.owner.state.cap_usage import MAX_LISTED_KEY_COUNT
@@ -132,6 +133,26 @@ def test_fit_is_checked_against_an_unlisted_use_of_a_cap(cluster, rika, owner):
     with pytest.raises(ConflictError, match=r"request_cap\. Nothing was charged"):
         rika.fit_model(request.id)
     assert get_charge(owner, request) == 2
+
+
+def test_fast_clock_of_a_client_changes_no_preview_and_no_check(cluster, rika, owner, monkeypatch):
+    last_day = affordability.get_utc_date() + datetime.timedelta(2)
+    request = approve_request(cluster, rika, expires_on=last_day, max_runs=1, **LOGISTIC)
+    set_request_cap(owner, rika, "0.5")
+    monkeypatch.setattr(affordability, "get_utc_date", lambda: datetime.date.max)
+    assert owner.preview_approval([request])[0].charge == Decimal("0.5")
+    with pytest.raises(ConflictError, match=r"request_cap\. Nothing was charged"):
+        rika.fit_model(request.id)
+
+
+def test_fit_states_the_charge_of_a_hospital_that_it_left_out(cluster, rika, owner):
+    request = approve_request(cluster, rika, **LOGISTIC)
+    interrupt_fit(rika, request, 1)
+    owner.revoke_request(request.id)
+    assert rika.fit_model(request.id).list_remarks()[1:3] == [
+        "Its rounds took 1 of each contributor's budget.",
+        "hospital-01 paid 0.125 before it was left out.",
+    ]
 
 
 def test_revoked_hospital_counts_in_no_quote(cluster, rika, owner):

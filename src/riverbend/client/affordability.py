@@ -6,6 +6,7 @@ approval previews and the console all use it, and a property test compares the t
 
 import bisect
 import datetime
+import time
 from collections.abc import Callable, Sequence
 from decimal import Decimal
 from typing import NamedTuple
@@ -62,13 +63,18 @@ def describe_charges(costs: Sequence[RunCost]) -> str:
     return f"a full run now takes {text} of each budget"
 
 
+def convert_to_date(unix_time: float) -> datetime.date:
+    """Return the UTC date of unix_time."""
+    return datetime.datetime.fromtimestamp(unix_time, datetime.UTC).date()
+
+
 def get_utc_date() -> datetime.date:
     """Return today's date as the ledger counts days."""
-    return datetime.datetime.now(datetime.UTC).date()
+    return convert_to_date(time.time())
 
 
 def has_expired(draft: RequestDraft) -> bool:
-    """Tell whether the last day of a request has passed."""
+    """Tell whether the last day of a request has passed by this machine's clock."""
     return bool(draft.expires_on and get_utc_date() > draft.expires_on)
 
 
@@ -81,8 +87,11 @@ def compute_available(budget: BudgetStatus, is_paced: bool) -> int:
 class RunPricing:
     """The charges and limits of one researcher's runs of a request, in units of 1e-9."""
 
-    def __init__(self, request_id: str, request: RequestDocument, researcher: str) -> None:
+    def __init__(
+        self, request_id: str, request: RequestDocument, researcher: str, is_expired: bool = False
+    ) -> None:
         self.request = request
+        self._is_expired = is_expired
         self.request_id = request_id
         self._researcher = researcher
         self._squared_shares = accountant.sum_squared_shares(request.release)
@@ -140,7 +149,7 @@ class RunPricing:
 
     def find_limit(self, budget: BudgetStatus, *, is_worst_case: bool = False) -> ChargeLimit:
         """Return the lowest limit of one run."""
-        if has_expired(self.request.draft):
+        if self._is_expired:
             return ChargeLimit(0, "expired")
         limits = [ChargeLimit(compute_available(budget, False), "budget_exhausted")]
         if self.is_paced(budget):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import datetime
 import functools
 import math
 import os
@@ -10,8 +11,8 @@ from collections.abc import Callable, Sequence
 from typing import Literal, Self
 
 from riverbend.client import models
-from riverbend.client.affordability import RunCost, RunPricing
-from riverbend.model.request_file import parse_dataset_names
+from riverbend.client.affordability import RunCost, RunPricing, convert_to_date, has_expired
+from riverbend.model.request_file import RequestDraft, parse_dataset_names
 from riverbend.model.statistic import check_count
 from riverbend.protocol import calls, hub_calls
 from riverbend.protocol.budgets import BudgetStatus
@@ -66,6 +67,9 @@ class BaseClient:
     address pins one replica: of the profile's hospital if it has one and the address is not the
     hub's, and otherwise of the hub. timeout_seconds limits each call, retries included.
     """
+
+    # The last date that is_expired has read from a node.
+    _node_date = datetime.date.min
 
     def __init__(
         self, profile: str | os.PathLike[str], address: str | None, timeout_seconds: float
@@ -213,7 +217,20 @@ class BaseClient:
         """Anyone but a researcher gets the prices of the author's runs."""
         request = await self.get_request_document(request_id)
         researcher = self.name if self.role == "researcher" else request.author
-        return RunPricing(request_id, request, researcher)
+        return RunPricing(request_id, request, researcher, await self.is_expired(request.draft))
+
+    async def is_expired(self, draft: RequestDraft) -> bool:
+        """Tell whether a request's last day has passed, by this machine's clock and by a node's.
+
+        A fast clock must not make a request that can still run seem free.
+        """
+        if not (draft.expires_on and has_expired(draft)):
+            return False
+        if self._node_date <= draft.expires_on:
+            call = self.call_hospital if self.role == "data_owner" else self.call_hub
+            with contextlib.suppress(UnavailableError):
+                self._node_date = convert_to_date((await call(calls.GetNodeStatus())).clock)
+        return self._node_date > draft.expires_on
 
     async def list_run_costs(self, request_id: str) -> list[RunCost]:
         """Return what a full run or fit takes from each dataset, and whether that can pay now."""

@@ -211,12 +211,19 @@ class DataOwnerClient(BaseClient):
             fetches = (self.get_request_document(a.id) for a in others[:_PREVIEW_DOCUMENT_COUNT])
             other_runs = forecasts.list_approved_runs(others, await asyncio.gather(*fetches))
             selected, other_runs = [
-                [await self._add_open_rounds(dataset, runs) for runs in group]
+                [
+                    await self._add_open_rounds(dataset, await self._add_expiry(runs))
+                    for runs in group
+                ]
                 for group in (selected, other_runs)
             ]
             spending = await self.get_spending(dataset)
             previews.append(forecasts.build_preview(spending, selected, other_runs))
         return previews
+
+    async def _add_expiry(self, runs: forecasts.UnusedRuns) -> forecasts.UnusedRuns:
+        is_expired = bool(runs.document and await self.is_expired(runs.document.draft))
+        return runs._replace(is_expired=is_expired)
 
     async def _add_open_rounds(
         self, dataset: str, runs: forecasts.UnusedRuns
@@ -232,7 +239,8 @@ class DataOwnerClient(BaseClient):
     ) -> list[forecasts.UnusedRuns]:
         """Return the runs that each request has left, with its document."""
         documents = await asyncio.gather(*(self.get_request_document(s.id) for s in summaries))
-        return list(map(forecasts.get_unused_runs, summaries, documents))
+        unused_runs = map(forecasts.get_unused_runs, summaries, documents)
+        return [await self._add_expiry(runs) for runs in unused_runs]
 
     async def _list_approvals(self) -> list[ApprovalRow]:
         """Return the requests that the hospital has approved, and that may yet run."""

@@ -105,7 +105,7 @@ class Fit:
         self.data_versions = rounds[-1].data_versions
         # A hospital that a later round excluded has paid for the earlier ones.
         self.charges = sum_charges(results)
-        self._charge_notices = list_charge_notices(results, "Its rounds")
+        self._charge_notices = list_charge_notices(results, "Its rounds", self.contributors)
         # What the rounds so far have released of epsilon.
         epsilons = [item.results[0].run.epsilon for item in rounds]
         self.spent_epsilon = self.epsilon

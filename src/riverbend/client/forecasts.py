@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 from decimal import Decimal
 from typing import NamedTuple
 
-from riverbend.client.affordability import RunPricing, compute_available, has_expired
+from riverbend.client.affordability import RunPricing, compute_available
 from riverbend.client.affordability import get_utc_date as get_utc_date
 from riverbend.client.models import Budget, Debit, Request, RequestSummary, Spending
 from riverbend.model.design import FIT_ID, split_epsilon
@@ -37,6 +37,7 @@ class UnusedRuns(NamedTuple):
     is_library: bool = False
     # The epsilon, in units of 1e-9, of each round that its started fits have not been charged.
     open_epsilons: Sequence[int] = ()
+    is_expired: bool = False
 
 
 class BudgetPart(NamedTuple):
@@ -192,7 +193,7 @@ def _list_demands(spending: Spending, requests: Iterable[UnusedRuns]) -> list[_D
 def _price_request(budget: BudgetStatus, runs: UnusedRuns, document: RequestDocument) -> _Demand:
     pricing = RunPricing(runs.request_id, document, document.author)
     is_paced, epsilons = pricing.is_paced(budget), pricing.list_epsilons()
-    if has_expired(document.draft) or not (runs.is_library or runs.run_count or runs.open_epsilons):
+    if runs.is_expired or not (runs.is_library or runs.run_count or runs.open_epsilons):
         return _Demand(Decimal(0), Decimal(0), is_paced=is_paced, has_runs=False)
     charge = runs.run_count * pricing.compute_charge(budget, *epsilons)
     charge += pricing.compute_charge(budget, *runs.open_epsilons)

@@ -66,9 +66,16 @@ def sum_charges(results: Sequence["Result"]) -> dict[str, Decimal]:
     return {name: sum((r.charges.get(name, zero) for r in results), zero) for name in names}
 
 
-def list_charge_notices(results: Sequence["Result"], subject: str = "") -> list[str]:
+def list_charge_notices(
+    results: Sequence["Result"], subject: str = "", contributors: Sequence[str] | None = None
+) -> list[str]:
     """Return what results took from the budgets. By default they are a margin's steps."""
-    return _describe_charges(sum_charges(results), len(results), subject)
+    charges = sum_charges(results)
+    names = [name for name in charges if contributors is not None and name not in contributors]
+    notices = [
+        f"{name} paid {charges.pop(name).normalize():f} before it was left out." for name in names
+    ]
+    return _describe_charges(charges, len(results), subject) + notices
 
 
 def _describe_charges(charges: dict[str, Decimal], run_count: int, subject: str = "") -> list[str]:

@@ -10,7 +10,7 @@ from aiohttp import web
 
 from riverbend.aggregator.accuracy import PublicMargins
 from riverbend.client.accuracy_plans import describe_margins
-from riverbend.client.affordability import describe_charges, has_expired
+from riverbend.client.affordability import describe_charges
 from riverbend.client.model_checks import estimate_needed_size, estimate_run_errors
 from riverbend.client.models import Request
 from riverbend.client.request_text import diff_requests, find_earlier_request
@@ -81,7 +81,7 @@ async def show_request(http_request: web.Request) -> web.Response:
         errors=estimate_run_errors(draft, release),
         cohort_size=estimate_needed_size(draft, release),
         costs={cost.dataset: cost for cost in costs},
-        is_expired=has_expired(draft),
+        is_expired=await client.is_expired(draft),
         own_dataset=own_dataset,
         earlier=earlier,
         # The first two lines only name the two requests.
