@@ -1,19 +1,23 @@
-# A hospital with an allowance of 0 falls behind on a loaded machine (open)
+# A hospital with an allowance of 0 admitted more runs than it could commit
 
 An independent model tester of the test suite found that this fails the power-loss test.
 
-**How it shows.** The test offers such a hospital about 15 runs a second. On 32 cores with a load of about 100, 421 runs missed their deadline of 120 s. Nothing was lost.
+**How it showed.** The test offers such a hospital about 15 runs a second. On 32 cores with a load of about 100, 421 runs missed their deadline of 120 s, and the other hospitals paid for them.
 
 **Cause.** An allowance of 0 promises that one fault reserves one run. So each run takes three commits before the next is debited, and a loaded machine made 2 to 7 such cycles a second.
+Admission judged only the time of scans, and the rate of answers only past 900 open runs.
 
-**Options, none of them built.**
+**Fix.** Such a hospital reports how many runs await their debit, and the median of its last five cycles. The hub refuses a run, uncharged and with a time to retry, if the
+runs before it need over 80% of its deadline. In simulation, 300 runs with a deadline of 10 s arrived within 15 s, and each report took 0.1 s:
 
-| Option | Objection |
-|---|---|
-| Debit the next run while an envelope is in flight | It gains at most a half, where up to seven times are needed. A power loss could then reserve two runs, and budget comes before availability. |
-| A least window | It gives up the same promise for small runs. |
-| Refuse at admission what the measured rate cannot serve | It spares the other hospitals their charge, but the test requires those runs to complete. |
+| | Delivered | Missed their deadline | Refused |
+|---|---|---|---|
+| Before | 64 | 236 | 0 |
+| After | 95 | 0 | 205 |
 
-**For now.** The test runs alone, with its limits and workload unchanged. That removes the load, and not the limit.
+**What remains.** A burst that arrives before five cycles are measured is admitted whole. The rate itself cannot be fixed: if a fault may reserve one run, the
+next envelope must await the verdict on the last, so no design passes one run per round trip. Debiting the next run meanwhile would at most double
+the present rate, and a restore could then reserve two runs. A least window gives up the same promise for small runs. Budget comes before availability.
+The power-loss test still runs alone, with its limits and workload unchanged.
 
-**Test.** `test_an_allowance_of_zero_keeps_up_with_twenty_runs_a_second_on_a_slow_hub` in `tests/simulation/test_escrow_reserve.py` is an expected failure.
+**Test.** `test_an_allowance_of_zero_gets_only_the_runs_that_it_can_commit` in `tests/simulation/test_escrow_reserve.py`. The test of twenty runs a second beside it is an expected failure.

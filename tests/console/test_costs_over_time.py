@@ -60,7 +60,7 @@ def test_pages_follow_the_ledger_across_a_revocation(create_cluster, open_consol
         [debit] = owner.list_debits(DATASET)
         assert owner.preview_approval([other])[0].other_charge > 0
         open_block_form(owner_page, request, "Revoke", "The study has ended")
-        click_button(owner_page, "Revoke")
+        click_button(owner_page, "Revoke for good")
         wait_until(lambda: owner.get_request(request.id).decisions[DATASET].state == "revoked")
         owner_page.goto(f"requests/{request.id}")
         check_page(owner_page, "preview-revoked", "It can cost nothing more")

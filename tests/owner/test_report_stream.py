@@ -12,6 +12,7 @@ from riverbend.owner.leader import reports
 from riverbend.owner.leader.escrow_window import EscrowWindow
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.link_estimator import LinkEstimator
+from riverbend.owner.leader.uploads import EnvelopeUploader
 from riverbend.protocol.hub_calls import Report
 from riverbend.system.errors import OverloadedError
 from tests.owner.state_harness import DATASET, SENDER, UNIT, OwnerHarness
@@ -51,11 +52,13 @@ async def open_stream(window_size):
     state = mock.Mock(debits=SimpleNamespace(outbox={}))
     needs_report = asyncio.Event()
     queue = mock.Mock(needs_report=needs_report, resume_work=needs_report.set, verdicts={})
-    queue.window = EscrowWindow(state)
+    queue.window, queue.measure_serial_queue.return_value = EscrowWindow(state), (0, 0.0)
     receipts = mock.Mock(position=0, is_awaited=False, is_behind=lambda: False)
     receipts.build_report = lambda session, number, _: Report(session, number, budgets=["any"])
     with mock.patch.object(reports, "_RETRY_SECONDS", 3600):
-        stream = reports.ReportStream(state, link, 1, queue, receipts)
+        stream = reports.ReportStream(
+            state, link, 1, queue, receipts, EnvelopeUploader(link, mock.Mock())
+        )
         task = asyncio.create_task(stream.send_reports())
         assert await hub.take_numbers() == list(range(1, window_size + 1))
         yield hub
@@ -100,7 +103,7 @@ def build_claims(owner, **fields):
     queue.sender.may_have_left.return_value = False
     receipts = mock.Mock(position=owner.state.ledger.position)
     claims, _ = reports.ReportStream(
-        owner.state, link, 1, queue, receipts, **fields
+        owner.state, link, 1, queue, receipts, EnvelopeUploader(link, mock.Mock()), **fields
     )._build_claims()
     return list(claims.values())
 

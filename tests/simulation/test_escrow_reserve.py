@@ -217,4 +217,20 @@ def test_an_allowance_of_zero_keeps_up_with_twenty_runs_a_second_on_a_slow_hub(s
     for _ in range(40):
         run_ids += start_runs(scenario, 1, deadline_seconds=4)
         scenario.simulation.run_for(0.05)
-    require_outcome({scenario.wait_for_answer(run_id) for run_id in run_ids}, {"delivered"})
+    scenario.simulation.run_for(10)
+    require_outcome(set(map(scenario.get_answer, run_ids)), {"delivered"})
+
+
+def test_an_allowance_of_zero_gets_only_the_runs_that_it_can_commit(scenario):
+    set_budget(scenario, 1000)
+    scenario.set_policy(escrow_allowance=0)
+    delay_reports(scenario, 0.1)
+    run_ids = []
+    for _ in range(300):
+        run_ids += start_runs(scenario, 1, deadline_seconds=10)
+        scenario.simulation.run_for(0.05)
+    admitted_ids = [run_id for run_id in run_ids if run_id in scenario.checker.hub.answers]
+    assert {scenario.wait_for_answer(run_id) for run_id in admitted_ids} == {"delivered"}
+    # The hospital delivers about four runs a second, and is never idle.
+    assert 60 < len(admitted_ids) < len(run_ids)
+    assert scenario.wait_for_answer(*start_runs(scenario, 1, deadline_seconds=1)) == "delivered"

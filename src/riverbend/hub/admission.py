@@ -25,6 +25,8 @@ DEADLINE_SHARE = 0.5
 # runs are due to return, a long queue adds no throughput. The second share then leaves room for
 # padding that grows under load.
 _PADDED_DEADLINE_SHARE, _OVERLOADED_DEADLINE_SHARE = 0.4, 0.15
+# The wait for debits that an escrow window of 0 takes one at a time may be this share.
+_SERIAL_DEADLINE_SHARE = 0.8
 # An owner's answers are timed while it has this many open runs.
 _TIMED_RUN_COUNT = UNTIMED_RUN_COUNT // 4
 _MIN_MEASUREMENT_SECONDS = 0.5
@@ -159,12 +161,15 @@ class AdmissionControl:
         own_count = runs.running_counts[run.researcher] + self._researcher_counts[run.researcher]
         if own_count >= config.max_open_runs_per_researcher:
             return Overload(f"{run.researcher} has {own_count} open runs, the limit")
+        # Owners share their workers equally among researchers, so this many runs can precede run.
+        fair_count = (own_count + 1) * (len(runs.running_counts) + 1)
+        for owner in run.owners:
+            if overload := self._assess_serial_queue(owner, fair_count, run):
+                return overload
         free_count = min(config.max_open_runs_per_owner, _TIMED_RUN_COUNT)
         if len(runs.running) + len(self._reserved_runs) < free_count:
             return None
         self._sample_owners()
-        # Owners share their workers equally among researchers, so this many runs can precede run.
-        fair_count = (own_count + 1) * (len(runs.running_counts) + 1)
         obstacles = [
             self._assess_owner(owner, open_count, own_count, fair_count, run)
             for owner in run.owners
@@ -172,6 +177,22 @@ class AdmissionControl:
         ]
         overload = next((item for item in obstacles if isinstance(item, Overload)), None)
         return overload or next(filter(None, obstacles), None)
+
+    def _assess_serial_queue(self, owner: str, fair_count: int, run: Admission) -> Overload | None:
+        """An escrow window of 0 can make even a few runs late, however fast they are computed."""
+        load = self._state.owner_loads.get(owner)
+        if not (load and load.serial_run_count) or self._is_silent(owner):
+            return None
+        open_count = len(self._state.runs.inboxes[owner]) + self._owner_counts[owner]
+        # Far more open runs than it has reported are of another dataset, or are not computed yet.
+        rank = min(open_count + 1, 2 * load.serial_run_count, fair_count)
+        seconds = rank * load.serial_milliseconds / 1000
+        if seconds <= _SERIAL_DEADLINE_SHARE * run.deadline_milliseconds / 1000:
+            return None
+        return Overload(
+            f"{owner} has an escrow_allowance of 0, and needs about {seconds:.0f} s for the runs "
+            "before this one"
+        )
 
     def _assess_owner(
         self, owner: str, open_count: int, own_count: int, fair_count: int, run: Admission

@@ -179,6 +179,7 @@ class DebitQueue:
             if self._has_holds() and self.can_report():
                 added_charges, self._held_charges = collections.Counter[str](), None
                 holds = self._take_holds(added_charges)
+                self._record_serial_holds(added_charges)
                 early_holds = self._take_early_holds(added_charges)
             is_settlement_due = self._get_time() + TIMER_RESOLUTION_SECONDS >= self._settlement_time
             if holds or early_holds or is_settlement_due:
@@ -218,6 +219,23 @@ class DebitQueue:
                 return taken
         self._blocking_holds = blocking_holds
         return taken
+
+    def _count_waiting_holds(self, dataset: str) -> int:
+        return sum(queued.hold.terms.dataset == dataset for queued in self._holds.demands)
+
+    def _record_serial_holds(self, added_charges: collections.Counter[str]) -> None:
+        for dataset, charge in added_charges.items():
+            if charge and not self.window.compute_size(dataset):
+                has_backlog = any(
+                    item.hold.terms.dataset == dataset for item in self._holds.demands
+                )
+                self.window.record_serial_hold(dataset, self._get_time(), has_backlog)
+
+    def measure_serial_queue(self) -> tuple[int, float]:
+        """Return the longest queue of holds under a window of 0, and the seconds for each."""
+        items = self.window.measure_serial_seconds().items()
+        queues = ((self._count_waiting_holds(dataset), seconds) for dataset, seconds in items)
+        return max(queues, default=(0, 0.0))
 
     def _needs_window(self, hold: Hold | Resume) -> bool:
         """Only a new draw without a debit adds to what one fault can reserve."""
