@@ -52,7 +52,7 @@ async def open_stream(window_size):
     state = mock.Mock(debits=SimpleNamespace(outbox={}))
     needs_report = asyncio.Event()
     queue = mock.Mock(needs_report=needs_report, resume_work=needs_report.set, verdicts={})
-    queue.window, queue.measure_serial_queue.return_value = EscrowWindow(state), (0, 0.0)
+    queue.window, queue.measure_serial_queue.return_value = EscrowWindow(state), (0, 0, 0.0)
     receipts = mock.Mock(position=0, is_awaited=False, is_behind=lambda: False)
     receipts.build_report = lambda session, number, _: Report(session, number, budgets=["any"])
     with mock.patch.object(reports, "_RETRY_SECONDS", 3600):

@@ -25,8 +25,6 @@ DEADLINE_SHARE = 0.5
 # runs are due to return, a long queue adds no throughput. The second share then leaves room for
 # padding that grows under load.
 _PADDED_DEADLINE_SHARE, _OVERLOADED_DEADLINE_SHARE = 0.4, 0.15
-# The wait for debits that an escrow window of 0 takes one at a time may be this share.
-_SERIAL_DEADLINE_SHARE = 0.8
 # An owner's answers are timed while it has this many open runs.
 _TIMED_RUN_COUNT = UNTIMED_RUN_COUNT // 4
 _MIN_MEASUREMENT_SECONDS = 0.5
@@ -185,9 +183,11 @@ class AdmissionControl:
             return None
         open_count = len(self._state.runs.inboxes[owner]) + self._owner_counts[owner]
         # Far more open runs than it has reported are of another dataset, or are not computed yet.
-        rank = min(open_count + 1, 2 * load.serial_run_count, fair_count)
+        rank = min(
+            open_count + 1, 2 * load.serial_run_count, max(fair_count, load.serial_overdue_count)
+        )
         seconds = rank * load.serial_milliseconds / 1000
-        if seconds <= _SERIAL_DEADLINE_SHARE * run.deadline_milliseconds / 1000:
+        if seconds <= DEADLINE_SHARE * run.deadline_milliseconds / 1000:
             return None
         return Overload(
             f"{owner} has an escrow_allowance of 0, and needs about {seconds:.0f} s for the runs "

@@ -220,9 +220,6 @@ class DebitQueue:
         self._blocking_holds = blocking_holds
         return taken
 
-    def _count_waiting_holds(self, dataset: str) -> int:
-        return sum(queued.hold.terms.dataset == dataset for queued in self._holds.demands)
-
     def _record_serial_holds(self, added_charges: collections.Counter[str]) -> None:
         for dataset, charge in added_charges.items():
             if charge and not self.window.compute_size(dataset):
@@ -231,11 +228,14 @@ class DebitQueue:
                 )
                 self.window.record_serial_hold(dataset, self._get_time(), has_backlog)
 
-    def measure_serial_queue(self) -> tuple[int, float]:
-        """Return the longest queue of holds under a window of 0, and the seconds for each."""
-        items = self.window.measure_serial_seconds().items()
-        queues = ((self._count_waiting_holds(dataset), seconds) for dataset, seconds in items)
-        return max(queues, default=(0, 0.0))
+    def measure_serial_queue(self) -> tuple[int, int, float]:
+        """Return the serial fields of OwnerLoad for the longest queue, the last in seconds."""
+        queues, now = [(0, 0, 0.0)], self._get_time()
+        for dataset, seconds in self.window.measure_serial_seconds().items():
+            items = self._holds.compute_ranks().items()
+            ranks = [rank for queued, rank in items if queued.hold.terms.dataset == dataset]
+            queues.append((len(ranks), sum(rank < now for rank in ranks), seconds))
+        return max(queues)
 
     def _needs_window(self, hold: Hold | Resume) -> bool:
         """Only a new draw without a debit adds to what one fault can reserve."""

@@ -42,6 +42,11 @@ class FairQueue(Generic[_Item]):
 
     def list_items(self) -> list[_Item]:
         """Return the keys of demands, in the order in which to serve them."""
+        ranks = self.compute_ranks()
+        return sorted(ranks, key=ranks.__getitem__)
+
+    def compute_ranks(self) -> dict[_Item, float]:
+        """Return the time at which each item counts as submitted."""
         served, byte_counts, ranks = self._served_byte_counts, dict[str, int](), {}
         for item, demand in sorted(self.demands.items(), key=operator.itemgetter(1)):
             submitted_at, researcher, byte_count = demand
@@ -50,7 +55,7 @@ class FairQueue(Generic[_Item]):
             ranks[item] = submitted_at + byte_count / _RANKING_BYTES_PER_SECOND
         for researcher in served.keys() - byte_counts.keys():
             served.pop(researcher)
-        return sorted(ranks, key=ranks.__getitem__)
+        return ranks
 
     def serve_item(self, item: _Item) -> int:
         """Remove item, charge it to its researcher, and return its byte_count."""

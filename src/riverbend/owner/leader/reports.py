@@ -123,12 +123,13 @@ class ReportStream:
     def _measure_load(self, now: float) -> OwnerLoad:
         if now >= self._load_time + _LOAD_INTERVAL_SECONDS:
             run_count, queue_seconds = self.measure_queue()
-            serial_count, serial_seconds = self._queue.measure_serial_queue()
+            serial_count, overdue_count, serial_seconds = self._queue.measure_serial_queue()
             self._load = OwnerLoad(
                 run_count,
                 round(queue_seconds * 1000),
                 round(self._estimator.report_seconds * 1000),
                 serial_count,
+                overdue_count,
                 round(serial_seconds * 1000),
             )
             self._load_time = now
