@@ -8,12 +8,12 @@ An independent model tester of the test suite found that this fails the power-lo
 Admission judged only the time of scans, and the rate of answers only past 900 open runs.
 
 **Fix.** Such a hospital reports how many runs await their debit, and the median of its last five cycles. The hub refuses a run, uncharged and with a time to retry, if the
-runs before it need over 80% of its deadline. In simulation, 300 runs with a deadline of 10 s arrived within 15 s, and each report took 0.1 s:
+runs before it need over half of its deadline. In simulation, 300 runs with a deadline of 10 s arrived within 15 s, and each report took 0.1 s:
 
 | | Delivered | Missed their deadline | Refused |
 |---|---|---|---|
 | Before | 64 | 236 | 0 |
-| After | 95 | 0 | 205 |
+| After | 83 | 0 | 217 |
 
 **What remains.** A burst that arrives before five cycles are measured is admitted whole. The rate itself cannot be fixed: if a fault may reserve one run, the
 next envelope must await the verdict on the last, so no design passes one run per round trip. Debiting the next run meanwhile would at most double

@@ -305,3 +305,9 @@ def test_a_more_precise_reserve_goes_to_the_researcher_whose_caps_count_it(
 def test_the_refinement_of_a_large_table_pays_only_the_difference():
     plan = plan_draws(True, 5, [3], count_max_draws(250_001, dataset_count=1))
     assert plan.fresh_epsilon == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a result has 16 million values")
+def test_the_refinement_of_a_large_table_of_many_datasets_pays_only_the_difference():
+    plan = plan_draws(True, 5, [3], count_max_draws(250_000, dataset_count=33))
+    assert plan.fresh_epsilon == 4

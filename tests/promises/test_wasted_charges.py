@@ -322,3 +322,31 @@ def test_round_that_all_hospitals_miss_is_retried_unless_it_is_the_first(
     fit = rika.fit_model(request.id, fit_id="a")
     assert fit.charges == ({} if missed_round == 1 else dict.fromkeys(cluster.hospitals, 1))
     assert fit.contributors == list(fit.charges) and fit.is_finished
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a round has only one retry")
+def test_hospital_that_misses_the_retry_too_has_not_paid_in_vain(cluster, rika):
+    request = approve_request(cluster, rika, **LOGISTIC)
+    interrupt_fit(rika, request, 1)
+    fit = rika.fit_model(request.id, deadline_seconds=0.001)
+    assert set(fit.contributors) == set(fit.charges)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain run has no check")
+def test_later_plain_run_takes_nothing_that_a_fit_has_reserved(cluster, rika, owner, monkeypatch):
+    request, other = approve_request(cluster, rika, **LOGISTIC), approve_request(cluster, rika)
+    cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.2")
+    owner.set_policy(DATASETS[0], researcher_cap=cap)
+    submit_run = AsyncClient.submit_run
+
+    async def submit_after_plain_run(client, *arguments, **options):
+        if arguments[-1] == "a/2":
+            await client.wait_for_result((await submit_run(client, other.id)).id)
+        return await submit_run(client, *arguments, **options)
+
+    monkeypatch.setattr(AsyncClient, "submit_run", submit_after_plain_run)
+    try:
+        fit = rika.fit_model(request.id, fit_id="a")
+    finally:
+        owner.set_policy(DATASETS[0], researcher_cap="default")
+    assert not fit.excluded
