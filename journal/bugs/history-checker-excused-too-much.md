@@ -27,10 +27,25 @@ false alarms, each an effect of a double loss that the guarantees allow. The cli
 researcher's other client has. A resumption submits a lost run again, and is refused if its request's votes are lost too. A result that nobody has read can be
 lost with its contributor. And a lost run that is submitted again can get a new debit, whose refund says nothing about the lost one's envelope.
 
-**What remains broad.** The overlapping soak returns to old backups on purpose, so many of its debits are really lost and still exempt. A listing may
-lack a closure at any time after a restore, since a client may hold the only copy. After a double loss, a request's reads have no required order.
+**A second pass** ended the excuses that the first had left open, and gave both checkers the new ledger entries.
+
+| Excuse or rule | It used to need | It now needs |
+|---|---|---|
+| A request's reads, listings and decisions out of order | A double loss at any earlier time | A restore between them, or a read before the next sync. Each period between a sync and a restore is checked by itself, so an excused pair hides no later one. |
+| A claim or a released partial without a debit | A double loss during its run | That the envelope left before the sync after that loss |
+| A listing without a run's closure | Any restore of the hub | That no listing has shown the closure since the restore, and no contributor that had 10 s to store it has synced |
+| A data owner who must be listed again | Any earlier stop | That no new debit has followed her new listing |
+| `budget_unconfirmed` whose `LossEntry` was erased | Any time from the first stop to the last double loss | A stop that no sync and new claim have followed |
+| `year_not_open` | An exhausted budget | Also wrong clocks on two of the hospital's nodes |
+| `reserved` and `unresolved` | Nothing: the recorder added them | Each read shows both amounts of one ledger position. A plain reserve needs the hub's refusal, and an unresolved debit an epoch of the hub since the last sync. |
+| `restored`, in the simulator | Any earlier restore, or any `LostRunsEntry` | A restore or a missing import after the run's submission, or a `LostRunsEntry` that follows its `LossEntry` and lists only what the hub awaited at that session. No such run may get a new debit. |
+| A reserve that counts as spent, in the simulator | Any earlier epoch of the hub, for the whole reserve | The same, but only for the debits of interrupted runs |
+
+**What remains broad.** The overlapping soak returns to old backups on purpose, so many of its debits are really lost and still exempt. The soak
+that restores one group at a time has no such excuse. The simulator excuses a `LossEntry` after any earlier epochs of both groups, and a request's
+outcome after any double loss since its submission. The checker of real processes is the stricter one there.
 
 **Tests.** `tests/faults/test_restore_excuses.py` has, for each row, a history that passes and one that fails.
 
 A second model tester then built invalid histories that seven newly widened rules accepted. Each of those excuses now ends or names its cause, and
-`tests/faults/test_excuse_limits.py` has the histories.
+`tests/faults/test_excuse_limits.py` has the histories, with those of the second pass. `tests/simulation/test_recovery_scenarios.py` has deliberate bugs for the simulator's new rules.

@@ -268,8 +268,8 @@ class HubLogChecker:
             if answer == "deadline":
                 assert self._simulation.now >= attempt.min_expiry_time, "a run closed early"
             elif answer == "restored":
-                is_listed = (owner, run.id) in self._checker.ledgers.lost_runs
-                assert self._checker.losses.counts[owner] or is_listed, "a committed value was lost"
+                has_cause = self._checker.ledgers.may_decline_as_restored(owner, run.id)
+                assert has_cause, "a committed value was lost"
             elif answer == "hub_restored":
                 has_loss = run.is_resumed and self._checker.losses.counts[HUB_GROUP]
                 assert has_loss, "a run was declined for a loss that the hub never had"

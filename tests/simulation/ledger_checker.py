@@ -2,11 +2,13 @@
 
 import collections
 import datetime
+import math
 
 from riverbend.owner.state import commands
 from riverbend.owner.state.release import HELD
 from riverbend.privacy.pacing import compute_balance
 from riverbend.protocol import ledger
+from riverbend.protocol.closures import PENDING
 from riverbend.protocol.envelope import read_draws
 from riverbend.system.configuration import HUB_GROUP
 from riverbend.system.errors import RiverbendError
@@ -57,6 +59,10 @@ class LedgerChecker:
         self._epoch_counts = collections.Counter()
         self._max_clock_times = collections.defaultdict(float)
         self._plaintexts = {}
+        # By session id, for each copy of its OpenSession: the runs that awaited the owner's answer.
+        self._awaited_run_ids = collections.defaultdict(list)
+        # By owner: when it last lost its disks, and until when it lacked the rows of an import.
+        self._loss_times, self._missing_import_times = {}, {}
 
     def observe_candidate(self, commitment, plaintext):
         self._plaintexts[commitment] = plaintext
@@ -95,6 +101,7 @@ class LedgerChecker:
         self._valueless_ids[group].clear()
 
     def observe_loss(self, owner):
+        self._loss_times[owner] = self._simulation.now
         self.models[owner] = LedgerModel()
         self._senders[owner].clear()
         self._valueless_ids[owner].clear()
@@ -126,6 +133,27 @@ class LedgerChecker:
             for name in group.replicas:
                 time = self._deployment.get_unix_time(name)
                 self._max_clock_times[name] = max(self._max_clock_times[name], time)
+
+    def observe_session(self, command, hub_state):
+        owner, runs = command.leader.group, hub_state.runs.unfinished.values()
+        run_ids = {
+            run.id for run in runs if (owner, PENDING) in zip(run.owners, run.answers, strict=True)
+        }
+        self._awaited_run_ids[command.nonce].append(run_ids)
+
+    def observe_imports(self, owner, governance):
+        ids = {entry.publication_id for entry in governance.datasets.values()}
+        if ids.intersection(governance.abandoned_ids) or governance.needs_import(f"{owner}/visits"):
+            self._missing_import_times[owner] = math.inf
+        elif self._missing_import_times.get(owner) == math.inf:
+            self._missing_import_times[owner] = self._simulation.now
+
+    def may_decline_as_restored(self, owner, run_id):
+        """A run that is submitted after a loss is declined only at that sync, or without rows."""
+        submission_time = self._checker.results.submission_times[run_id]
+        times = (self._loss_times.get(owner, -1), self._missing_import_times.get(owner, -1))
+        is_restored = self._losses.counts[owner] and max(times) >= submission_time
+        return is_restored or (owner, run_id) in self.lost_runs
 
     # A hospital's log
 
@@ -184,6 +212,7 @@ class LedgerChecker:
                 verb = "repeated" if is_new else "recovered"
                 self._path_counts[f"{verb} {type(record.get_content()).__name__}"] += 1
                 self._checker.on_transition(owner)
+        self.lost_runs.update((owner, run_id) for run_id in model.lost_run_ids)
         if model.loss_hash:
             self.stopped_owners.add(owner)
         self._votes.update((owner, *vote) for vote in model.votes.items())
@@ -211,8 +240,14 @@ class LedgerChecker:
                 for group in (owner, HUB_GROUP):
                     assert self._has_had_epoch(group), "the loss of one copy has stopped a hospital"
             case ledger.LostRunsEntry():
-                assert self.models[owner].loss_hash, "runs are given up without a double loss"
-                self.lost_runs.update((owner, run_id) for run_id in entry.run_ids)
+                copies = self._awaited_run_ids[self.models[owner].loss_session_ids[-1]]
+                is_awaited = set().union(*copies).issuperset(entry.run_ids)
+                assert is_awaited, "a run is given up that awaited no answer at the double loss"
+            case ledger.LostVerdictsEntry():
+                is_behind = owner not in self._checker.hub.synced_owners
+                is_behind = is_behind or self._losses.has_double_loss([owner])
+                is_behind = is_behind or owner in self.stopped_owners
+                assert is_behind and self._has_had_epoch(HUB_GROUP), "a current hub lost a verdict"
             case ledger.VetoEntry() | ledger.BudgetConfirmationEntry() | ledger.ManualYearEntry():
                 self._path_counts[type(entry).__name__] += 1
             case ledger.YearEntry():
@@ -224,6 +259,9 @@ class LedgerChecker:
         self._path_counts["debit after a LossEntry"] += bool(self.models[owner].loss_hash)
         sent_entries = self._checker.envelopes.sent_entries[owner]
         assert entry.run_id not in sent_entries, "a run was noised again"
+        for copies in map(self._awaited_run_ids.get, self.models[owner].loss_session_ids):
+            is_lost = copies and all(entry.run_id in run_ids for run_ids in copies)
+            assert not is_lost, "a run that was open at a double loss gets a new debit"
         entries = [item for item in sent_entries.values() if item.year == entry.year]
         if entry.commitment:
             self._check_draws(owner, entry)
@@ -301,6 +339,7 @@ class LedgerChecker:
             has_reply = (run_id, owner) in checker.envelopes.unaccepted_keys
             assert has_reply, "a debit was voided without the hub's refusal"
             self._path_counts["debit reserved"] += 1
+            self._check_reserve(owner, run_id)
         for run_id in entry.refunded:
             assert run_id not in checker.envelopes.sent_entries[owner], (
                 "a sent envelope is refunded"
@@ -310,6 +349,13 @@ class LedgerChecker:
         for run_id in (*entry.settled, *entry.reserved):
             is_late = model.debits[run_id].entry.year < model.year
             self._path_counts["verdict after the new year"] += is_late
+
+    def _check_reserve(self, owner, run_id):
+        """A data owner may raise her budget by what is reserved, unless it is unresolved."""
+        is_readable = (run_id, owner) in self._checker.hub.accepted_commitments
+        if is_readable and not self._checker.results.may_have_lost_debit(run_id, owner):
+            is_unresolved = self.models[owner].is_unresolved(run_id)
+            assert is_unresolved, "an accepted partial counts as reserved"
 
     def _check_year(self, owner, year):
         self.observe_clocks()
@@ -334,8 +380,10 @@ class LedgerChecker:
         entries = map(self._checker.envelopes.sent_entries[owner].get, accepted_ids)
         entries = [entry for entry in entries if entry and entry.year == budget.year]
         released = sum_charges({self._get_own_value(e): e for e in entries if e.charge}.values())
-        # A debit is reserved while its run is interrupted.
-        total = budget.spent + budget.reserved * self._has_had_epoch(HUB_GROUP)
+        # The debit of an interrupted run is in the reserve until its hospital has the acceptance.
+        keys = self._checker.envelopes.unaccepted_keys if self._has_had_epoch(HUB_GROUP) else ()
+        interrupted_charge = sum_charges(e for e in entries if (e.run_id, owner) in keys)
+        total = budget.spent + min(budget.reserved, interrupted_charge)
         assert total >= released, "a budget omits a released partial"
         # A double loss adds the debits of two histories.
         is_merged = budget.needs_confirmation and self._losses.has_double_loss([owner])
@@ -418,9 +466,13 @@ class LedgerChecker:
             expected = (sum_charges(spent), 0, sum_charges(reserved))
             totals = (budget.spent, budget.held, budget.reserved)
             assert totals == expected, "the totals contradict the ledger"
+            unresolved = sum_charges(model.list_unresolved_entries(budget.year))
+            assert budget.unresolved == unresolved, "the unresolved total contradicts the ledger"
             if budget.year == model.year:
                 balance = model.pace.compute_balance(sum_charges(model.list_paced_entries()))
                 assert compute_balance(budget) == balance, "the balance contradicts the ledger"
+        for run_id in set(model.list_run_ids("reserved")) - model.transferred_ids:
+            self._check_reserve(owner, run_id)
         leader = self._deployment.groups[owner].find_leader()
         leader.flush_state()
         dump = leader.dump_database()

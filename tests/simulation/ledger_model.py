@@ -85,6 +85,11 @@ class LedgerModel:
         self.votes = {}
         # That of the last LossEntry.
         self.loss_hash = None
+        # The session id of each LossEntry, and the runs that LostRunsEntry records list.
+        self.loss_session_ids, self.lost_run_ids = [], set()
+        self._session_id = self._previous_entry = None
+        # The runs whose debit is unresolved while it is reserved.
+        self._lost_verdict_ids = set()
         self._loss_year, self._confirmed_year = 0, 0
         self._policies, self._reserves = {}, []
         self._change_ids, self._approved_ids, self._valid_approval_ids = set(), set(), set()
@@ -105,6 +110,13 @@ class LedgerModel:
         entries = [entry for entry in entries if entry.run_id not in self.transferred_ids]
         entries += self._reserves if "reserved" in states else []
         return [entry for entry in entries if entry.year == year]
+
+    def is_unresolved(self, run_id):
+        return self.debits[run_id].state == "reserved" and run_id in self._lost_verdict_ids
+
+    def list_unresolved_entries(self, year):
+        entries = self.list_entries(year, ["reserved"])
+        return [e for e in entries if isinstance(e, _Reserve) or self.is_unresolved(e.run_id)]
 
     def list_paced_entries(self):
         entries = self.list_entries(self.year, _UNREFUNDED_STATES)
@@ -136,6 +148,7 @@ class LedgerModel:
         is_change = isinstance(entry, ledger.PolicyEntry | ledger.BudgetConfirmationEntry)
         remaining = self._compute_remaining() if is_change else 0
         self._apply_entry(entry)
+        self._previous_entry = entry
         self.pace.apply_time(entry, record.recorded_at)
         if is_change and self.find_policy():
             used = sum_charges(self.list_paced_entries())
@@ -144,6 +157,8 @@ class LedgerModel:
             self.pace.start_year(self.find_policy())
         elif isinstance(entry, ledger.DebitEntry) and not record.is_recovered:
             self.transferred_ids.add(entry.options.reserved_run_id)
+            if entry.options.reserved_run_id in self._lost_verdict_ids:
+                self._lost_verdict_ids.add(entry.run_id)
         return record
 
     def _compute_remaining(self):
@@ -177,6 +192,9 @@ class LedgerModel:
                 is_final = self.votes.get(entry.request_id) is False
                 is_final |= entry.request_id in self._integrated_requests
                 assert not is_final, "a veto follows a final vote"
+            case ledger.LostRunsEntry():
+                is_next = isinstance(self._previous_entry, ledger.LossEntry | ledger.LostRunsEntry)
+                assert is_next, "runs are given up without a new double loss"
             case ledger.ManualYearEntry():
                 assert entry.year > self.year, f"{entry.year} opened after {self.year}"
             case ledger.YearEntry():
@@ -197,6 +215,10 @@ class LedgerModel:
                 for state, previous_states in _PREVIOUS_STATES.items():
                     for debit in map(self.debits.get, getattr(entry, state)):
                         assert debit.state in previous_states, f"a {debit.state} debit is {state}"
+                        if state != "reserved":
+                            self._lost_verdict_ids.discard(debit.entry.run_id)
+                        elif debit.state == "settled":
+                            self._lost_verdict_ids.add(debit.entry.run_id)
                         debit.state = state
                 for run_id in entry.refunded:
                     is_takeover = self.debits[run_id].entry.options.reserved_run_id
@@ -224,7 +246,14 @@ class LedgerModel:
                     self.listed_names.add(entry.name)
             case ledger.YearEntry():
                 self.year = entry.year
+            case ledger.LeaderEntry():
+                self._session_id = entry.session_id
+            case ledger.LostRunsEntry():
+                self.lost_run_ids.update(entry.run_ids)
+            case ledger.LostVerdictsEntry():
+                self._lost_verdict_ids.update(entry.run_ids)
             case ledger.LossEntry():
+                self.loss_session_ids.append(self._session_id)
                 self.loss_hash, self._confirmed_year = self.record_hash, 0
                 self._loss_year = max(self._loss_year, entry.year)
                 self._valid_approval_ids.clear()

@@ -2,7 +2,7 @@
 
 import collections
 
-from riverbend.hub.state.commands import HubCommand
+from riverbend.hub.state.commands import HubCommand, StartSession
 from riverbend.owner.state.commands import OwnerCommand
 from riverbend.protocol.encoding import decode_union
 from riverbend.system.configuration import HUB_GROUP
@@ -54,6 +54,7 @@ class PromiseChecker:
         if group != HUB_GROUP and index >= self._applied_indexes[group]:
             self._advance_index(group, index)
             self.ledgers.observe_ledger(group, state.ledger, is_replayed=True)
+            self.ledgers.observe_imports(group, state.governance)
 
     def observe_epoch(self, group, index, state):
         if index > self._epoch_indexes[group]:
@@ -71,8 +72,12 @@ class PromiseChecker:
         if group != HUB_GROUP:
             self.ledgers.observe_command(group, decode_union(encoded_command, OwnerCommand), result)
             self.ledgers.observe_ledger(group, state.ledger, is_replayed)
+            self.ledgers.observe_imports(group, state.governance)
         elif not is_replayed:
-            self.hub.observe_command(decode_union(encoded_command, HubCommand), result, state)
+            command = decode_union(encoded_command, HubCommand)
+            if isinstance(command, StartSession):
+                self.ledgers.observe_session(command, state)
+            self.hub.observe_command(command, result, state)
 
     def observe_loss(self, group, kind):
         self.losses.observe_loss(group, kind)
