@@ -22,12 +22,13 @@
 | A revocation with a stolen certificate before a sync | It stands, by design, if the hospital cannot know of the theft. A new test requires its refusal if the hospital knows. |
 | The removals after the authority's confirmation | The test had gained a publication of the revocation list, and passes without it. |
 | A recomputed partial with another value | Its deliberate bug disables two guards. A new test disables only the first, so that the commitment must stop the value. |
+| Rare paths of the other four campaigns | Within the earlier 200 and 80 seeds, and within 30 and 24 for upgrades and reuse, unless the test lists a higher limit for the path. Seven paths that at most 2% of seeds reached have scripted histories instead. |
 | Rare paths of the delayed calls | Within 120 seeds, not 1,000 |
 
 These stay as they are:
 
-- **Rare paths of the other campaigns.** The rarest are reached by 2 of 240 and by 4 of 300 seeds. The earlier limits of 80 and 200 seeds passed by luck, and would
-  fail for about half and a sixth of all changes of the product.
+- **Higher seed limits for 42 rare paths.** Between 2 and 22% of seeds reach each. The earlier limit of 80 seeds would miss a path of 3% after one in eleven changes
+  of the product, so each has a limit in which about 12 seeds or more are expected to reach it.
 - **A declined run that needs its client's copy.** That is the second exception in `docs/guarantees.md`, and `tests/hub/test_restore_limits.py` has its expected failure.
 
 Strict release is gone, so the tests of its bugs have counterparts for reserved debits. `tests/simulation/test_reserved_debits.py` restores a hospital after a

@@ -38,14 +38,18 @@ A full run at 554fc039, at load averages of 100 to 200 on 32 cores, had five fai
 
 ## Deliberate bugs that few seeds exposed
 
-Each bug of the network's campaigns was run until two or three seeds had exposed it, or for 100 seeds and more. These have a scripted scenario now. It
-exposed the bug in each of 3 to 8 seeds, and passed in each without the bug.
+Each bug of the network's campaigns was run until two seeds had exposed it, unless one of the first few did, or for 70 seeds and more. These have a scripted scenario now.
 
 | Bug | Seeds that exposed it |
 |---|--:|
 | Ignoring the escrow window | 0 of 100 |
+| Counting unconfirmed votes, showing an approval that an unsynced hospital may have revoked | 0 of 70 each |
+| Forgetting the removals of a lost history | 1 of 70 |
 | Keeping a refused envelope, opening a year on wall clocks alone | 1 of 100 each |
 | Reading an unreachable receipt as none | 2 of 100 |
 | Counting the copy of an earlier incarnation | 3 of 148 |
 | Closing runs late | 3 of 88 |
 | Keeping an unreferenced blob or chunk, collecting without a fence | Not measured |
+
+The required paths had the same weakness. No seed of 200 reached a dropped recomputation or a reference to a blob of a replaced disk, and none of 100 a run with
+two closures. `test_scripted_paths.py` and `test_lost_closures.py` now reach these and four more.

@@ -8,7 +8,7 @@ from collections import Counter
 from tests.simulation.campaign import map_seeds
 from tests.simulation.injection import inject_bug
 
-# A search ends at the first seed that exposes its bug or reaches its last path.
+# A search ends at the first seed that exposes its bug.
 SEARCH_SEEDS = range(1000)
 PROCESS_COUNT = min(8, len(os.sched_getaffinity(0)))
 
@@ -19,19 +19,22 @@ def count_paths(run_seed, seeds):
         return sum(path_counts, Counter())
 
 
-def assert_paths_are_reached(run_seed, min_seed_count, rare_paths, seeds=SEARCH_SEEDS):
-    """Require no violation in min_seed_count seeds, or in the more that reach each rare path.
+def assert_paths_are_reached(run_seed, min_seed_count, rare_paths, seed_limits=()):
+    """Require no violation, and each of rare_paths within min_seed_count seeds.
 
-    Any change of the product changes every seed's history, and so which seeds reach a path.
-    SEARCH_SEEDS suit a path that 1% of seeds reach. A campaign without one should give fewer seeds.
+    seed_limits has a higher count for some paths. Any change of the product draws every history
+    again, so a path's count must be one in which about 12 seeds or more are expected to reach it.
     """
-    missing_paths = set(rare_paths)
+    limits = dict.fromkeys(rare_paths, min_seed_count) | dict(seed_limits)
+    assert limits.keys() == set(rare_paths), "seed_limits names a path that is not in rare_paths"
+    seeds = range(max(min_seed_count, *limits.values()))
     with map_seeds(run_seed, seeds, PROCESS_COUNT) as results:
         for seed_count, path_counts in enumerate(results, 1):
-            missing_paths -= (+path_counts).keys()
-            if seed_count >= min_seed_count and not missing_paths:
+            limits = {path: limit for path, limit in limits.items() if path_counts[path] <= 0}
+            late_paths = sorted(path for path, limit in limits.items() if limit <= seed_count)
+            assert not late_paths, f"none of {seed_count} seeds reached {late_paths}"
+            if seed_count >= min_seed_count and not limits:
                 return
-    raise AssertionError(f"no seed reached {sorted(missing_paths)}")
 
 
 def _describe_violation(run_seed, seed):

@@ -63,7 +63,6 @@ RARE_PATHS = (
     "result lost",
     "result returned by its hospitals",
     "run while a hospital is absent after a loss",
-    "run with two closures",
     "silent double loss",
     "verdict INTERRUPTED",
     "withdrawn shown after its loss",

@@ -6,7 +6,7 @@ from tests.simulation.hub_bugs import HUB_BUGS
 
 
 def test_late_calls_of_every_kind_violate_no_promise():
-    assert_paths_are_reached(run_seed, 60, RARE_PATHS, range(120))
+    assert_paths_are_reached(run_seed, 60, RARE_PATHS, dict.fromkeys(RARE_PATHS, 120))
 
 
 def test_seeds_catch_a_missing_session_fence():

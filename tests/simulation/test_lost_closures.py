@@ -7,7 +7,9 @@ import pytest
 
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.record_fetcher import RecordFetcher
+from riverbend.protocol.hub_calls import ResumeRun
 from tests.simulation.fakes import SNAPSHOT_IDS
+from tests.simulation.network_campaign import check_convergence
 from tests.simulation.network_scenario import (
     DATASET,
     DEADLINE_SECONDS,
@@ -100,3 +102,29 @@ def test_a_run_that_only_a_reboot_interrupted_gets_new_debits():
             replica.resume()
         scenario.simulation.run_for(20)
         assert scenario.resume_run(run_id).state == "complete"
+
+
+def test_both_closures_stay_readable_if_the_first_returns_after_a_resumption():
+    with open_scenario(0) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        with drop_closures():
+            for replica in scenario.list_replicas():
+                replica.pause()
+            run_id = scenario.submit_run(DEADLINE_SECONDS, owner_count=2)
+            simulation.run_for(3)
+            backup = deployment.create_backup("hub")
+            scenario.outlast_deadline()
+            first = scenario.get_status(run_id)
+            deployment.restore_backup("hub", backup)
+        simulation.run_for(20)
+        # The researcher resumes the run on another machine, which lacks the closure.
+        researcher = scenario.workload.get_researcher(run_id)
+        scenario.run_task(researcher.call_for_run(run_id, ResumeRun(run_id)))
+        simulation.run_for(5)
+        scenario.run_task(researcher.return_result(run_id))
+        second = scenario.get_status(run_id)
+        assert (first.answers[0], second.answers[0]) == ("deadline", "hub_restored")
+        assert second.other_generations == [first.generation]
+        assert scenario.get_status(run_id, generation=first.generation).closure == first.closure
+        assert simulation.path_counts["run with two closures"]
+        check_convergence(deployment, scenario.workload)

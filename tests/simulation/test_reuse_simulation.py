@@ -43,7 +43,8 @@ BUGS = {
 
 def test_seeds_violate_no_promise_and_reach_every_rare_path():
     # Few seeds have a takeover, so test_reuse_scenarios.py scripts one.
-    assert_paths_are_reached(run_seed, 24, set(RARE_PATHS) - {"takeover"})
+    seed_limits = {"refinement": 120, "reuse after a restore": 120, "reuse across years": 240}
+    assert_paths_are_reached(run_seed, 24, set(RARE_PATHS) - {"takeover"}, seed_limits)
 
 
 @pytest.mark.parametrize("bug", BUGS)
