@@ -11,7 +11,7 @@ A restored hub opens once half of the members that it knows of have returned. Th
 
 ## Fix
 
-Only the revocation of a whole group takes a hospital out of the count. An addition is uncertain until most earlier members have stored it, as a removal already was.
+Only the revocation of a whole group takes a hospital out of the count. A first version also left out a hospital whose group had been revoked and given new keys, so the last leader's issue number now decides. An addition is uncertain until most earlier members have stored it, as a removal already was.
 A hospital with an uncertain membership counts only if it lacks the change, so the holders are a majority of every set of members that a restored hub can have.
 
 ## Cost

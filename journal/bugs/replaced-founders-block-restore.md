@@ -16,3 +16,8 @@ while one of its voters has an intact disk, that disk's log is more complete and
 **Cost.** None. A group that has lost every home directory too still has only the members of its backup.
 
 **Test.** `test_group_is_restored_after_most_founders_were_replaced` in `tests/consensus/test_restored_members.py`.
+
+## Without any `NAME.membership`
+
+An independent model tester of the operator's tools replaced two of three machines, and then lost every disk and every such file. The guide's steps never ended, since one voter of the backup's three was left.
+Nothing on those machines proves the later members, so the operator must name them. The guide now has her found the group again with empty disks, which we ran once at the hub and once at a hospital.

@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from riverbend import ConflictError, UnavailableError
+from riverbend.hub.state.durability import is_catalog_durable
 from riverbend.protocol import hub_calls
 from riverbend.protocol.network_records import Departure, NetworkRecords
 from tests.hub.histories import LOSSES, ScriptedHospital
@@ -220,11 +221,16 @@ def test_a_warning_names_the_generation_while_users_are_refused(network):
     assert network.hub.get_warnings() == []
 
 
-def test_one_revoked_node_does_not_take_its_hospital_out_of_the_count(network):
+@pytest.mark.parametrize("was_group_revoked", [False, True])
+def test_one_revoked_node_does_not_take_its_hospital_out_of_the_count(network, was_group_revoked):
+    if was_group_revoked:
+        revoke_hospital(network, "b")
+        network.b.credentials = network.issue_credentials("b-3", "owner", "b")
+        network.sync("b")
     network.set_membership("c", is_removed=True)
     network.b.session = None
     with pytest.raises(UnavailableError, match="most hospitals have not stored"):
-        network.publish_revocations("b-1", "rika")
+        network.publish_revocations(network.b.credentials.identity.name, "rika")
     network.b.credentials = network.issue_credentials("b-2", "owner", "b")
     network.sync("b")
     network.publish_revocations()
@@ -247,3 +253,14 @@ def test_an_added_hospital_counts_only_once_most_earlier_members_know_it(network
     network.a.session = None
     network.issue_credentials("other", "researcher", "consortium")
     network.publish_revocations("other")
+
+
+def test_a_catalog_is_confirmed_by_most_hospitals_or_by_its_contributors(network):
+    owners = network.hub._node.state.owners
+    owners.advance_records_version()
+    version = owners.get_network_records().version
+    owners.records["a"].records_version = version
+    assert is_catalog_durable(owners, version, ["a"])
+    assert not is_catalog_durable(owners, version, ["a", "b"])
+    owners.records["c"].records_version = version
+    assert is_catalog_durable(owners, version, ["a", "b"])

@@ -241,11 +241,31 @@ class Listings:
         catalogs = []
         for sequence, title, author, document in rows:
             signed = decode(document, Signed)
-            lost_owners = self._list_lost_partials(decode(signed.payload, CatalogDocument))
+            catalog = decode(signed.payload, CatalogDocument)
+            if call.request_id and not call.allows_omissions:
+                self._check_later_publication(sequence, author, catalog)
+            lost_owners = self._list_lost_partials(catalog)
             if lost_owners is not None or call.request_id:
                 consents = self._get_consents(sequence, lost_owners or set())
                 catalogs.append(CatalogRow(title, author, signed, consents))
         return catalogs
+
+    def _check_later_publication(
+        self, sequence: int, author: str, catalog: CatalogDocument
+    ) -> None:
+        """Raise UnavailableError if an absent member may hold the key of a later result."""
+        generations = self._state.generations
+        if not (error := generations.find_absence_error(generations.list_lost_members())):
+            return
+        for (record,) in self._state.store.execute(
+            "SELECT record FROM runs JOIN closures ON run = sequence JOIN run_records"
+            " USING (attempt) WHERE researcher = ? AND request = ?",
+            (author, sequence),
+        ).fetchall():
+            run = decode(record, Run)
+            number = decode(decode(run.signed, Signed).payload, RunDocument).catalog_number
+            if run.state != "failed" and (number or 0) > (catalog.number or 0):
+                raise error
 
     def _list_lost_partials(self, catalog: CatalogDocument) -> set[str] | None:
         """Return the contributors that cannot return their partial, or None if the run is lost."""

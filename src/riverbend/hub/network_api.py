@@ -22,7 +22,7 @@ from riverbend.node.base import get_unix_milliseconds
 from riverbend.node.service import Service
 from riverbend.node.store import Command
 from riverbend.protocol import hub_calls
-from riverbend.protocol.catalogs import PublishCatalog
+from riverbend.protocol.catalogs import CatalogDocument, PublishCatalog
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.network_records import MembershipDocument
 from riverbend.system.errors import ConflictError, NotFoundError, UnavailableError
@@ -82,11 +82,15 @@ class NetworkApi:
 
     async def _publish_catalog(self, caller: Identity, call: PublishCatalog) -> None:
         await self._commit_command(commands.StoreCatalog(call.catalog, caller.name))
+        entry = self._state.runs.find_entry(decode(call.catalog.payload, CatalogDocument).run_id)
+        names = [
+            name for attempt in (entry.final if entry else ()) for name in attempt.contributors
+        ]
         if not await self._wait_until_stored(
-            lambda version: is_catalog_durable(self._state.owners, version)
+            lambda version: is_catalog_durable(self._state.owners, version, names)
         ):
             raise UnavailableError(
-                "the catalog is in force, but no hospital has stored its key yet"
+                "the catalog is in force, but too few hospitals have stored its key yet"
             )
 
     async def _check_change(self, caller: Identity, owner: str) -> None:

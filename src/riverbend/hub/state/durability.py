@@ -4,6 +4,8 @@ A restored hub opens once half of the members that it knows of have returned. It
 of a removal or an admission that is not durable, so the holders must be a majority in either case.
 """
 
+from collections.abc import Iterable
+
 from riverbend.hub.state.owners import OwnerTable
 
 
@@ -40,10 +42,11 @@ def is_membership_durable(owners: OwnerTable, version: int, owner: str) -> bool:
     return _is_stored_by_majority(owners, version, names, owner)
 
 
-def is_catalog_durable(owners: OwnerTable, version: int) -> bool:
-    """Return whether a member has stored version, or there is none."""
-    versions = (owners.records[name].records_version for name in _list_possible_members(owners))
-    return max(versions, default=version) >= version
+def is_catalog_durable(owners: OwnerTable, version: int, contributors: Iterable[str]) -> bool:
+    """Return whether most members, or all that have cells in the catalog, have stored version."""
+    names = _list_possible_members(owners).intersection(contributors)
+    versions = [owners.records[name].records_version for name in names]
+    return min(versions, default=-1) >= version or is_revocation_durable(owners, version)
 
 
 def is_revocation_durable(owners: OwnerTable, version: int) -> bool:

@@ -11,7 +11,7 @@ from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import CopyState
 from riverbend.protocol.network_records import Departure, MembershipDocument, NetworkRecords
 from riverbend.system.errors import ConflictError
-from riverbend.transport.identity import Identity
+from riverbend.transport.identity import Identity, read_issue_number
 
 # Exceeds the position of every ledger record.
 _FUTURE_POSITION = 2**62
@@ -113,21 +113,20 @@ class OwnerTable:
         """Return 0 unless the authority has revoked owner's whole group at some time."""
         return self._store.revocations.get_issue_limit("", owner, b"")
 
-    def is_revoked(self, owner: str) -> bool:
-        """Return whether the node that opened owner's latest session is revoked."""
-        leader = self.records[owner].leader
-        return self._store.revocations.is_revoked(leader) if leader else self.has_departed(owner)
-
     def is_group_revoked(self, owner: str) -> bool:
-        """Return whether every node of owner is revoked, and not just its last leader."""
-        return self.is_revoked(owner) and bool(self.get_issue_limit(owner))
+        """Return whether owner's whole group is revoked, and has not connected with a later key."""
+        if not (leader := self.records[owner].leader):
+            return self.has_departed(owner)
+        limit = self.get_issue_limit(owner)
+        return bool(limit) and read_issue_number(int(leader.serial_number, 16)) < limit
 
     def is_removed_and_revoked(self, owner: str) -> bool:
         """Return whether owner is removed, and has not connected since its group was revoked."""
         if not (owner in self.removed_names and owner in self.records):
             return False
-        has_valid_leader = self.records[owner].leader and not self.is_revoked(owner)
-        return bool(self.get_issue_limit(owner)) and not has_valid_leader
+        if self.records[owner].leader:
+            return self.is_group_revoked(owner)
+        return bool(self.get_issue_limit(owner))
 
     def has_departed(self, owner: str) -> bool:
         """Return whether owner is removed, and its Departure has its final votes."""
