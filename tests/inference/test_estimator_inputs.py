@@ -290,6 +290,16 @@ def test_noise_of_a_mean_near_its_bound_is_covered():
         ),
         (
             select_rows(
+                f"{DATES_BY_ID} a WHERE NOT EXISTS (FROM {DATES_BY_ID} b "
+                "WHERE b.id = a.id AND b.last > a.first + 900)",
+                YEARS,
+            ),
+            DECLARED_TIMES,
+            "in sql drops",
+        ),
+        (select_rows("patients WHERE month NOT BETWEEN 1 AND 2"), {}, "in sql drops"),
+        (
+            select_rows(
                 f"{FIRST_VISITS} WHERE id NOT IN (SELECT patient_id FROM visits "
                 "WHERE visit_type = 'inpatient' AND length_of_stay > 2)"
             ),
@@ -350,6 +360,8 @@ def test_complete_life_table_is_accepted(run_sql, sql):
             "NOT died OR month > 0",
         ),
         (DATES, YEARS, "last <> first", "last > first"),
+        (DATES, YEARS, "last NOT BETWEEN first AND first + 30", "last > first + 30"),
+        ("patients", "month", "month NOT BETWEEN 0 AND 1", "month > 1"),
         (DATES, YEARS, "date_diff('day', first, last) > 0", "last > first"),
         (
             f"(SELECT *, least(last, first + 900) - first AS days FROM {DATES})",

@@ -12,6 +12,11 @@ def resolve_column(column: exp.Expr, has_outer_joins: bool = False) -> list[exp.
     if (select := column.parent_select) is None:
         return []
     name, table = column.name.lower(), column.text("table").lower()
+    while table and (outer := select.parent_select) is not None:
+        if any(source.alias_or_name.lower() == table for source in list_sources(select)):
+            break
+        # A correlated subquery reads the row of an enclosing SELECT.
+        select = outer
     definitions = _search_sources(select, name, table, has_outer_joins)
     # An alias is visible only after its own definition.
     own = column.find_ancestor(exp.Alias)

@@ -275,6 +275,11 @@ def _list_ordered_pairs(test: exp.Expr, is_negated: bool, is_lookup: bool) -> li
         is_less = isinstance(test, exp.LT | exp.LTE) != is_negated
         return [(test.this, test.expression) if is_less else (test.expression, test.this)]
     if isinstance(test, exp.Between):
+        low = test.args["low"]
+        is_origin = low.to_py() <= 0 if low.is_number else isinstance(low, exp.Column)
+        if is_negated and is_origin and not is_lookup:
+            # It excludes the times from the start of follow-up on, as a lower limit does.
+            return [(test.args["high"], test.this)]
         return [(test.this, test.args["high"]), (test.args["low"], test.this)]
     if not isinstance(test, exp.EQ | exp.NEQ):
         return [(column, exp.null()) for column in list_own_nodes(test)]
