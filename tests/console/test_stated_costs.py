@@ -179,6 +179,29 @@ def test_relative_margin_reuses_values_and_keeps_its_outcome(cluster, owner, rik
     assert get_charge(owner, request) == charge
 
 
+def test_run_form_keeps_the_boxes_that_lower_its_cost(cluster, rika_page, check_page):
+    request = approve_study(cluster, submit_study(cluster, epsilon="0.01", **COUNT))
+    run_study(cluster, request, datasets=[DATASET])
+    rika_page.goto(f"requests/{request.id}")
+    rika_page.get_by_text("Leave out hospitals").click()
+    labels = "Leave out hospital-02/visits", "Reuse released values"
+    boxes = list(map(rika_page.get_by_label, labels))
+    for box in boxes:
+        box.check()
+    click_button(rika_page, "Start run")
+    check_page(rika_page, "run-repeated", "You have asked this exact question before")
+    rika_page.go_back()
+    for box in boxes:
+        expect(box).to_be_checked()
+        expect(box).to_be_visible()
+    rika_page.get_by_label("Run again").check()
+    rika_page.get_by_label("Deadline").fill("soon")
+    click_button(rika_page, "Start run")
+    check_page(rika_page, "run-refused", "No run was started")
+    for box in boxes:
+        expect(box).to_be_checked()
+
+
 def test_stored_result_opens_without_the_hub(create_cluster, open_console, check_page):
     cluster = create_cluster(hospital_count=1, keeps_results=True)
     result = run_study(cluster, approve_study(cluster, submit_study(cluster)))

@@ -7,13 +7,14 @@ from decimal import Decimal
 
 import pytest
 
-from riverbend import ConflictError, InvalidRequestError, OverloadedError
+from riverbend import ConflictError, InvalidRequestError, OverloadedError, UnavailableError
 from riverbend.audit.export import export_ledger
 from riverbend.audit.verify import verify_export
 from riverbend.client import affordability, run_sender
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.client.result_store import ResultStore
 from riverbend.owner.state.cap_usage import MAX_LISTED_KEY_COUNT
+from riverbend.protocol.documents import compute_run_id
 from tests.cli import conftest as cli_fixtures
 from tests.cli.test_interrupted_spending import LOGISTIC
 from tests.console.studies import approve_study, interrupt_fit, stop_groups, submit_study
@@ -153,6 +154,52 @@ def test_fit_states_the_charge_of_a_hospital_that_it_left_out(cluster, rika, own
         "Its rounds took 1 of each contributor's budget.",
         "hospital-01 paid 0.125 before it was left out.",
     ]
+
+
+def test_continued_fit_leaves_out_a_hospital_before_it_pays_in_vain(cluster, rika, owner):
+    request = approve_request(cluster, rika, **LOGISTIC)
+    interrupt_fit(rika, request, 1)
+    set_request_cap(owner, rika, "0.6")
+    fit = rika.fit_model(request.id)
+    assert fit.excluded == {"hospital-01": "cannot_finish"} and fit.is_finished
+    assert get_charge(owner, request) == Decimal("0.125")
+    set_request_cap(owner, rika, "5")
+    assert rika.fit_model(request.id, fit_id=fit.id).to_dict() == fit.to_dict()
+
+
+def test_concurrent_margins_with_one_key_return_the_same_refinement(cluster, rika, owner):
+    request = approve_request(cluster, rika)
+    set_request_cap(owner, rika, "1")
+    target = 1.15 * rika.quote_margin(request.id, 1).best_margins["n"]
+    target /= rika.execute_run(approve_request(cluster, rika).id).rows[0]["n"]
+
+    async def execute_run(delay_seconds):
+        await asyncio.sleep(delay_seconds)
+        options = {"relative_margin": target, "idempotency_key": "form"}
+        return await rika.asynchronous.execute_run(request.id, **options)
+
+    async def execute_runs():
+        return await asyncio.gather(*(execute_run(index / 25) for index in range(8)))
+
+    results = rika.run_coroutine(execute_runs())
+    assert {r.accuracy.charges["hospital-01"] for r in results} == {get_charge(owner, request)}
+    assert len({result.run.id for result in results}) == 1
+
+
+def test_interrupted_refinement_names_its_key(cluster, rika, monkeypatch):
+    request, wait_for_result = approve_request(cluster, rika), AsyncClient.wait_for_result
+
+    async def interrupt_refinement(client, run_id, **options):
+        result = await wait_for_result(client, run_id, **options)
+        if run_id != compute_run_id("rika", request.id, "study"):
+            raise ConflictError("the run is interrupted")
+        return result
+
+    count = rika.execute_run(approve_request(cluster, rika).id).rows[0]["n"]
+    target = 2 * rika.quote_margin(request.id, 1).best_margins["n"] / count
+    monkeypatch.setattr(AsyncClient, "wait_for_result", interrupt_refinement)
+    with pytest.raises(UnavailableError, match=r"is interrupted.*idempotency_key='study'"):
+        rika.execute_run(request.id, relative_margin=target, idempotency_key="study")
 
 
 def test_revoked_hospital_counts_in_no_quote(cluster, rika, owner):

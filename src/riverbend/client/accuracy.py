@@ -29,6 +29,7 @@ from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
     OverloadedError,
+    UnavailableError,
 )
 from riverbend.views.results import format_exclusions
 
@@ -146,7 +147,19 @@ class AccuracyClient(ResearcherClient):
             steps.append(result)
             if is_new:
                 budgets[:] = [_add_new_draw(pricing, budget, result) for budget in budgets]
+            else:
+                # A concurrent call with this key may have been debited since, and gone on.
+                budgets[:] = await self._list_budgets([budget.dataset for budget in budgets])
+                if not earlier_epsilons and (step := await find_next_step()):
+                    earlier_epsilons.append(parse_epsilon(step.epsilon))
             return result
+
+        async def find_next_step() -> models.Run | None:
+            step_key = format_key(len(steps))
+            if not await self.is_key_used(request.id, step_key):
+                return None
+            run = await self._find_keyed_run(request.id, step_key)
+            return run if run and is_refinement(run, steps[0].run) else None
 
         def list_limits(limit: "EpsilonLimit") -> list[int]:
             return [limit.by_owner.get(owner, limit.epsilon) for owner in result.epsilons]
@@ -167,8 +180,14 @@ class AccuracyClient(ResearcherClient):
             try:
                 refined = await execute_next_step()
             except (ConflictError, InvalidRequestError, OverloadedError) as error:
-                failure = str(error)
-                break
+                if isinstance(error, OverloadedError) or not (step := await find_next_step()):
+                    failure = str(error)
+                    break
+                if parse_epsilon(step.epsilon) == plan.epsilon:
+                    # The step was admitted, and may have been charged.
+                    raise UnavailableError(str(error)) from None
+                earlier_epsilons[:] = [parse_epsilon(step.epsilon)]
+                continue
             if lost := {k: v for k, v in refined.excluded.items() if k in result.contributors}:
                 failure = f"run {refined.run.id} excluded {format_exclusions(lost)}"
             else:

@@ -102,6 +102,9 @@ class Fit:
         self.epsilon = to_decimal(draft.epsilon)
         self.contributors = list_common_contributors(results)
         self.excluded = {name: text for item in rounds for name, text in item.excluded.items()}
+        for name in results[0].contributors:
+            if name not in self.contributors:
+                self.excluded.setdefault(name, "cannot_finish")
         self.data_versions = rounds[-1].data_versions
         # A hospital that a later round excluded has paid for the earlier ones.
         self.charges = sum_charges(results)

@@ -25,7 +25,6 @@ from riverbend.model.design import FIT_ID, FIT_ROUND, build_design, split_epsilo
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.request_file import parse_dataset_names
 from riverbend.model.statistic import EncodedParameters, encode_parameters
-from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import (
     DEFAULT_DEADLINE_SECONDS,
     RunDocument,
@@ -326,6 +325,9 @@ class FittingClient(ResearcherClient):
         if not await self.is_key_used(request_id, key):
             return None
         run = await self.get_run(compute_run_id(self.name, request_id, key))
+        # A later round omits the datasets that could no longer pay.
+        if not is_counted_run(parameters) and set(run.datasets) < set(question.datasets):
+            question = question._replace(datasets=list(run.datasets))
         if not question.is_asked_by(run):
             raise ConflictError(f"fit {parameters[FIT_ID]} has other parameters or datasets")
         return await self.resume_run(run.id) if run.state == "interrupted" else run
@@ -358,14 +360,12 @@ class FittingClient(ResearcherClient):
                 for number, item in enumerate(epsilons, round_number)
             }
             budgets, _ = await stack.enter_async_context(self._reserve_debits(run, epsilons_by_key))
-            if not results:
-                await self._check_fit(replace(run, reuse="never"), epsilons, budgets, is_id_new)
+            # A hospital that cannot pay for the last round would pay for the others in vain.
+            run = replace(run, reuse="never")
+            declines = await self._list_declines(run, epsilons, budgets, is_id_new)
+            payers = sorted(set(datasets) - {item.budget.dataset for item in declines})
+            if declines and not (results and payers):
+                raise (await self._load_pricing(request_id)).build_refusal(declines, len(datasets))
+            # A refusal would now waste what the other hospitals have paid.
+            arguments = arguments[0], payers, *arguments[2:]
         return await self.submit_run(request_id, *arguments, reuse=False, _is_key_new=is_id_new)
-
-    async def _check_fit(
-        self, run: RunDocument, epsilons: list[int], budgets: list[BudgetStatus], is_id_new: bool
-    ) -> None:
-        """A hospital that cannot pay for the last round would pay for the others in vain."""
-        if declines := await self._list_declines(run, epsilons, budgets, is_id_new):
-            pricing = await self._load_pricing(run.request_id)
-            raise pricing.build_refusal(declines, len(run.datasets))

@@ -1,6 +1,7 @@
 """A researcher's runs and results, and the withdrawal of a request."""
 
 import asyncio
+import contextlib
 import hashlib
 from collections.abc import Mapping
 from typing import Any
@@ -74,7 +75,14 @@ async def submit_run(request: web.Request) -> web.Response:
     except UnavailableError:
         raise
     except RiverbendError as error:
-        notice = Notice("failure", "No run was started.", [str(error)])
+        heading = "No run was started."
+        # The record of a fit stays only if a round may have been charged.
+        with contextlib.suppress(RiverbendError):
+            if await page.client.has_open_fit(request.match_info["id"]):
+                heading = (
+                    "A fit is unfinished. The form continues it, and pays no round twice."
+                )
+        notice = Notice("failure", heading, [str(error)])
         path = f"requests/{quote(request.match_info['id'], safe='')}"
         return page.build_redirect(
             f"{path}?form={page.console.refused_forms.add_value(form)}", notice

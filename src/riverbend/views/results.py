@@ -24,6 +24,7 @@ INTERVAL_NOTE = (
 _MAX_DECIMAL_PLACES = 9
 _EXCLUSION_DESCRIPTIONS = {
     "pending": "It is silent, but can still answer until the deadline.",
+    "cannot_finish": "Its budget or a cap could no longer pay for the rest of the fit.",
     "deadline": "It did not answer before the deadline.",
     "budget_exhausted": (
         "Its privacy budget for this year is too small for the run, "

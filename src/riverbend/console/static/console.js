@@ -20,15 +20,22 @@ function updateSelection(form) {
 // A browser restores boxes by position, although the list may have changed. So each box has
 // autocomplete="off", and the history entry keeps the selection by request id.
 const listSelectionBoxes = () => document.querySelectorAll("input[type=checkbox][name=id]");
+// Back restores the texts of a run's form, so it must also restore the boxes that lower its cost.
+const listRunBoxes = () => document.querySelectorAll("input[name^='omit:'], input[name=reuse]");
 
 function saveSelection() {
   const selection = { ...history.state };
   for (const box of listSelectionBoxes()) selection[box.value] = box.checked;
+  for (const box of listRunBoxes()) selection[box.name] = box.checked;
   history.replaceState(selection, "");
 }
 
 function restoreSelection() {
   for (const box of listSelectionBoxes()) box.checked = history.state?.[box.value] ?? box.checked;
+  for (const box of listRunBoxes()) {
+    box.checked = history.state?.[box.name] ?? box.checked;
+    if (box.checked) box.closest("details")?.setAttribute("open", "");
+  }
 }
 
 // Replace the parts of a review that depend on the ticked requests. Stale ones stay hidden.
