@@ -15,6 +15,8 @@ def test_a_retry_charges_only_the_excluded_hospital(cli, cluster):
     with cluster.connect("rika") as rika:
         assert rika.wait_for_result(rika.submit_run(request.id).id).state == "incomplete"
     cli.run("dataset", "policy", "--request-cap", "default", *first)
+    outcome = cli.run(*command, "--retry-excluded", "--relative-margin=1%", expected_exit_code=3)
+    assert "chooses a new epsilon" in outcome.stderr
     charges = cli.read_json(*command, "--retry-excluded")["charges"]
     assert charges == {"hospital-01": "0.1", "hospital-02": "0", "hospital-03": "0"}
     assert "3 of them at no charge" in cli.run(*command, "--reuse", "--epsilon", "0.05").stdout

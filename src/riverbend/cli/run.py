@@ -124,6 +124,11 @@ def submit_run(
         raise InvalidRequestError("give only one of --epsilon, --margin and --relative-margin")
     if retry_excluded and reuse is False:
         raise InvalidRequestError("--retry-excluded reuses values, so it excludes --no-reuse")
+    if retry_excluded and relative_margin is not None:
+        raise InvalidRequestError(
+            "--relative-margin chooses a new epsilon, which every hospital can be charged for; "
+            "give --retry-excluded the --epsilon of the incomplete run instead"
+        )
     reuse = retry_excluded or reuse
     if relative_margin is not None and not wait:
         raise InvalidRequestError("--relative-margin reads each result, so it excludes --no-wait")

@@ -79,9 +79,7 @@ async def submit_run(request: web.Request) -> web.Response:
         # The record of a fit stays only if a round may have been charged.
         with contextlib.suppress(RiverbendError):
             if await page.client.has_open_fit(request.match_info["id"]):
-                heading = (
-                    "A fit is unfinished. The form continues it, and pays no round twice."
-                )
+                heading = "A fit is unfinished. The form continues it, and pays no round twice."
         notice = Notice("failure", heading, [str(error)])
         path = f"requests/{quote(request.match_info['id'], safe='')}"
         return page.build_redirect(
