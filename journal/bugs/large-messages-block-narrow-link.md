@@ -18,5 +18,6 @@ would reserve the epsilon of every interrupted upload. A cursor with gaps needs 
 
 **Cost.** A session's first envelope of over 32 KiB takes a few more round trips, until the rate is measured. A gateway holds up to 32 MiB for each hospital.
 After a change of leader or gateway, the upload of a held debit starts again, and that debit does fill the window meanwhile.
+If a link narrows during a session, reports are sized by the old rate until one is full. In simulation, one then took 3.2 s.
 
 **Tests.** `tests/owner/test_narrow_links.py`.

@@ -75,8 +75,10 @@ def test_small_runs_pass_large_envelopes_whose_slices_are_sent_once(scenario):
 
 def test_many_envelopes_of_medium_size_do_not_form_one_long_report(scenario):
     scenario.set_policy(escrow_allowance=10**10)
-    scenario.deployment.envelope_padding = bytes(30_000)
-    run_ids = [scenario.submit_run() for _ in range(40)]
+    # The session began on a fast link, and measures this one with its first large envelope.
+    scenario.wait_for_answer(*start_large_runs(scenario, 1, 8, deadline_seconds=50))
+    scenario.deployment.envelope_padding = bytes(100_000)
+    run_ids = [scenario.submit_run() for _ in range(25)]
     assert set(map(scenario.wait_for_answer, run_ids)) == {"delivered"}
     assert scenario.link.max_transfer_seconds < 2
 

@@ -186,6 +186,22 @@ def test_concurrent_margins_with_one_key_return_the_same_refinement(cluster, rik
     assert len({result.run.id for result in results}) == 1
 
 
+def test_repeated_margin_plans_with_the_budgets_after_its_probe(cluster, rika, owner, monkeypatch):
+    request, list_budgets = approve_request(cluster, rika), AsyncClient._list_budgets
+    set_request_cap(owner, rika, "0.09")
+    target = 1.15 * rika.quote_margin(request.id, 1).best_margins["n"]
+    target /= rika.execute_run(approve_request(cluster, rika, epsilon="0.09").id).rows[0]["n"]
+    stale_replies = [rika.run_coroutine(rika.asynchronous._list_budgets(DATASETS))]
+    rika.execute_run(request.id, epsilon="0.005625", idempotency_key="form")
+
+    async def list_stale_budgets(client, datasets):
+        return stale_replies.pop() if stale_replies else await list_budgets(client, datasets)
+
+    monkeypatch.setattr(AsyncClient, "_list_budgets", list_stale_budgets)
+    result = rika.execute_run(request.id, relative_margin=target, idempotency_key="form")
+    assert_all_steps_count(rika, owner, result, request)
+
+
 def test_interrupted_refinement_names_its_key(cluster, rika, monkeypatch):
     request, wait_for_result = approve_request(cluster, rika), AsyncClient.wait_for_result
 
