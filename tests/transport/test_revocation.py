@@ -18,6 +18,7 @@ from riverbend.transport import group, sockets
 from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.group import GroupClient
 from riverbend.transport.identity import Credentials, RevocationList
+from tests.transport.test_revocation_clocks import publish_unconfirmed_list
 
 REQUEST = {
     "title": "Visits",
@@ -291,8 +292,7 @@ def test_a_revoked_key_signs_no_later_result_and_earlier_results_stay_readable(c
                 data_owner.approve_request(request_id)
         earlier = rika.wait_for_result(rika.submit_run(request_id).id)
     authority.revoke_certificates("hospital-02-9", *(f"hospital-01-{n}" for n in (1, 2, 3)))
-    with cluster.connect("admin") as admin:
-        admin.publish_revocation_list(authority.revocation_list_path)
+    publish_unconfirmed_list(cluster)
     with cluster.connect("rika") as rika:
         later_ids = [
             rika.submit_run(request_id, datasets=["hospital-02/visits"], idempotency_key=key).id

@@ -10,6 +10,7 @@ from unittest import mock
 import msgspec
 import pytest
 
+from riverbend import UnavailableError, connect
 from riverbend.client.revoked_signers import check_partial_signers, compute_revocation_digest
 from riverbend.deploy.authority import CertificateAuthority, write_certificate
 from riverbend.protocol import hub_calls
@@ -37,6 +38,18 @@ def publish_list(cluster):
         rika.list_datasets()
 
 
+def publish_unconfirmed_list(cluster):
+    """Publish a list that names every node of hospital-01, which therefore cannot store it."""
+    with (
+        connect(cluster.get_profile_path("admin"), timeout_seconds=12) as admin,
+        pytest.raises(UnavailableError),
+    ):
+        admin.publish_revocation_list(cluster.directory / "authority/revocations.crl")
+    with cluster.connect("rika") as rika:
+        rika.list_datasets()
+        assert len(rika.asynchronous.credentials.revocations.public_keys) >= 3
+
+
 def test_results_stay_readable_despite_skewed_clocks(create_cluster):
     cluster = create_cluster(hospital_count=1)
     request = approve_study(cluster, submit_study(cluster))
@@ -46,7 +59,7 @@ def test_results_stay_readable_despite_skewed_clocks(create_cluster):
     arguments = ["certificate", "revoke", *cluster.get_node_names("hospital-01")]
     arguments += ["--authority", cluster.directory / "authority"]
     subprocess.run([sys.executable, "-c", SLOW_CLOCK_COMMAND, *arguments], check=True)
-    publish_list(cluster)
+    publish_unconfirmed_list(cluster)
     cluster.stop("hub-1")
     with cluster.connect("rika") as rika:
         assert len(rika.asynchronous.credentials.revocations.public_keys) == 3
@@ -134,7 +147,7 @@ def test_concurrent_confirmations_use_few_descriptors(create_cluster):
     run_id = run_study(cluster, approve_study(cluster, submit_study(cluster))).run.id
     authority = CertificateAuthority(cluster.directory / "authority")
     authority.revoke_certificates(*cluster.get_node_names("hospital-01"))
-    publish_list(cluster)
+    publish_unconfirmed_list(cluster)
     profile = cluster.get_profile_path("rika")
     assert subprocess.call([sys.executable, "-c", CONCURRENT_READS, profile, run_id]) == 0
 

@@ -5,7 +5,7 @@ import asyncio
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.protocol.hub_calls import GetRunStatus
 from tests.console.studies import approve_study, run_study, submit_study
-from tests.transport.test_revocation_clocks import publish_list
+from tests.transport.test_revocation_clocks import publish_unconfirmed_list
 
 TRANSFER_SECONDS = 1
 
@@ -17,7 +17,7 @@ def test_the_timeout_of_a_confirmation_covers_a_transfer_from_every_address(
     result = run_study(cluster, approve_study(cluster, submit_study(cluster)))
     authority = CertificateAuthority(cluster.directory / "authority")
     authority.revoke_certificates(*cluster.get_node_names("hospital-01"))
-    publish_list(cluster)
+    publish_unconfirmed_list(cluster)
     with cluster.connect("rika") as rika:
         client, timeouts = rika.asynchronous, []
         call_hub, call_node = client.call_hub, client._call_node
