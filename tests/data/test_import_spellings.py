@@ -100,6 +100,45 @@ def test_an_error_value_is_no_code_and_no_patient(tmp_path, error):
     assert error in import_values(tmp_path, TEXT, content, 'verbatim_columns = ["value"]')
 
 
+CODE = f"{TEXT}, pattern = '[A-Z][0-9]{{2}}([.][0-9])?', allows_other_text = true"
+
+
+@pytest.mark.parametrize("declaration", [TEXT, CODE, f"{TEXT}, verbatim = true"])
+@pytest.mark.parametrize(
+    "text", ["b'E11.9'", "b'asthma'", "'E11.9", "'e119'", "'00100", "'2160-0", '"""E11.9"""']
+)
+def test_a_wrapped_code_is_refused(tmp_path, declaration, text):
+    content = f"person,value\n1,{text}\n"
+    with pytest.raises(InvalidRequestError, match=r"may have added.*verbatim_columns"):
+        import_values(tmp_path, declaration, content)
+    (value,) = import_values(tmp_path, declaration, content, 'verbatim_columns = ["value"]')
+    assert value == text.replace('"""', '"')
+
+
+def test_other_texts_with_an_apostrophe_are_kept(tmp_path):
+    texts = ["Crohn's", "'t Hooft", "5'-NT", "b12"]
+    assert set(import_values(tmp_path, TEXT, create_csv(*texts, "<null>"))) == {*texts, "None"}
+    declaration = f'''{TEXT}, pattern = "'[0-9]{{2}}"'''
+    assert import_values(tmp_path, declaration, create_csv("'99")) == ["'99"]
+
+
+@pytest.mark.parametrize("identifier", ["b'1234'", "'1234'"])
+def test_a_wrapped_identifier_does_not_split_a_patient(tmp_path, identifier):
+    with pytest.raises(InvalidRequestError, match="1234"):
+        import_values(tmp_path, TEXT, f"person,value\n1234,a\n{identifier},a\n")
+
+
+@pytest.mark.parametrize("texts", [["e119", "I10", ""], ["e119", "ICD:I10", "ICD:I11", ""]])
+def test_texts_outside_the_pattern_are_noted(tmp_path, texts):
+    (path := tmp_path / "rows.csv").write_text(create_csv(*texts))
+    notes = import_files([path], create_value_schema(tmp_path, CODE), tmp_path / "output").notes
+    expected = (
+        "column value has 2 of 3 distinct texts outside its pattern, such as 'ICD:I10'; they stay "
+        "as they are"
+    )
+    assert notes == [expected] * ("ICD:I10" in texts)
+
+
 def test_a_boolean_may_be_written_as_a_float(tmp_path):
     content = create_csv("1.0", "0.0", "", "1,00")
     values = import_values(tmp_path, '"boolean", nullable = true', content)

@@ -36,9 +36,9 @@ from riverbend.system.text import quote_value
 # A CSV reader keeps the quotes after a space, and those of Excel's ="007".
 _LITERAL_QUOTES_PATTERN = r'^( +|=)"([^"]*)" *$'
 # These are NULL in any case, also in open text.
-_CASELESS_NULL_MARKERS = ("null", "(null)", "[null]", "n/a", "#n/a", "<na>")
+_CASELESS_NULL_MARKERS = ("null", "(null)", "[null]", "<null>", "n/a", "#n/a", "<na>")
 _NULL_MARKERS = (
-    *("NULL", "Null", "null", "(null)", "[NULL]", "\\N", "."),
+    *("NULL", "Null", "null", "(null)", "[NULL]", "<null>", "\\N", "."),
     *("N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT"),
 )
 # In another case, these may be codes or names in open text, but are NULL in other columns.
@@ -46,10 +46,12 @@ _LOWERCASE_MARKER_WORDS = ("na", "none", "nan", "nat")
 # R and Python write these for NULL, but open text can also mean sodium, or "no symptoms".
 _AMBIGUOUS_NULL_MARKERS = ("NA", "None")
 # What a spreadsheet shows in any language for a failed formula, a missing value or a narrow column,
-# the special missing values of SAS and Stata, and \N with its backslash escaped.
+# the special missing values of SAS and Stata, \N with its backslash escaped, and empty bytes.
 _ERROR_VALUE_PATTERN = (
-    r"#[¡¿]?\pL[\pL\d/._ ]*[!?]|#(NV|\pL/\pL|GETTING_DATA)|#{3,}|Err:\d{3}|\.[A-Za-z_]|\\\\N"
+    r"#[¡¿]?\pL[\pL\d/._ ]*[!?]|#(NV|\pL/\pL|GETTING_DATA)|#{3,}|Err:\d{3}|\.[A-Za-z_]|\\\\N|b''"
 )
+# Python's repr of bytes, or a code within quotes or after a spreadsheet's apostrophe.
+_WRAPPED_TEXT_PATTERN = r"""b'.*'|b".*"|['"][[:alnum:].,-]*\d[[:alnum:].,-]*['"]?"""
 _NOT_NULLABLE_CAUSE = "is missing, and the column is not nullable"
 
 
@@ -296,8 +298,21 @@ class ColumnConverter:
             )
             is_error = match_texts(texts, _ERROR_VALUE_PATTERN)
             texts = problems.reject_texts(texts, is_error, cause, is_ambiguous=True)
+        if self._is_open_text and not self._is_literal:
+            texts = self._reject_wrapped_texts(texts, problems)
         is_too_long = pc.greater(pc.binary_length(texts), MAX_TEXT_BYTES)
         return problems.reject_texts(texts, is_too_long, f"is longer than {MAX_TEXT_BYTES} bytes")
+
+    def _reject_wrapped_texts(self, texts: pa.Array, problems: Problems) -> pa.Array:
+        """Refuse a text such as b'E11.9' or '00100, which no filter for its code would match."""
+        is_wrapped = match_texts(texts, _WRAPPED_TEXT_PATTERN)
+        if is_wrapped.true_count and (pattern := self._column.pattern):
+            is_wrapped = pc.and_not(is_wrapped, match_texts(texts, pattern))
+        cause = (
+            "has quotes or an apostrophe that the exporting program may have added; export the "
+            "plain text, or in a mapping, list the column in verbatim_columns"
+        )
+        return problems.reject_texts(texts, is_wrapped, cause, is_ambiguous=True)
 
     def _list_ambiguous_markers(self, texts: pa.Array) -> tuple[str, ...]:
         if self._has_ambiguous_markers:

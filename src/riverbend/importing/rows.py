@@ -17,6 +17,7 @@ import pyarrow.compute as pc
 
 from riverbend.importing.conversion import ColumnConverter
 from riverbend.importing.csv_source import CsvSource
+from riverbend.importing.distinct_values import match_texts
 from riverbend.importing.evidence import Evidence, TableEvidence
 from riverbend.importing.files import DataFile, check_equal_files
 from riverbend.importing.mapping import Mapping
@@ -33,7 +34,7 @@ from riverbend.importing.sources import (
 from riverbend.importing.texts import group_spellings, is_code, list_restored_numbers
 from riverbend.model.schema import Schema
 from riverbend.system.errors import InvalidRequestError
-from riverbend.system.text import escape_for_terminal
+from riverbend.system.text import escape_for_terminal, quote_value
 from riverbend.system.threads import ThreadPool
 
 _READ_ERRORS = (
@@ -91,6 +92,7 @@ class TableReader:
             and not (column.values or mapping.is_verbatim(column))
             and (column.import_rules.allows_other_text or not column.pattern)
         }
+        self._patterns = {column.name: column.pattern for column in schema.columns}
         self.byte_count = sum(file.byte_count for file in self._files)
         self.row_count = 0
         self.skipped_row_count = 0
@@ -134,6 +136,7 @@ class TableReader:
             [(file.data_file, count) for file, count in row_counts.items() if count > 1]
         )
         self._check_spellings()
+        self._note_other_texts()
         converters = [item for file in self._files for item in file.converters.items()]
         if names := sorted({name for name, item in converters if item.has_unconverted_times}):
             self.notes.append(
@@ -171,6 +174,18 @@ class TableReader:
                 self.notes.append(
                     f"column {name} has texts that differ only in letter case, such as "
                     f"{format_names(groups[0])}; they stay distinct"
+                )
+
+    def _note_other_texts(self) -> None:
+        """Note the texts that only allows_other_text admits, since filters on codes miss them."""
+        for name in filter(self._patterns.get, self._texts):
+            texts = pa.array(self._texts[name], pa.string()).drop_null()
+            others = texts.filter(pc.invert(match_texts(texts, self._patterns[name])))
+            if len(others):
+                self.notes.append(
+                    f"column {name} has {len(others):,} of {len(texts):,} distinct texts outside "
+                    f"its pattern, such as {quote_value(pc.min(others).as_py())}; they stay as "
+                    "they are"
                 )
 
 

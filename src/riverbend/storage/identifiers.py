@@ -114,8 +114,9 @@ def find_spelling_conflict(identifiers: pa.Array, patients: Array, is_checked: A
 
 def _fold_identifiers(texts: pa.Array) -> pa.Array:
     """Return texts without differences of case, number format and Unicode variants."""
-    # A spreadsheet marks a number as text with an apostrophe.
-    texts = pc.ascii_ltrim(pc.ascii_lower(_fold_unicode(texts)), "'")
+    # A spreadsheet marks a number as text with an apostrophe, and Python writes bytes as b'1'.
+    texts = pc.replace_substring_regex(pc.ascii_lower(_fold_unicode(texts)), "^b'", "'")
+    texts = pc.ascii_trim(texts, "'\"")
     is_formatted = pc.match_substring_regex(texts, _FORMATTED_INTEGER_PATTERN)
     parts = pc.extract_regex(texts.filter(is_formatted), _FORMATTED_INTEGER_PATTERN)
     signs = pc.ascii_ltrim(parts.field("sign"), "+")
