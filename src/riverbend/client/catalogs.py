@@ -1,6 +1,7 @@
 """Publishes one's own catalogs, and loads and queries anyone's."""
 
 import asyncio
+import contextlib
 import datetime
 import functools
 import logging
@@ -12,6 +13,7 @@ import msgspec
 
 from riverbend.aggregator.verification import verify_draws, verify_partial
 from riverbend.client import models
+from riverbend.client.margin_steps import find_previous_step_id
 from riverbend.client.researcher import ResearcherClient
 from riverbend.client.result import Result
 from riverbend.client.run_reader import read_run
@@ -29,6 +31,7 @@ from riverbend.system.caches import LruCache
 from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
+    NotFoundError,
     PermissionDeniedError,
     RiverbendError,
     UnavailableError,
@@ -104,11 +107,21 @@ class CatalogClient(ResearcherClient):
         )
         call = catalogs.PublishCatalog(self.credentials.sign("catalog", encode(catalog)))
         try:
-            await self._hub.call(call, _PUBLICATION_TIMEOUT_SECONDS)
-            result.is_published = True
+            result._is_discarded_step = await self._is_discarded_step(run, result)
+            if not result._is_discarded_step:
+                await self._hub.call(call, _PUBLICATION_TIMEOUT_SECONDS)
+                result.is_published = True
         except RiverbendError as error:
             _logger.warning("the publication of run %s is not confirmed: %s", run_id, error)
         return result
+
+    async def _is_discarded_step(self, run: RunDocument, result: Result) -> bool:
+        """A relative margin returns the previous step if run lacks one of its contributors."""
+        if result.excluded and (previous_id := find_previous_step_id(run)):
+            with contextlib.suppress(NotFoundError):
+                answers = (await self.get_run(previous_id)).owners
+                return DELIVERED in map(answers.get, result.excluded)
+        return False
 
     async def list_catalogs(self, *, allow_omissions: bool = False) -> list[CatalogSummary]:
         """Return the published catalogs that the profile may query, newest first.

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from riverbend.client.models import Run
 from riverbend.protocol.documents import RunDocument, compute_run_id
 
-_STEP_KEY_PATTERN = re.compile(r"step-[0-9]+-([0-9a-f]{32})")
+_STEP_KEY_PATTERN = re.compile(r"step-([0-9]+)-([0-9a-f]{32})")
 _LEGACY_KEY_PATTERN = re.compile(r"(.+)/([1-9][0-9]{0,2})")
 
 
@@ -41,7 +41,16 @@ def is_refinement(run: Run, probe: Run) -> bool:
 def get_probe_id(run: RunDocument) -> str:
     """Return the id of the probe that run refines, or else its own."""
     match = _STEP_KEY_PATTERN.fullmatch(run.idempotency_key)
-    return match[1] if match else run.compute_id()
+    return match[2] if match else run.compute_id()
+
+
+def find_previous_step_id(run: RunDocument) -> str | None:
+    """Return the id of the step before run, if run is a refinement."""
+    if not (match := _STEP_KEY_PATTERN.fullmatch(run.idempotency_key)):
+        return None
+    if (index := int(match[1]) - 1) <= 0:
+        return match[2]
+    return compute_run_id(run.researcher, run.request_id, format_step_key(match[2], index))
 
 
 def iterate_step_ids(researcher: str, request_id: str, probe_id: str) -> Iterator[str]:

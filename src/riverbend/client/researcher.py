@@ -530,26 +530,31 @@ class ResearcherClient(RunSender):
         return quote_margin(request.release, limit.owner_count, margin, limit)
 
     async def _list_earlier_quotes(
-        self, request_id: str, margin: "Margin", datasets: Sequence[str] | None
+        self,
+        request_id: str,
+        margin: "Margin",
+        datasets: Sequence[str] | None,
+        min_count: int | None = None,
     ) -> list[Decimal]:
-        """Return each epsilon that margin had before one of the datasets' hospitals revoked."""
+        """Return margin's epsilon for min_count datasets or more: by default, more than today's."""
         from riverbend.client.accuracy_plans import EpsilonLimit, quote_margin
 
         request = await self.get_request_document(request_id)
         names = request.draft.datasets if datasets is None else parse_dataset_names(datasets)
-        active_count = len(await self._list_active_datasets(request_id, names))
+        min_count = min_count or len(await self._list_active_datasets(request_id, names)) + 1
         return [
             quote_margin(request.release, count, margin, EpsilonLimit(0, "")).epsilon
-            for count in range(active_count + 1, len(names) + 1)
+            for count in range(min_count, len(names) + 1)
         ]
 
     async def _restore_quoted_epsilon(self, run: RunDocument, margin: "Margin") -> RunDocument:
-        """Return run with the epsilon that its key got for margin before a hospital revoked."""
-        epsilons = await self._list_earlier_quotes(run.request_id, margin, run.datasets or None)
-        if epsilons and await self.is_key_used(run.request_id, run.idempotency_key):
+        """Return run with the epsilon that its key got for margin with other active hospitals."""
+        if await self.is_key_used(run.request_id, run.idempotency_key):
             binding = self._store.load_binding(run.compute_id())
             epsilon = (await self.get_run(binding.run_id if binding else run.compute_id())).epsilon
-            if epsilon in epsilons:
+            arguments = run.request_id, margin, run.datasets or None, 1
+            is_changed = parse_epsilon(epsilon) != run.epsilon
+            if is_changed and epsilon in await self._list_earlier_quotes(*arguments):
                 return replace(run, epsilon=parse_epsilon(epsilon))
         return run
 

@@ -141,6 +141,7 @@ class Result(ResultTable):
         self.request, self._release = request, request.release
         # For a catalog: whether the hub has confirmed that it has this run's key, or a later one.
         self.is_published = False
+        self._is_discarded_step = False
         draws: dict[str, Draw] = {}
         self.excluded: dict[str, str] = {}
         # The evidence that an export carries. openings holds (signed partial, plaintext) by owner.
@@ -191,7 +192,7 @@ class Result(ResultTable):
         return self._table.rows
 
     @property
-    def noise_intervals(self) -> list[dict[str, Any]]:
+    def noise_intervals(self) -> list[dict[str, Any]]:  # type: ignore[override]
         """The 95% noise intervals of each row, by column name."""
         return self._table.intervals
 
@@ -289,6 +290,8 @@ class Result(ResultTable):
         """Return whether the other researchers can query the result of a catalog."""
         if not (self.request.draft.catalog and self.contributors):
             return []
+        if self._is_discarded_step:
+            return ["This refinement is not published, since the step before has more hospitals."]
         if self.is_published:
             return ["The catalog is published: every researcher can query its latest result."]
         return ["The hub did not confirm the catalog's publication. Read this result again."]

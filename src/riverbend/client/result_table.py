@@ -35,6 +35,7 @@ class ResultTable(abc.ABC):
     columns: list[str]
     rows: list[dict[str, Any]]
     intervals: list[dict[str, Any]]
+    noise_intervals: list[dict[str, Any]]
     cutoff_counts: list[CutoffCount]
     cutoff_notices: list[str]
     # That whose output plan gave the rows.
@@ -98,7 +99,8 @@ class ResultTable(abc.ABC):
         from riverbend.views.plotting import plot_result
 
         title, curve_names = self.request.draft.title, list_survival_columns(self._release)
-        return plot_result(title, self.rows, self.intervals, self.caveats, columns, curve_names)
+        intervals = self.intervals, self.noise_intervals
+        return plot_result(title, self.rows, *intervals, self.caveats, columns, curve_names)
 
     def list_blocks(self) -> list[Block]:
         """Return the report that a terminal or a notebook shows."""

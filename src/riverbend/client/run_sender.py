@@ -19,7 +19,7 @@ from riverbend.protocol import documents, hub_calls
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.reservations import RESERVATION_LEASE_SECONDS, Reservation, ReserveDebits
-from riverbend.system.errors import OverloadedError, RiverbendError
+from riverbend.system.errors import OverloadedError, RiverbendError, UnavailableError
 
 if TYPE_CHECKING:
     from riverbend.client.accuracy_plans import MarginQuote
@@ -31,6 +31,7 @@ _LIMIT_REASONS = ("budget_exhausted", "pace_limit", "request_cap", "researcher_c
 _BLOCKED_STATES = ("rejected", "revoked")
 _MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.05, 1.0
 _RELEASE_TIMEOUT_SECONDS = 1.0
+_LIST_TIMEOUT_SECONDS = 5.0
 
 
 def list_contested_datasets(
@@ -148,11 +149,19 @@ class RunSender(RunReader):
     async def _list_active_datasets(
         self, request_id: str, datasets: Sequence[str] | None
     ) -> list[str]:
-        """Return datasets, by default the request's, less those whose approval was revoked."""
+        """Return datasets, by default the request's, less those that are revoked or removed."""
         decisions = (await self.get_request(request_id)).decisions
         names = decisions if datasets is None else parse_dataset_names(datasets)
         revoked = {name for name, item in decisions.items() if item.state in _BLOCKED_STATES}
-        return [name for name in names if name not in revoked]
+        approved_names = [name for name in names if name not in revoked]
+        call = hub_calls.ListDatasets(approved_names, allows_omissions=True)
+        listed_names = {status.budget.dataset for status in await self.call_hub(call)}
+        if missing_names := sorted(decisions.keys() & set(approved_names) - listed_names):
+            # The hub omits a removed hospital's datasets, and refuses this call for lost ones.
+            with contextlib.suppress(UnavailableError):
+                await self._hub.call(hub_calls.ListDatasets(missing_names), _LIST_TIMEOUT_SECONDS)
+                return [name for name in approved_names if name not in missing_names]
+        return approved_names
 
     async def _list_declines(
         self,

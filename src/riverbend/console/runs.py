@@ -49,7 +49,7 @@ def _build_result_view(page: Page, result: Result) -> object:
     if chart_columns := list_chart_columns(rows, intervals, curve_names):
         column = page.request.query.get("chart", "")
         column = column if column in chart_columns else chart_columns[0]
-        chart = build_chart(column, rows, intervals, column in curve_names)
+        chart = build_chart(column, rows, intervals, column in curve_names, result.noise_intervals)
         view |= {"chart": chart, "svg": render_chart(chart)}
         view |= {"column": column, "chart_columns": chart_columns}
     return view

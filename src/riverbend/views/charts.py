@@ -77,8 +77,18 @@ def list_chart_columns(rows: Rows, intervals: Rows, curve_names: Sequence[str]) 
     return [name for name in names if any(_is_finite(row[name]) for row in rows)]
 
 
-def build_chart(column: str, rows: Rows, intervals: Rows, is_stepped: bool = False) -> Chart:
-    """Return the chart of one of list_chart_columns. is_stepped is for a survival curve."""
+def build_chart(
+    column: str,
+    rows: Rows,
+    intervals: Rows,
+    is_stepped: bool = False,
+    noise_intervals: Rows | None = None,
+) -> Chart:
+    """Return the chart of one of list_chart_columns. is_stepped is for a survival curve.
+
+    noise_intervals are intervals before a cut-off has opened them. They set the y range.
+    """
+    noise_width = _compute_median_width(column, noise_intervals or intervals)
     rows, intervals, notes = _drop_unordered_rows(column, rows, intervals)
     domains, key_rows = _find_keys(rows, intervals)
     x_name = max(domains, key=lambda n: (_is_ordered(domains[n]), len(domains[n])), default="")
@@ -120,7 +130,7 @@ def build_chart(column: str, rows: Rows, intervals: Rows, is_stepped: bool = Fal
         ", ".join(map(_label_key, panel_names, values)): sorted(points)
         for values, points in list(groups.items())[:MAX_PANEL_COUNT]
     }
-    panels, y_range, is_clipped = _clip_intervals(panels)
+    panels, y_range, is_clipped = _clip_intervals(panels, noise_width)
     if is_clipped:
         notes.append("The widest intervals are shortened; the table has their ends.")
     if any(point.is_at_bound for points in panels.values() for point in points):
@@ -249,14 +259,19 @@ def _find_keys(rows: Rows, intervals: Rows) -> tuple[dict[str, list[Any]], Rows]
     return domains, [{name: row[name] for name in domains} for row in rows]
 
 
+def _compute_median_width(column: str, intervals: Rows) -> float:
+    """Return the median of column's finite interval widths, or 0 if there is none."""
+    widths = (float(row[column][1]) - float(row[column][0]) for row in intervals if row[column])
+    return statistics.median_high(list(filter(math.isfinite, widths)) or [0.0])
+
+
 def _clip_intervals(
-    panels: dict[str, list[Point]],
+    panels: dict[str, list[Point]], noise_width: float
 ) -> tuple[dict[str, list[Point]], tuple[float, float], bool]:
     """Choose a y range that includes 0, and that no single wide interval can flatten."""
     points = [point for group in panels.values() for point in group]
     values = [0.0, *(point.value for point in points)]
-    widths = sorted(p.high - p.low for p in points if math.isfinite(p.high - p.low)) or [0.0]
-    slack = max(max(values) - min(values), widths[len(widths) // 2]) or 1.0
+    slack = max(max(values) - min(values), noise_width) or 1.0
     lowest, highest = min(point.low for point in points), max(point.high for point in points)
     bottom = max(min(lowest, *values), min(values) - slack)
     top = min(max(highest, *values), max(values) + slack)
