@@ -112,7 +112,8 @@ class InProcessHub:
         self.restore(self.empty_backup)
 
     def get_warnings(self):
-        return self._node.state.generations.list_warnings()
+        state = self._node.state
+        return state.generations.list_warnings() + state.departures.list_warnings()
 
     def create_backup(self):
         self._node.state.flush()

@@ -192,9 +192,9 @@ def remove_absent_majority(network):
 
 def test_no_change_is_acknowledged_while_removed_hospitals_could_reopen_the_hub(network):
     remove_absent_majority(network)
-    with pytest.raises(UnavailableError, match="most hospitals have not stored"):
+    with pytest.raises(UnavailableError, match="too few hospitals have stored"):
         network.set_membership("c", is_removed=True)
-    with pytest.raises(UnavailableError, match="most hospitals have not stored"):
+    with pytest.raises(UnavailableError, match="too few hospitals have stored"):
         network.publish_revocations("rika")
     network.sync("b")
     network.set_membership("c", is_removed=True)
@@ -229,7 +229,7 @@ def test_one_revoked_node_does_not_take_its_hospital_out_of_the_count(network, w
         network.sync("b")
     network.set_membership("c", is_removed=True)
     network.b.session = None
-    with pytest.raises(UnavailableError, match="most hospitals have not stored"):
+    with pytest.raises(UnavailableError, match="too few hospitals have stored"):
         network.publish_revocations(network.b.credentials.identity.name, "rika")
     network.b.credentials = network.issue_credentials("b-2", "owner", "b")
     network.sync("b")
@@ -244,9 +244,9 @@ def test_an_added_hospital_counts_only_once_most_earlier_members_know_it(network
         network.hospitals["d"] = ScriptedHospital(network, "d")
         network.sync("d")
     else:
-        with pytest.raises(UnavailableError, match="most hospitals have not stored"):
+        with pytest.raises(UnavailableError, match="too few hospitals have stored"):
             network.set_membership("c", is_removed=False)
-    with pytest.raises(UnavailableError, match="most hospitals have not stored"):
+    with pytest.raises(UnavailableError, match=r"too few hospitals have stored.* waits for a$"):
         network.publish_revocations("rika")
     network.sync("a")
     network.pull_work()
@@ -264,3 +264,16 @@ def test_a_catalog_is_confirmed_by_most_hospitals_or_by_its_contributors(network
     assert not is_catalog_durable(owners, version, ["a", "b"])
     owners.records["c"].records_version = version
     assert is_catalog_durable(owners, version, ["a", "b"])
+
+
+def test_a_hospital_whose_nodes_were_revoked_by_name_departs_by_the_advised_step(network):
+    """Releases 0.1 and 0.2 revoked a group as a list of its certificates."""
+    network.set_membership("b", is_removed=True)
+    network.b.session = None
+    network.publish_revocations(network.b.credentials.identity.name)
+    (warning,) = network.hub.get_warnings()
+    assert "certificate revoke --group b`" in warning
+    revoke_hospital(network, "b")
+    assert network.hub.get_warnings() == []
+    restore_hub(network, "before the run")
+    assert network.submit_run(network.sign_run("other")).answers == ["pending", "removed"]

@@ -57,7 +57,7 @@ def test_the_latest_change_survives_whichever_hospital_returns_first(
 def test_a_change_is_acknowledged_only_once_most_hospitals_have_stored_it(network, absent_names):
     for name in absent_names:
         network.hospitals[name].session = None
-    with pytest.raises(UnavailableError, match="most hospitals have not stored"):
+    with pytest.raises(UnavailableError, match="too few hospitals have stored"):
         network.set_membership("b", is_removed=True)
     assert network.list_members() == "ac"
 
@@ -102,7 +102,7 @@ def test_a_read_after_a_rollback_finds_a_later_result(network):
 
 def test_a_revocation_is_acknowledged_only_once_most_hospitals_have_stored_it(network):
     network.b.session = network.c.session = None
-    with pytest.raises(UnavailableError, match="most hospitals have not stored"):
+    with pytest.raises(UnavailableError, match="too few hospitals have stored"):
         network.publish_revocations("rika")
     with pytest.raises(PermissionDeniedError, match="revoked"):
         network.get_request_status()

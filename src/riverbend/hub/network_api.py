@@ -15,6 +15,7 @@ from riverbend.hub.state.durability import (
     is_catalog_durable,
     is_membership_durable,
     is_revocation_durable,
+    list_missing_holders,
 )
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.sync_window import wait_for_sync
@@ -65,6 +66,11 @@ class NetworkApi:
             await self._read_barrier()
         return is_durable(version) and self._state.generations.current == generation
 
+    def _build_storage_error(self, effect: str, pronoun: str) -> UnavailableError:
+        message = f"{effect}, but too few hospitals have stored {pronoun} yet"
+        names = ", ".join(list_missing_holders(self._state.owners))
+        return UnavailableError(f"{message}; the hub waits for {names}" if names else message)
+
     async def _publish_revocations(
         self, _caller: Identity, call: hub_calls.PublishRevocations
     ) -> None:
@@ -76,9 +82,7 @@ class NetworkApi:
         # By then every gateway of a connected replica has the list, or checks its feed first.
         await asyncio.sleep(2.5 * MAX_FEED_AGE_SECONDS)
         if not is_durable:
-            raise UnavailableError(
-                "the revocation list is in force, but most hospitals have not stored it yet"
-            )
+            raise self._build_storage_error("the revocation list is in force", "it")
 
     async def _publish_catalog(self, caller: Identity, call: PublishCatalog) -> None:
         await self._commit_command(commands.StoreCatalog(call.catalog, caller.name))
@@ -120,6 +124,4 @@ class NetworkApi:
             raise ConflictError(f"a later removal or admission of {owner} has replaced this one")
         if not is_durable:
             effect = "removed" if membership.is_removed else "admitted"
-            raise UnavailableError(
-                f"{owner} is {effect}, but most hospitals have not stored that yet"
-            )
+            raise self._build_storage_error(f"{owner} is {effect}", "that")

@@ -161,8 +161,9 @@ class HubNode(Node):
         return [f"the blob store lacks {missing_count} blobs{cause}"] if missing_count else []
 
     def get_warnings(self) -> list[str]:
-        """Add what the hub awaits after a known loss."""
-        return super().get_warnings() + self.state.generations.list_warnings()
+        """Add what the hub awaits after a known loss, or would await after the next one."""
+        warnings = super().get_warnings() + self.state.generations.list_warnings()
+        return warnings + self.state.departures.list_warnings()
 
     def collect_metrics(self) -> list[Metric]:
         """Add the run queue and the waits."""

@@ -212,7 +212,11 @@ class OwnerNode(Node):
         governance, oversized_ids = self.state.governance, self.snapshots.oversized_ids
         return [
             f"the snapshot of {name} is being verified or fetched"
-            + (", but the disk has too little space" if entry.snapshot_id in oversized_ids else "")
+            + (
+                ", but the disk has too little space"
+                if entry.snapshot_id in oversized_ids
+                else "; if no replica has it, import the dataset again"
+            )
             for name, entry in governance.datasets.items()
             if not self.snapshots.has_snapshot(entry.snapshot_id)
             and entry.publication_id not in governance.abandoned_ids

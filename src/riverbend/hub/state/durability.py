@@ -68,3 +68,9 @@ def clear_durable_changes(owners: OwnerTable) -> None:
             return
         owners.records[name].admission_version = 0
         owners.unsaved_names.add(name)
+
+
+def list_missing_holders(owners: OwnerTable) -> list[str]:
+    """Return the possible members that have not stored the present version."""
+    version, names = owners.get_network_records().version, _list_possible_members(owners)
+    return sorted(name for name in names if owners.records[name].records_version < version)

@@ -31,6 +31,19 @@ class DepartureRecovery:
                 owners.end_session(name)
                 self._set_departure(name, self._build_departure(name))
 
+    def list_warnings(self) -> list[str]:
+        """Name each removed hospital whose nodes are revoked, but not as a whole group."""
+        owners, is_revoked = self._owners, self._store.revocations.is_revoked
+        return [
+            f"{name} is removed and its last leader is revoked, but its group is not, so a restore "
+            f"of the hub would wait for it; run `riverbend certificate revoke --group {name}` "
+            "with this release, and publish the list"
+            for name in sorted(owners.removed_names & owners.records.keys())
+            if (leader := owners.records[name].leader)
+            and is_revoked(leader)
+            and not owners.is_group_revoked(name)
+        ]
+
     def _build_departure(self, owner: str) -> Departure:
         departure = Departure(self._get_number(owner) + 1)
         for request_id, dataset, vote in self._store.execute(
