@@ -2,13 +2,15 @@
 
 import threading
 import time
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
-from riverbend import ConflictError
-from riverbend.client import run_reader, run_sender
+from riverbend import ConflictError, InvalidRequestError
+from riverbend.client import run_checks, run_reader, run_sender
 from riverbend.client.result_store import ResultStore
+from riverbend.query.analysis import unmatched_texts
 from riverbend.query.analysis.unmatched_texts import TextChecker
 from tests.console.studies import approve_study, interrupt_run, run_study, stop_groups, submit_study
 
@@ -86,6 +88,25 @@ def test_submission_examines_a_code_list_only_until_a_match(cluster, rika, monke
     monkeypatch.setattr(TextChecker, "_find_mismatch", count_call)
     assert rika.execute_run(request.id, {"codes": codes}).state == "complete"
     assert 0 < len(calls) < 10
+
+
+def test_list_of_local_codes_is_examined_once_and_without_product_automata(
+    cluster, rika, monkeypatch
+):
+    sql = "SELECT COUNT(*) AS n FROM visits WHERE diagnosis_code IN $codes"
+    domains = {"codes": {"type": "text[]", "min": "A", "max": "ZZ"}}
+    request = approve_study(cluster, submit_study(cluster, sql=sql, parameters=domains))
+    codes = [f"LOCAL-{index:09}" for index in range(2000)]
+    rika.check_run(request.id, {"codes": codes[:1]})
+    product = Mock(wraps=unmatched_texts.has_common_text)
+    check = Mock(wraps=run_checks.refuse_unmatched_conditions)
+    monkeypatch.setattr(unmatched_texts, "has_common_text", product)
+    monkeypatch.setattr(run_checks, "refuse_unmatched_conditions", check)
+    for _ in range(2):
+        assert rika.execute_run(request.id, {"codes": codes}).state == "complete"
+    assert (product.call_count, check.call_count) == (0, 1)
+    with pytest.raises(InvalidRequestError, match=r"Import writes 'E11\.9'"):
+        rika.submit_run(request.id, {"codes": [*codes[1:], "E119"]})
 
 
 def test_check_is_no_earlier_run(cluster, rika):

@@ -10,6 +10,7 @@ from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
 from riverbend.query.analysis.automata import (
     StepCounter,
+    TextMatcher,
     build_range,
     build_trie,
     has_common_text,
@@ -137,6 +138,7 @@ def test_automata_accept_the_same_texts_as_python():
             text for text in texts if has_common_text([automaton, build_trie([text])], steps)
         ]
         assert accepted == [text for text in texts if re.fullmatch(pattern, text)], pattern
+        assert accepted == list(filter(TextMatcher(automaton, steps).is_accepted, texts)), pattern
     for bound, text, is_lower in itertools.product(texts, texts, (True, False)):
         is_accepted = has_common_text([build_range(bound, is_lower), build_trie([text])], steps)
         assert is_accepted == (text >= bound if is_lower else text <= bound)

@@ -30,16 +30,11 @@ def check_run_texts(
     The warnings examine every item of a list. The refusal ends at the first that matches.
     """
     texts = {
-        name: [value] if isinstance(value, str) else value
+        name: (value,) if isinstance(value, str) else tuple(value)
         for name, value in parameters.items()
         if name in statistic.own_parameters and statistic.parameters[name].type == "text"
     }
-    plans = {}
-    for schema, dataset in {schema: name for name, schema in schemas.items()}.items():
-        # The review of the request reports a schema that refuses the SQL.
-        with contextlib.suppress(InvalidRequestError):
-            plans[dataset] = _compile_plan(encode(statistic), schema)
-    refuse_unmatched_conditions(plans, schemas, texts)
+    plans = _check_conditions(encode(statistic), tuple(schemas.items()), tuple(texts.items()))
     for name in list(plans)[:1]:
         refuse_empty_ranges(_list_ranges(encode(statistic), schemas[name]), statistic, parameters)
     if statistic.version != STATISTIC_VERSION:
@@ -48,6 +43,22 @@ def check_run_texts(
         return []
     warnings = (list_unmatched_parameters(plans[name], schemas[name], texts) for name in plans)
     return truncate_warnings(set().union(*warnings))
+
+
+@functools.lru_cache(maxsize=128)
+def _check_conditions(
+    encoded_statistic: bytes,
+    schemas: tuple[tuple[str, Schema], ...],
+    texts: tuple[tuple[str, tuple[str, ...]], ...],
+) -> dict[str, Plan]:
+    """Refuse an unmatched condition, or return the plan of each distinct schema, by dataset."""
+    plans = {}
+    for schema, dataset in {schema: name for name, schema in schemas}.items():
+        # The review of the request reports a schema that refuses the SQL.
+        with contextlib.suppress(InvalidRequestError):
+            plans[dataset] = _compile_plan(encoded_statistic, schema)
+    refuse_unmatched_conditions(plans, dict(schemas), dict(texts))
+    return plans
 
 
 @functools.lru_cache(maxsize=128)

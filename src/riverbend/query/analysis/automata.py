@@ -77,6 +77,49 @@ class StepCounter:
             raise UndecidableError
 
 
+class TextMatcher:
+    """Tests many single texts against one automaton, by a lazy subset construction."""
+
+    def __init__(self, automaton: Automaton, steps: StepCounter) -> None:
+        self._edges = automaton.edges
+        self._steps = steps
+        self._initial_states = self._compute_closure([0], (None, "begin"))
+        self._transitions: dict[tuple[frozenset[int], str], frozenset[int]] = {}
+
+    def is_accepted(self, text: str) -> bool:
+        """Return whether the automaton accepts text."""
+        self._steps.count_steps(len(text))
+        states = self._initial_states
+        for character in text:
+            if (key := (states, character)) not in self._transitions:
+                self._transitions[key] = self._read_character(states, character)
+            if not (states := self._transitions[key]):
+                return False
+        labels: tuple[Label, ...] = (None, "end") if text else (None, "begin", "end")
+        return 1 in states or 1 in self._compute_closure(states, labels)
+
+    def _read_character(self, states: frozenset[int], character: str) -> frozenset[int]:
+        edges = [edge for state in states for edge in self._edges[state]]
+        self._steps.count_steps(len(edges))
+        targets = (
+            target
+            for label, target in edges
+            if isinstance(label, Characters) and (character in label.members) != label.is_negated
+        )
+        return self._compute_closure(targets, (None,))
+
+    def _compute_closure(self, states: Iterable[int], labels: Sequence[Label]) -> frozenset[int]:
+        """Return states, and those that edges with labels lead to."""
+        stack = list(visited := set(states))
+        while stack:
+            edges = self._edges[stack.pop()]
+            self._steps.count_steps(len(edges))
+            targets = {target for label, target in edges if label in labels} - visited
+            visited |= targets
+            stack += targets
+        return frozenset(visited)
+
+
 def build_trie(texts: Iterable[str]) -> Automaton:
     """Return the automaton of exactly texts."""
     automaton = Automaton()

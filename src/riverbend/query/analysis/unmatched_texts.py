@@ -30,6 +30,7 @@ from riverbend.model.statistic import ParameterDomain
 from riverbend.query.analysis.automata import (
     Automaton,
     StepCounter,
+    TextMatcher,
     UndecidableError,
     build_trie,
     has_common_text,
@@ -59,7 +60,7 @@ _PADDING = " \t\r\n\u00a0"
 # Import reads such a code as an integer that was exported as a float.
 _FLOAT_CODE_PATTERN = re.compile(r"([1-9][0-9]{3,})\.0+")
 _MAX_LISTED_VALUES = 10
-# A few seconds. A list of 2,000 codes takes about a tenth of it.
+# A few seconds.
 MAX_STEP_COUNT = 2_000_000
 _MIRRORED_OPERATORS = {"less": "greater", "greater": "less"}
 # A column's pattern may allow such a text behind a dot, as in A00.I214, but no real code has one.
@@ -84,6 +85,9 @@ class _Source(NamedTuple):
     automaton: Automaton
     column: SchemaColumn | None = None
     sql: str = ""
+
+
+_TEXTS_WITHOUT_DIGITS = _Source(parse_regexp(r"\D*"))
 
 
 class Mismatch(NamedTuple):
@@ -198,6 +202,7 @@ class TextChecker:
         self._steps = steps
         self._values: dict[Expression, Sequence[Value]] = {}
         self._sources: dict[object, _Source] = {}
+        self._get_matcher = functools.cache(functools.partial(TextMatcher, steps=steps))
 
     def list_mismatches(self, test: TextTest) -> Iterator[Mismatch | None]:
         """Check test for each value of its one parameter or constant column with several.
@@ -313,6 +318,8 @@ class TextChecker:
         return self._sources[key]
 
     def _can_match(self, sources: list[_Source], operator: str, arguments: list[Value]) -> bool:
+        if operator == "equal" and isinstance(text := arguments[0], str):
+            return any(self._get_matcher(item.automaton).is_accepted(text) for item in sources)
         tests = [(operator, arguments)]
         if operator == "between":
             tests = [("greater", arguments[:1]), ("less", arguments[1:])]
@@ -353,7 +360,7 @@ class TextChecker:
         # A test such as LIKE 'u%' may be meant for words, which import does not respell.
         is_misspelled = hint or (
             (spelling_hint or can_match(list_sources("spellings")))
-            and not (is_open and can_match([_Source(parse_regexp(r"\D*"))]))
+            and not (is_open and can_match([_TEXTS_WITHOUT_DIGITS]))
         )
         if column.values and not hint:
             listed_values = ", ".join(map(quote_value, column.values[:_MAX_LISTED_VALUES]))
