@@ -21,3 +21,4 @@ while one of its voters has an intact disk, that disk's log is more complete and
 
 An independent model tester of the operator's tools replaced two of three machines, and then lost every disk and every such file. The guide's steps never ended, since one voter of the backup's three was left.
 Nothing on those machines proves the later members, so the operator must name them. The guide now has her found the group again with empty disks, which we ran once at the hub and once at a hospital.
+`test_the_current_members_start_empty_without_any_membership_file` in `tests/deploy/test_hub_procedures.py` follows that step.

@@ -3,8 +3,10 @@
 import datetime
 import re
 import shutil
+import tomllib
 
 import pytest
+import tomli_w
 
 import riverbend
 from tests.deploy.network import DATASET, DEPLOYMENT, EPSILON, OPERATOR, Network, deploy_network
@@ -109,3 +111,24 @@ def test_a_restored_hub_gets_runs_decisions_and_receipts_again(network):
     with network.connect("hospital-01-owner-1") as data_owner:
         budget = data_owner.get_budget(DATASET)
     assert (budget.spent, budget.limit) == (spent + 2 * EPSILON, 9)
+
+
+@pytest.mark.usefixtures("replaced_machine")
+def test_the_current_members_start_empty_without_any_membership_file(network):
+    request_id, spent = network.create_request(HOSPITALS), network.get_spent()
+    names = ["hub-1", "hub-2", "hub-4"]
+    paths = {name: network.get_home(name) / "node.toml" for name in names}
+    configs = {name: tomllib.loads(path.read_text()) for name, path in paths.items()}
+    members = [item for name in names for item in configs[name]["members"] if item["name"] == name]
+    network.reboot_machines(*names)
+    for name, config in configs.items():
+        shutil.rmtree(network.get_data_directory(name))
+        (network.get_home(name) / f"{name}.membership").unlink()
+        config.pop("joining", None)
+        paths[name].write_text(tomli_w.dumps(config | {"members": members}))
+    for name in names:
+        network.control_service(name, "start")
+    network.run_commands("admin", "riverbend group wait")
+    assert list(network.get_group("admin")) == names
+    assert network.run_request(request_id).state == "complete"
+    assert network.get_spent() == spent + EPSILON

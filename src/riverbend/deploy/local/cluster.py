@@ -124,7 +124,8 @@ class LocalCluster:
         self.researchers = self.settings.get_researcher_names()
         self.datasets = [f"{name}/{self.settings.schema.table}" for name in self.hospitals]
         self._processes: dict[str, NodeProcess] = {}
-        self._credentials: dict[str, Credentials] = {}
+        # By the content of the certificate, since a key can be replaced.
+        self._credentials: dict[bytes, Credentials] = {}
 
     @staticmethod
     def exists(directory: Path) -> bool:
@@ -376,10 +377,11 @@ class LocalCluster:
 
     def _load_credentials(self, group: str) -> Credentials:
         """Only a hospital's own members see all of its problems."""
-        if group not in self._credentials:
-            path = self.get_profile_path("admin" if group == HUB_GROUP else f"{group}-operator")
-            self._credentials[group] = Credentials(load_config(path, Profile))
-        return self._credentials[group]
+        path = self.get_profile_path("admin" if group == HUB_GROUP else f"{group}-operator")
+        profile = load_config(path, Profile)
+        if (certificate := Path(profile.certificate).read_bytes()) not in self._credentials:
+            self._credentials[certificate] = Credentials(profile)
+        return self._credentials[certificate]
 
     def _check_running(self, name: str) -> None:
         process = self._get_process(name)
