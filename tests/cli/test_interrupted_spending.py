@@ -15,6 +15,7 @@ from riverbend.client.base import BaseClient
 from riverbend.client.result_store import ResultStore
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.protocol import hub_calls
+from riverbend.protocol.documents import compute_run_id
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.errors import OverloadedError, UnavailableError
 from tests.console.studies import approve_study, submit_study
@@ -250,6 +251,18 @@ def test_bound_key_holds_without_the_result_directory(cli, cluster, rika, monkey
     options = "--reuse", "--idempotency-key=table-1", "--profile", cluster.get_profile_path("rika")
     cli.run("run", "submit", request.id, *options)
     monkeypatch.setattr(ResultStore, "_load_file", lambda *_: None)
+    assert rika.submit_run(request.id, idempotency_key="table-1").id == earlier.id
+
+
+def test_bound_key_outlasts_a_read_of_its_check(cluster, rika, monkeypatch):
+    request = approve_request(cluster)
+    earlier = rika.execute_run(request.id).run
+    with monkeypatch.context() as patch:
+        # Another machine binds the key.
+        patch.setattr(ResultStore, "_save_file", lambda *_, **__: None)
+        rika.bind_key("table-1", earlier)
+    check_id = compute_run_id("rika", request.id, "table-1")
+    assert rika.wait_for_result(check_id).contributors == []
     assert rika.submit_run(request.id, idempotency_key="table-1").id == earlier.id
 
 

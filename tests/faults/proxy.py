@@ -24,7 +24,7 @@ import msgspec
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.system.configuration import HUB_GROUP, split_address
 from tests.faults.history import Fault, HistoryWriter, HubVerdict
-from tests.faults.tap import Tap
+from tests.faults.tap import Tap, UploadLog
 
 _PACKET_BYTES = 1460
 
@@ -143,6 +143,7 @@ class Proxy:
         self._link_free_times = collections.defaultdict(float)
         # Each (owner, run_id) with an envelope or a verdict.
         self._observed_claims = set()
+        self._uploads = UploadLog()
         self.loop = asyncio.get_running_loop()
         self._writer = HistoryWriter(history_path, is_new=not history_path.exists())
         self._get_context = functools.cache(
@@ -198,7 +199,7 @@ class Proxy:
         source_group = self.configs[source].group
         tap, upstream_options, downstream_options = None, {}, {}
         if self.configs[target].group == HUB_GROUP != source_group:
-            tap = Tap(self._record_event, source_group, source)
+            tap = Tap(self._record_event, source_group, source, self._uploads)
             client_context = self._get_context(source, ssl.PROTOCOL_TLS_CLIENT)
             upstream_options = {"ssl": client_context, "server_hostname": ""}
             downstream_options = {"ssl": self._get_context(target, ssl.PROTOCOL_TLS_SERVER)}

@@ -1,16 +1,16 @@
 """Records the answers and verdicts in the plaintext of one owner's connection to the hub."""
 
+import collections
 import hashlib
 import struct
 import time
 
 import msgspec
 
-from riverbend.hub.gateway.uploads import UploadStore
 from riverbend.protocol.documents import PartialDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import Answer, Outcome, Report, ReturnRecords
-from riverbend.protocol.uploads import UploadSlice
+from riverbend.protocol.uploads import UploadSlice, compute_upload_id, decrypt_upload
 from riverbend.transport.rpc import FrameKind
 from tests.faults import history
 
@@ -28,13 +28,32 @@ def _extract_frames(buffer):
         del buffer[:end]
 
 
+class UploadLog:
+    """Every slice on any connection. Unlike a gateway's store, it drops none."""
+
+    def __init__(self):
+        self._contents = collections.defaultdict(bytearray)
+
+    def add_slice(self, call):
+        content = self._contents[call.upload_id]
+        if call.offset <= len(content):
+            content[call.offset : call.offset + len(call.data)] = call.data
+
+    def resolve_answer(self, answer):
+        """Return answer with the partial that its upload_key reveals, if any."""
+        if not (key := answer.upload_key):
+            return answer
+        partial = decrypt_upload(key, bytes(self._contents[compute_upload_id(key)]))
+        return msgspec.structs.replace(answer, partial=partial)
+
+
 class Tap:
-    def __init__(self, record_event, owner, node):
+    def __init__(self, record_event, owner, node, uploads):
         self._record_event, self._owner, self._node = record_event, owner, node
         self._owner_bytes, self._hub_bytes = bytearray(), bytearray()
         self._run_ids_by_call = {}
-        # An uploaded envelope leaves with its key.
-        self._uploads = UploadStore()
+        # An uploaded envelope leaves with its key, which may follow on another connection.
+        self._uploads = uploads
 
     def observe_owner(self, data):
         self._owner_bytes += data
@@ -44,9 +63,9 @@ class Tap:
                 report = decode(body, Report)
                 self._run_ids_by_call[call_id] = [answer.run_id for answer in report.answers]
                 for answer in report.answers:
-                    self._record_answer(self._uploads.resolve_answer(self._owner, answer))
+                    self._record_answer(self._uploads.resolve_answer(answer))
             elif call_name == UploadSlice.__name__:
-                self._uploads.add_slice(self._owner, decode(body, UploadSlice))
+                self._uploads.add_slice(decode(body, UploadSlice))
             elif call_name == ReturnRecords.__name__:
                 for record in decode(body, ReturnRecords).runs:
                     run_id = decode(record.run.payload, RunDocument).compute_id()
@@ -82,4 +101,7 @@ class Tap:
             partial = decode(decode(answer.partial, Signed).payload, PartialDocument)
             event.commitment = partial.commitment.hex()
             event.envelope_digest = hashlib.sha256(partial.envelope).hexdigest()
+        elif answer.upload_key:
+            # No envelope of a ledger or a result has this digest, so the checker reports it.
+            event.commitment, event.envelope_digest = answer.commitment.hex(), "unknown upload"
         self._record_event(event)

@@ -3,6 +3,7 @@ import itertools
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from riverbend import OverloadedError
 from riverbend.hub.admission import (
@@ -13,7 +14,10 @@ from riverbend.hub.admission import (
     Undecided,
 )
 from riverbend.node.counts import decrement_count
+from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import OwnerLoad
+from tests.hub.harness import build_run
+from tests.owner.state_harness import wrap_document
 
 
 class Hub:
@@ -55,8 +59,10 @@ class Hub:
         for _ in range(MAX_DELAYED_RUN_COUNT):
             assert isinstance(self.assess_run(), Undecided)
 
-    def assess_run(self, deadline_seconds=30, owners=("a", "b")):
+    def assess_run(self, deadline_seconds=30, owners=("a", "b"), is_check=False):
         run = SimpleNamespace(
+            is_counted=not is_check,
+            signed=encode(wrap_document(replace(build_run("id"), is_check=is_check))),
             run_id=next(self._sequences),
             researcher="rika",
             owners=owners,
@@ -246,10 +252,26 @@ def test_a_run_counts_once_while_its_reply_or_its_hedged_copy_is_outstanding():
     hub = Hub()
     for run_id in range(1, UNTIMED_RUN_COUNT):
         run = SimpleNamespace(
-            run_id=run_id, researcher="rika", owners=["a"], deadline_milliseconds=1
+            run_id=run_id, researcher="rika", owners=["a"], deadline_milliseconds=1, is_counted=True
         )
         assert hub.control.reserve_capacity(run) is hub.control.reserve_capacity(run) is None
         hub.add_runs(1)
         hub.control.release_run(run_id)
         assert hub.control.reserve_capacity(run) is None
     assert hub.assess_run() is None
+
+
+def test_a_serial_queue_refuses_no_check_and_states_when_it_has_room():
+    hub = Hub()
+    hub.add_runs(100)
+    hub.loads["a"] = OwnerLoad(serial_run_count=100, serial_milliseconds=250)
+    assert hub.assess_run().retry_after_seconds == pytest.approx(101 * 0.25 - 15, abs=0.1)
+    assert hub.assess_run(deadline_seconds=0.001, is_check=True) is None
+
+
+def test_a_long_queue_delays_no_check_below_the_limit_of_open_runs(hub):
+    hub.answer_runs(30, 3)
+    assert hub.assess_run(deadline_seconds=0.001) is not None
+    assert hub.assess_run(deadline_seconds=0.001, is_check=True) is None
+    hub.add_runs(1100)
+    assert isinstance(hub.assess_run(is_check=True), OverloadedError)

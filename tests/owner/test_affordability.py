@@ -1,25 +1,32 @@
 """The client's rule of affordability, against the hospital's on random policies and histories."""
 
 import asyncio
+import bisect
 import calendar
 import datetime
 import functools
 import itertools
 import math
 import random
+import re
+from decimal import Decimal
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from riverbend.client import affordability, forecasts
+from riverbend.client.accuracy_plans import find_epsilon_limit, quote_margin
 from riverbend.client.affordability import RunPricing
 from riverbend.client.base import BaseClient
 from riverbend.client.models import build_spending
-from riverbend.model.epsilon import to_decimal
+from riverbend.model.epsilon import parse_epsilon, to_decimal
+from riverbend.privacy.charges import Charge
+from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.owner_calls import SpendingRows
 from riverbend.protocol.reservations import OpenDebits
 from tests.owner.state_harness import UNIT, OwnerHarness, build_request
+from tests.owner.test_pacing import set_day
 
 RESEARCHERS = ("rika", "researcher-1", "researcher-2")
 MAX_RUNS = 40
@@ -32,7 +39,7 @@ class History:
 
     def __init__(self, seed):
         self.random, self.owner, self.requests = random.Random(seed), OwnerHarness(), {}
-        self._run_numbers = itertools.count()
+        self._run_numbers, self._day_index = itertools.count(), 0
         for revision in range(self.random.choice([4, 24])):
             fields = {
                 "sql": self.random.choice(SQLS),
@@ -44,7 +51,14 @@ class History:
             self.owner.integrate(**fields)
             self.requests[self.owner.request_id] = build_request(**fields)
         for _ in range(120):
-            self.change_policy() if self.random.random() < 0.06 else self.submit_random_run()
+            steps = self.change_policy, self.advance_day, self.submit_random_run
+            self.random.choices(steps, [6, 3, 91])[0]()
+
+    def advance_day(self):
+        self._day_index += self.random.choice([1, 1, 30, 150])
+        if self.owner.state.budgets.year == 2027 and self._day_index >= 365:
+            self.owner.open_next_year()
+        set_day(self.owner, self._day_index)
 
     def choose_amount(self, low_exponent=-4.5, high_exponent=0.3):
         return int(UNIT * 10 ** self.random.uniform(low_exponent, high_exponent))
@@ -73,11 +87,52 @@ class History:
 
     def submit_random_run(self):
         self.submit_run(self.owner, *self.choose_pricing()[1:], self.choose_amount())
-        self.owner.answer_claims()
+        # A refused envelope is refunded, or else reserved.
+        [outcome] = self.random.choices([Outcome.ACCEPTED, Outcome.REFUSED], [9, 1])
+        self.owner.answer_claims(outcome, is_unsent=self.random.random() < 0.5)
 
     def report_budget(self):
         budget = self.owner.get_budget()
         return replace(budget, cap_usage=self.owner.state.budgets.summarize_cap_usage(budget))
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_quotes_and_refusals_name_what_the_hospital_would_pay(seed):
+    history = History(seed)
+    budget = history.report_budget()
+    for _ in range(10):
+        pricing, *key = history.choose_pricing()
+        limit = pricing.find_limit(budget)
+        if limit != pricing.find_limit(budget, is_worst_case=True):
+            # The client then asks the hospital.
+            continue
+
+        def submit_run(epsilon, key=key):
+            return history.submit_run(history.owner.copy(), *key, epsilon)
+
+        release, epsilon_limit = pricing.request.release, find_epsilon_limit(pricing, [budget])
+        quote = quote_margin(release, 1, {"n": 10 ** history.random.uniform(0, 5)}, epsilon_limit)
+        epsilon = parse_epsilon(quote.epsilon)
+        if quote.is_affordable:
+            assert not submit_run(epsilon)
+        elif limit.reason != "pace_limit":
+            assert submit_run(epsilon)
+        if quote.max_epsilon:
+            best = quote_margin(release, 1, quote.best_margins, epsilon_limit)
+            assert best.is_affordable and not submit_run(parse_epsilon(best.epsilon))
+        if not (decline := pricing.find_decline(budget, [5 * UNIT])):
+            assert not submit_run(5 * UNIT)
+            continue
+        message = str(pricing.build_refusal([decline], 1))
+        advice = re.search(r"epsilon of at most ([\d.]+)", message)
+        assert not (advice and submit_run(parse_epsilon(advice[1])))
+        least_declined = 1 + bisect.bisect_right(
+            range(1, 5 * UNIT), limit.charge, key=functools.partial(pricing.compute_charge, budget)
+        )
+        assert least_declined == 1 or not submit_run(least_declined - 1)
+        reason = submit_run(least_declined)
+        # Past several limits at once, either may be named.
+        assert reason and (f"as {reason}:" in message or least_declined == 1)
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -111,14 +166,18 @@ def test_run_that_fits_after_the_open_debits_is_not_declined_after_their_runs(se
         owner, open_debits = history.owner.copy(), []
         for _ in range(history.random.choice([1, 3])):
             other, *key = history.choose_pricing()
-            epsilons = [other.find_max_epsilon(budget) // count + 1 for count in (5, 9, 20)]
+            counts = history.random.choice([(5, 9, 20), (1, 2, 2, 3)])
+            epsilons = [other.find_max_epsilon(budget) // count + 1 for count in counts]
             for epsilon in epsilons:
                 history.submit_run(owner, *key, epsilon)
             flags = key[0] == request_id, key[1] == researcher, bool(other.request.draft.paced)
             totals = len(epsilons), sum(epsilons), math.ceil(math.hypot(*epsilons))
-            open_debits.append(OpenDebits(budget.dataset, *flags, *totals))
+            caps = [budget.policy.request_cap, budget.policy.get_researcher_cap(key[1])]
+            max_charge = min((cap for cap in caps if cap is not None), default=None)
+            open_debits.append(OpenDebits(budget.dataset, *flags, *totals, max_charge))
         remainder = functools.reduce(pricing.add_open_debits, open_debits, budget)
-        epsilon = pricing.find_max_epsilon(remainder)
+        # As in the client, it must also fit without them.
+        epsilon = min(map(pricing.find_max_epsilon, (budget, remainder)))
         if epsilon and not pricing.find_decline(remainder, [epsilon], is_worst_case=True):
             assert not history.submit_run(owner, request_id, researcher, epsilon)
 
@@ -136,12 +195,73 @@ def test_no_request_spends_more_than_its_preview(seed):
         is_library = bool(request.draft.all_researchers)
         runs = forecasts.UnusedRuns(request_id, 5, MAX_RUNS - debit_count, request, is_library)
         preview, owner = forecasts.build_preview(spending, [runs], []), history.owner.copy()
-        for researcher, halvings in itertools.product(RESEARCHERS, range(20)):
+        reasons = [
             history.submit_run(owner, request_id, researcher, 5 * UNIT >> halvings)
+            for researcher, halvings in itertools.product(RESEARCHERS, range(20))
+        ]
         charge = to_decimal(owner.get_budget().spent - budget.spent)
         assert charge <= min(preview.charge, preview.available)
         if is_library and not budget.policy.get_library_cap():
             assert preview.charge == 0
+        is_limited = is_library or {"max_runs", "pace_limit"} & set(reasons)
+        if budget.policy.accountant == "basic" and any(reasons) and not is_limited:
+            # The halvings leave little of a limit unused. A preview takes no reserve from a cap.
+            slack = Decimal("0.0001") + to_decimal(budget.reserved)
+            assert charge >= min(preview.charge, preview.available) - slack
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "mutant", "check"),
+    [
+        (
+            RunPricing,
+            "_list_caps",
+            lambda *_: [],
+            test_quotes_and_refusals_name_what_the_hospital_would_pay,
+        ),
+        (
+            affordability,
+            "compute_available",
+            lambda budget, _: budget.policy.budget // 2,
+            test_quotes_and_refusals_name_what_the_hospital_would_pay,
+        ),
+        (
+            RunPricing,
+            "compute_debit",
+            lambda _pricing, _budget, epsilon: Charge(epsilon),
+            test_declines_and_charges_are_those_of_the_hospital,
+        ),
+        (
+            RunPricing,
+            "is_paced",
+            lambda *_: False,
+            test_declines_and_charges_are_those_of_the_hospital,
+        ),
+        (
+            RunPricing,
+            "add_open_debits",
+            lambda _pricing, budget, _debits: budget,
+            test_run_that_fits_after_the_open_debits_is_not_declined_after_their_runs,
+        ),
+        (
+            forecasts,
+            "_subtract_spending",
+            lambda *_: Decimal("Infinity"),
+            test_no_request_spends_more_than_its_preview,
+        ),
+        (
+            forecasts,
+            "compute_available",
+            lambda *_: 0,
+            test_no_request_spends_more_than_its_preview,
+        ),
+    ],
+)
+def test_a_mutation_of_the_rule_is_detected(monkeypatch, owner, name, mutant, check):
+    monkeypatch.setattr(owner, name, mutant)
+    with pytest.raises(AssertionError):
+        for seed in range(20):
+            check(seed)
 
 
 @pytest.mark.parametrize("client_day_count", [0, 1])

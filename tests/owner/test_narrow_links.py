@@ -2,16 +2,20 @@
 
 import asyncio
 import functools
+from unittest import mock
 
 import pytest
 
 from riverbend.hub.gateway import pulls
 from riverbend.hub.gateway.uploads import UploadStore
 from riverbend.hub.messages import OpenedRun
+from riverbend.owner.leader.deferred_runs import DeferredRunFetcher
+from riverbend.owner.leader.uploads import EnvelopeUploader
 from riverbend.protocol import uploads
-from riverbend.protocol.encoding import encode
+from riverbend.protocol.closures import PENDING
+from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import Answer, PullWork, Report
-from tests.simulation.network_scenario import OWNER, open_scenario
+from tests.simulation.network_scenario import DATASET, OWNER, is_report, open_scenario
 
 BYTES_PER_SECOND = 125_000
 
@@ -20,7 +24,7 @@ class NarrowLink:
     """Each direction carries one message at a time."""
 
     def __init__(self, scenario):
-        self.calls, self.max_transfer_seconds = [], 0
+        self.calls, self.max_transfer_seconds, self.key_delay_seconds = [], 0, 0
         for node in scenario.deployment.list_nodes(OWNER):
             locks = asyncio.Lock(), asyncio.Lock()
             node.hub.call = functools.partial(self._call_hub, node.hub.call, locks)
@@ -35,6 +39,8 @@ class NarrowLink:
         self.calls.append(call)
         await self._transfer_message(locks[0], call)
         reply = await call_hub(call, *arguments)
+        if isinstance(call, Report) and any(answer.upload_key for answer in call.answers):
+            await asyncio.sleep(self.key_delay_seconds)
         await self._transfer_message(locks[1], reply)
         return reply
 
@@ -107,14 +113,100 @@ def test_an_upload_that_its_gateway_has_lost_is_sent_again(scenario, monkeypatch
     monkeypatch.setattr(UploadStore, "add_slice", lose_upload)
     [run_id] = start_large_runs(scenario, 1, transfer_seconds=3, deadline_seconds=30)
     assert scenario.wait_for_answer(run_id) == "delivered" and lost_counts
-    reports = [call for call in scenario.link.calls if isinstance(call, Report)]
-    assert len({item.upload_key for call in reports for item in call.answers} - {b""}) == 2
+    assert len(list_sent_keys(scenario)) == 2
 
 
 def test_a_new_leader_uploads_the_envelope_of_a_held_debit(scenario):
     scenario.deployment.envelope_padding = bytes(3 * BYTES_PER_SECOND)
     scenario.start_run(on_hold=lambda: scenario.deployment.groups[OWNER].find_leader().pause())
     assert scenario.wait_for_answer(scenario.run_id) == "delivered"
+
+
+def test_only_the_claim_has_the_key_and_that_is_random(scenario):
+    draw_bytes, drawn_values = scenario.simulation.random.randbytes, []
+
+    def record_draw(byte_count):
+        drawn_values.append(draw_bytes(byte_count))
+        return drawn_values[-1]
+
+    with mock.patch("os.urandom", record_draw):
+        [run_id] = start_large_runs(scenario, 1, transfer_seconds=3, deadline_seconds=30)
+        assert scenario.wait_for_answer(run_id) == "delivered"
+    calls = scenario.link.calls
+    index, key = next(
+        (index, answer.upload_key)
+        for index, call in enumerate(calls)
+        if isinstance(call, Report)
+        for answer in call.answers
+        if answer.upload_key
+    )
+    assert key in drawn_values and len(key) == 32
+    assert not any(key[:8] in encode(call) for call in calls[:index])
+
+
+def list_sent_keys(scenario):
+    reports = [call for call in scenario.link.calls if isinstance(call, Report)]
+    return {answer.upload_key for call in reports for answer in call.answers} - {b""}
+
+
+@pytest.mark.parametrize("answer", ["revoked", "deadline"])
+def test_the_key_stays_in_the_hospital_if_the_run_ends_after_the_upload(scenario, answer):
+    scenario.deployment.envelope_padding = bytes(2 * BYTES_PER_SECOND)
+    scenario.start_run(on_hold=lambda: setattr(scenario, "is_lost", is_report))
+    # The runs of finish have small envelopes.
+    scenario.deployment.envelope_padding = b""
+    if answer == "revoked":
+        workload = scenario.workload
+        workload.start_operation(
+            workload.decide_request(workload.request_ids[0], DATASET, "revoke")
+        )
+        scenario.simulation.run_for(1)
+    else:
+        scenario.outlast_deadline()
+    assert scenario.finish() == (answer, False)
+    assert any(isinstance(call, uploads.UploadSlice) for call in scenario.link.calls)
+    assert not list_sent_keys(scenario)
+
+
+def has_upload_key(body):
+    return is_report(body) and any(item.upload_key for item in decode(body, Report).answers)
+
+
+def test_a_key_without_a_verdict_is_reserved(scenario):
+    scenario.deployment.envelope_padding = bytes(2 * BYTES_PER_SECOND)
+    scenario.is_lost = has_upload_key
+    scenario.start_run()
+    scenario.outlast_deadline()
+    assert scenario.finish() == ("deadline", True)
+
+
+def test_keys_fill_at_most_the_escrow_window(scenario):
+    scenario.set_policy(escrow_allowance=2 * scenario.workload.epsilon)
+    scenario.link.key_delay_seconds = 1.5
+    scenario.deployment.envelope_padding = bytes(2000)
+    with mock.patch.object(EnvelopeUploader, "needs_upload", lambda *_: True):
+        run_ids = [scenario.submit_run() for _ in range(12)]
+        # The envelope checker compares the keys without a verdict with the window.
+        assert set(map(scenario.wait_for_answer, run_ids)) == {"delivered"}
+    assert len(list_sent_keys(scenario)) >= len(run_ids)
+
+
+def test_researchers_take_turns_at_uploads(scenario):
+    workload, run_ids = scenario.workload, []
+    for researcher, transfer_seconds in zip(workload.researchers, (20, 2), strict=True):
+        with mock.patch.object(workload, "researchers", [researcher]):
+            run_ids += start_large_runs(scenario, 1, transfer_seconds, deadline_seconds=50)
+    scenario.simulation.run_for(5)
+    assert list(map(scenario.get_answer, run_ids)) == [PENDING, "delivered"]
+
+
+def test_researchers_take_turns_at_fetches():
+    link = mock.Mock(get_time=lambda: 0, estimator=mock.Mock(report_seconds=0))
+    link.tasks.create_task = lambda coroutine: coroutine.close()
+    runs = [mock.Mock(researcher=name, remaining_seconds=9) for name in "aaab"]
+    fetcher = DeferredRunFetcher(link, mock.AsyncMock())
+    fetcher.add_work(mock.Mock(deferred_runs=runs), 0)
+    assert [run.researcher for _, run in fetcher._list_next_runs()] == list("abaa")
 
 
 def test_an_upload_serves_only_its_owner_and_only_when_complete():

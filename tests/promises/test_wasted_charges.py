@@ -15,6 +15,7 @@ from riverbend.client.asynchronous import AsyncClient
 from riverbend.client.result_store import ResultStore
 from riverbend.owner.state.cap_usage import MAX_LISTED_KEY_COUNT
 from riverbend.protocol.documents import compute_run_id
+from riverbend.protocol.hub_calls import OWNER_SILENCE_SECONDS
 from tests.cli import conftest as cli_fixtures
 from tests.cli.test_interrupted_spending import LOGISTIC
 from tests.console.studies import approve_study, interrupt_fit, stop_groups, submit_study
@@ -191,13 +192,31 @@ def test_repeated_margin_plans_with_the_budgets_after_its_probe(cluster, rika, o
     set_request_cap(owner, rika, "0.09")
     target = 1.15 * rika.quote_margin(request.id, 1).best_margins["n"]
     target /= rika.execute_run(approve_request(cluster, rika, epsilon="0.09").id).rows[0]["n"]
-    stale_replies = [rika.run_coroutine(rika.asynchronous._list_budgets(DATASETS))]
+    stale_budgets = rika.run_coroutine(rika.asynchronous._list_budgets(DATASETS))
     rika.execute_run(request.id, epsilon="0.005625", idempotency_key="form")
+    read_run_ids, wait_for_result = [], AsyncClient.wait_for_result
+
+    async def record_read(client, run_id, **options):
+        read_run_ids.append(run_id)
+        return await wait_for_result(client, run_id, **options)
 
     async def list_stale_budgets(client, datasets):
-        return stale_replies.pop() if stale_replies else await list_budgets(client, datasets)
+        # Every read before the probe's result is stale.
+        return await list_budgets(client, datasets) if read_run_ids else list(stale_budgets)
 
+    monkeypatch.setattr(AsyncClient, "wait_for_result", record_read)
     monkeypatch.setattr(AsyncClient, "_list_budgets", list_stale_budgets)
+    result = rika.execute_run(request.id, relative_margin=target, idempotency_key="form")
+    assert_all_steps_count(rika, owner, result, request)
+
+
+def test_repeated_margin_counts_its_probe_in_an_unlisted_use_of_a_cap(cluster, rika, owner):
+    set_request_cap(owner, rika, "1")
+    for _ in range(MAX_LISTED_KEY_COUNT + 1):
+        count = rika.execute_run(approve_request(cluster, rika).id).rows[0]["n"]
+    request = approve_request(cluster, rika)
+    target = 1.15 * rika.quote_margin(request.id, 1).best_margins["n"] / count / 0.8
+    rika.execute_run(request.id, epsilon="0.25", idempotency_key="form")
     result = rika.execute_run(request.id, relative_margin=target, idempotency_key="form")
     assert_all_steps_count(rika, owner, result, request)
 
@@ -308,20 +327,52 @@ def test_concurrent_fits_of_several_clients_pay_only_for_whole_fits(cluster, rik
 
 
 @pytest.mark.parametrize("options", [{"margin": 50}, {}])
-def test_margin_is_checked_against_an_open_run_of_another_client(
-    cluster, rika, owner, monkeypatch, options
-):
+def test_margin_is_checked_against_an_open_run_of_another_client(cluster, rika, owner, options):
     request = approve_request(cluster, rika)
     set_request_cap(owner, rika, rika.quote_margin(request.id, 50).epsilon if options else 1)
-    monkeypatch.setattr(run_sender, "RESERVATION_LEASE_SECONDS", 1)
-    with cluster.connect("rika") as other_client, stop_groups(cluster, "hospital-01"):
-        options = options | {"deadline_seconds": 300, "idempotency_key": "first"}
-        run = rika.submit_run(request.id, **options)
-        with pytest.raises(OverloadedError, match="was not submitted"):
-            other_client.submit_run(request.id, margin=50, deadline_seconds=0.5)
-        assert other_client.submit_run(request.id, **options).id == run.id
+    with cluster.connect("rika") as other_client, concurrent.futures.ThreadPoolExecutor() as pool:
+        with stop_groups(cluster, "hospital-01"):
+            options = options | {"deadline_seconds": 300, "idempotency_key": "first"}
+            run = rika.submit_run(request.id, **options)
+            call = pool.submit(other_client.submit_run, request.id, margin=50, deadline_seconds=300)
+            # The hub finds the hospital silent meanwhile.
+            assert not concurrent.futures.wait([call], OWNER_SILENCE_SECONDS + 1).done
+            assert other_client.submit_run(request.id, **options).id == run.id
+        with pytest.raises(ConflictError, match="Nothing was charged"):
+            call.result()
     assert rika.wait_for_result(run.id).state == "complete"
     assert len(rika.list_runs(request_id=request.id)) == 1
+
+
+def test_open_runs_of_a_hospital_that_is_down_refuse_no_margin(cluster, rika, owner):
+    request = approve_request(cluster, rika, shared=True)
+    set_request_cap(owner, rika, "2")
+    with stop_groups(cluster, "hospital-01"):
+        runs = [rika.submit_run(request.id, deadline_seconds=300) for _ in range(3)]
+        run = rika.submit_run(request.id, margin=50, reuse=False, deadline_seconds=1)
+        assert "hospital-01" in rika.wait_for_result(run.id).excluded
+    assert {rika.wait_for_result(run.id).state for run in runs} == {"complete"}
+
+
+def test_margin_is_refused_while_a_fit_awaits_a_hospital_that_is_down(
+    cluster, rika, owner, monkeypatch
+):
+    request = approve_request(cluster, rika, **LOGISTIC)
+    other = approve_request(cluster, rika)
+    cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.01")
+    owner.set_policy(DATASETS[0], researcher_cap=cap)
+    wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
+    with cluster.connect("rika") as other_client, concurrent.futures.ThreadPoolExecutor() as pool:
+        try:
+            with stop_groups(cluster, "hospital-01"):
+                call = pool.submit(other_client.fit_model, request.id, deadline_seconds=300)
+                wait_until(lambda: rika.list_runs(request_id=request.id))
+                monkeypatch.setattr(run_sender, "RESERVATION_LEASE_SECONDS", 3)
+                with pytest.raises(OverloadedError, match="was not submitted"):
+                    rika.submit_run(other.id, margin=50, deadline_seconds=0.5)
+            assert call.result().excluded == {}
+        finally:
+            owner.set_policy(DATASETS[0], researcher_cap="default")
 
 
 def test_preview_counts_the_last_run_while_it_is_open(cluster, rika, owner):

@@ -234,3 +234,21 @@ def test_an_allowance_of_zero_gets_only_the_runs_that_it_can_commit(scenario):
     # The hospital delivers about four runs a second, and is never idle.
     assert 60 < len(admitted_ids) < len(run_ids)
     assert scenario.wait_for_answer(*start_runs(scenario, 1, deadline_seconds=1)) == "delivered"
+
+
+def test_a_backlog_at_an_allowance_of_zero_refuses_no_other_researcher(scenario):
+    set_budget(scenario, 1000)
+    scenario.set_policy(escrow_allowance=0)
+    delay_reports(scenario, 0.1)
+    workload = scenario.workload
+    researchers = workload.researchers
+    workload.researchers = researchers[:1]
+    backlog_ids = start_runs(scenario, 150, deadline_seconds=120)
+    scenario.simulation.run_for(8)
+    workload.researchers = researchers[1:]
+    for _ in range(5):
+        [run_id] = start_runs(scenario, 1, deadline_seconds=5)
+        scenario.simulation.run_for(3)
+        assert scenario.get_answer(run_id) == "delivered"
+    workload.researchers = researchers
+    assert set(map(scenario.wait_for_answer, backlog_ids)) == {"delivered"}

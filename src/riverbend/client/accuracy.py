@@ -149,7 +149,8 @@ class AccuracyClient(ResearcherClient):
                 budgets[:] = [_add_new_draw(pricing, budget, result) for budget in budgets]
             else:
                 # A concurrent call with this key may have been debited since, and gone on.
-                budgets[:] = await self._list_budgets([budget.dataset for budget in budgets])
+                reported = await self._list_budgets([budget.dataset for budget in budgets])
+                budgets[:] = [_add_paid_steps(pricing, budget, steps) for budget in reported]
                 if not earlier_epsilons and (step := await find_next_step()):
                     earlier_epsilons.append(parse_epsilon(step.epsilon))
             return result
@@ -231,6 +232,12 @@ def _add_new_draw(pricing: RunPricing, budget: BudgetStatus, result: Result) -> 
             debit = pricing.compute_debit(budget, parse_epsilon(draw.epsilon))
             budget = pricing.add_debit(budget, debit)
     return budget
+
+
+def _add_paid_steps(pricing: RunPricing, budget: BudgetStatus, steps: list[Result]) -> BudgetStatus:
+    """Return budget, which counts steps, with their use of the caps that its report omits."""
+    charge = sum_charges(steps).get(get_owner(budget.dataset))
+    return pricing.add_known_usage(budget, parse_epsilon(charge)) if charge else budget
 
 
 def _check_first_step(request: models.Request, affordable_epsilon: int, limit_source: str) -> None:

@@ -167,6 +167,15 @@ class RunPricing:
         scopes = [cap.scope for cap in self._list_caps(budget)]
         return self._add_charge(budget, debit, scopes, self.is_paced(budget), is_worst_case)
 
+    def add_known_usage(self, budget: BudgetStatus, charge: int) -> BudgetStatus:
+        """Return budget with charge, which it has been debited, as each unlisted use of a cap."""
+        usage = dict(budget.cap_usage or {})
+        for scope in (cap.scope for cap in self._list_caps(budget)):
+            amounts = usage.get(scope, {})
+            known_amount = min(charge, amounts.get(UNLISTED_KEY, 0))
+            usage[scope] = {self._get_usage_key(scope): known_amount} | amounts
+        return replace(budget, cap_usage=usage)
+
     def add_open_debits(self, budget: BudgetStatus, debits: OpenDebits) -> BudgetStatus:
         """Return budget less the most that debits can take from it and from the caps that apply."""
         charge = charges.Charge(debits.epsilon_sum)
@@ -176,6 +185,10 @@ class RunPricing:
             # The cost and the charge of each run are rounded up separately.
             charge = charges.compute_charge(budget, cost + debits.run_count - 1)
             charge = charges.Charge(charge.epsilon + debits.run_count - 1, charge.rho)
+        if debits.max_charge is not None and debits.max_charge < charge.epsilon:
+            # A charge takes the same share of the remaining rho as of the remaining budget.
+            rho = -(-charge.rho * debits.max_charge // max(charge.epsilon - debits.run_count, 1))
+            charge = charges.Charge(debits.max_charge, rho)
         is_paced = debits.is_paced and bool(budget.policy.paced_share)
         scopes = ["request"] if debits.is_same_request else []
         if debits.is_same_researcher:

@@ -446,6 +446,10 @@ class ResearcherClient(RunSender):
             return await self.resume_run(binding.run_id)
         # No submission follows, since the hub can lose the result again and compute another.
         if record := await self._return_stored_run(run_id):
+            # A read by the key's run id has stored the check that binds it.
+            if binding := self._read_binding(run_id, build_status(record)):
+                await self._check_question(document, parameters, binding)
+                return await self.resume_run(binding.run_id)
             fingerprint = decode(record.run.payload, RunDocument).compute_fingerprint()
             await self._check_question(document, parameters, KeyBinding(run_id, fingerprint))
             return read_run(run_id, build_status(record))

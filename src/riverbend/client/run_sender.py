@@ -131,19 +131,26 @@ class RunSender(RunReader):
         """Only the reports after those runs tell whether this one fits too."""
         pricing, epsilons = await self._load_pricing(run.request_id), list(call.epsilons.values())
         # An earlier run with the same deadline ends in time, and so does a crashed client's lease.
-        timeout_seconds = run.deadline_milliseconds / 1000 + RESERVATION_LEASE_SECONDS
-        progress_time, wait_end_time = time.monotonic(), None
+        deadline_seconds = run.deadline_milliseconds / 1000
+        timeout_seconds = deadline_seconds + RESERVATION_LEASE_SECONDS
+        start_time, wait_end_time = time.monotonic(), None
+        progress_time, previous_debits = start_time, reservation.open_debits
         while names := list_contested_datasets(pricing, reservation, epsilons):
             if (idle_seconds := time.monotonic() - progress_time) > timeout_seconds:
                 raise OverloadedError(
                     f"earlier runs that {names[0]} has not answered could leave too little budget "
-                    "for this one, which was not submitted; submit it again once they have ended"
+                    "for this one, which was not submitted; submit it again once they have ended, "
+                    "or without that dataset"
                 )
             await asyncio.sleep(min(_MIN_POLL_SECONDS + idle_seconds / 2, _MAX_POLL_SECONDS))
-            previous_debits, reservation = reservation.open_debits, await self.call_hub(call)
+            reservation = await self.call_hub(call)
             wait_end_time = time.monotonic()
             if reservation.open_debits != previous_debits:
-                progress_time = wait_end_time
+                progress_time, previous_debits = wait_end_time, reservation.open_debits
+            if wait_end_time - start_time >= deadline_seconds:
+                # A hospital that is silent for a whole deadline is down, and excluded from any run.
+                debits = [item for item in reservation.open_debits if not item.is_stalled]
+                reservation = replace(reservation, open_debits=debits)
         return [status.budget for status in reservation.datasets], wait_end_time
 
     async def _list_active_datasets(

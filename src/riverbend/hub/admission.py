@@ -14,6 +14,8 @@ from dataclasses import dataclass, field
 from riverbend.hub.state.commands import Admission
 from riverbend.hub.state.machine import HubState
 from riverbend.node.counts import decrement_count
+from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.encoding import Signed, decode
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import OverloadedError
 
@@ -76,6 +78,13 @@ class Overload:
     runs_per_second: float = 0.0
     # False while the measurement is too short for a refusal.
     is_certain: bool = True
+
+
+def _is_check(run: Admission) -> bool:
+    """A check or a key's binding awaits no scan and no debit, so no queue makes it late."""
+    if run.is_counted:
+        return False
+    return bool(decode(decode(run.signed, Signed).payload, RunDocument).is_check)
 
 
 class AdmissionControl:
@@ -151,6 +160,9 @@ class AdmissionControl:
             )
             measurement.retry_time = min(retry_time, now + _MAX_RETRY_SECONDS)
             retry_seconds = round(measurement.retry_time - now, 1)
+        elif rate := overload.runs_per_second:
+            seconds = round(overload.excess_count / rate, 1)
+            retry_seconds = min(max(seconds, _DEFAULT_RETRY_SECONDS), _MAX_RETRY_SECONDS)
         message = f"{overload.cause}; submit the run again in {retry_seconds:g} s"
         return OverloadedError(message, retry_seconds)
 
@@ -187,12 +199,15 @@ class AdmissionControl:
             open_count + 1, 2 * load.serial_run_count, max(fair_count, load.serial_overdue_count)
         )
         seconds = rank * load.serial_milliseconds / 1000
-        if seconds <= DEADLINE_SHARE * run.deadline_milliseconds / 1000:
+        excess_seconds = seconds - DEADLINE_SHARE * run.deadline_milliseconds / 1000
+        if excess_seconds <= 0 or _is_check(run):
             return None
-        return Overload(
+        cause = (
             f"{owner} has an escrow_allowance of 0, and needs about {seconds:.0f} s for the runs "
             "before this one"
         )
+        rate = 1000 / load.serial_milliseconds
+        return Overload(cause, None, excess_seconds * rate, rate)
 
     def _assess_owner(
         self, owner: str, open_count: int, own_count: int, fair_count: int, run: Admission
@@ -202,6 +217,8 @@ class AdmissionControl:
             cause = f"{owner} has {limit} open runs, the limit"
             rate = measurement.answers_per_second if measurement else 0.0
             return Overload(cause, measurement, open_count + 1 - limit, rate)
+        if _is_check(run):
+            return None
         rank = min(open_count + 1, fair_count)
         if measurement is None:
             return Undecided() if rank > UNTIMED_RUN_COUNT else None

@@ -97,7 +97,9 @@ class HubNode(Node):
         request_api = RequestApi(replica, state, commit)
         request_api.register_calls(self.service)
         NetworkApi(replica, state, commit, self.commit_revocations).register_calls(self.service)
-        self._reservations = ReservationTable(replica, state, self._proposer, commit)
+        self._reservations = ReservationTable(
+            replica, state, self._proposer, commit, self._silence.silent_owners.__contains__
+        )
         self.service.register(ReserveDebits, ["researcher"], self._reservations.reserve_debits)
         state.on_reservation = self._reservations.handle_command
         self._maintenance_child: Connection | None = None

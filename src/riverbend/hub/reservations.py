@@ -8,6 +8,7 @@ See journal/bugs/steps-pass-a-limit.md.
 import asyncio
 import collections
 import functools
+import heapq
 import itertools
 import math
 from collections.abc import Awaitable, Callable, Iterator
@@ -20,9 +21,12 @@ from riverbend.hub.state.commands import ReserveRuns
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Phase, Run
 from riverbend.hub.sync_window import wait_for_access
+from riverbend.model.design import split_epsilon
 from riverbend.node.store import Command
+from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import RequestDocument, RunDocument, compute_run_id, get_owner
 from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.fits import RETRIED_REASONS, format_round_key, list_round_keys
 from riverbend.protocol.reservations import RESERVATION_LEASE_SECONDS, OpenDebits, ReserveDebits
 from riverbend.system.errors import InvalidRequestError
 from riverbend.transport.identity import Identity
@@ -36,15 +40,39 @@ class _Debit(NamedTuple):
 
 
 class _RequestTerms(NamedTuple):
-    epsilon: int
+    # The epsilon of each round, or of the one run.
+    epsilons: list[int]
     datasets: frozenset[str]
     is_paced: bool
+    is_library: bool
 
 
 class _ReservedRun(NamedTuple):
     rank: int
     expiry_time: float
     debit: _Debit
+    # The hub adds the retry of a round, so a renewal does not name it.
+    is_retry: bool = False
+
+
+def _sum_epsilons(debits: list[_Debit]) -> int:
+    return sum(debit.epsilon for debit in debits)
+
+
+def _check_reservation(call: ReserveDebits, terms: _RequestTerms) -> str:
+    """Raise unless call is for one run or the last rounds of one fit. Return the first's key."""
+    key = next(iter(call.epsilons))
+    keys = [key]
+    if len(terms.epsilons) > 1:
+        fit_id = key.partition("/")[0]
+        keys = [format_round_key(fit_id, index + 1) for index in range(len(terms.epsilons))]
+    limits = dict([*zip(keys, terms.epsilons, strict=True)][-len(call.epsilons) :])
+    is_within = all(0 < epsilon <= limits.get(key, 0) for key, epsilon in call.epsilons.items())
+    if not is_within or set(call.datasets) - terms.datasets:
+        raise InvalidRequestError(
+            "epsilons and datasets must be within those of one run or fit of the request"
+        )
+    return keys[0]
 
 
 class ReservationTable:
@@ -56,11 +84,13 @@ class ReservationTable:
         state: HubState,
         proposer: BatchProposer,
         commit_command: Callable[[Command], Awaitable[Any]],
+        is_silent: Callable[[str], bool],
     ) -> None:
         self._replica = replica
         self._state = state
         self._proposer = proposer
         self._commit_command = commit_command
+        self._is_silent = is_silent
         self._listings = Listings(state)
         self._get_time = asyncio.get_running_loop().time
         self._rank_counter = itertools.count(1)
@@ -72,7 +102,9 @@ class ReservationTable:
 
     def _read_terms(self, request_id: str) -> _RequestTerms:
         draft = decode(self._listings.load_document(request_id).payload, RequestDocument).draft
-        return _RequestTerms(draft.epsilon, frozenset(draft.datasets), bool(draft.paced))
+        flags = bool(draft.paced), bool(draft.all_researchers)
+        epsilons = split_epsilon(draft.statistic, draft.epsilon)
+        return _RequestTerms(epsilons, frozenset(draft.datasets), *flags)
 
     def record_run_change(self, run: Run) -> None:
         """Note that run has entered a phase."""
@@ -80,8 +112,23 @@ class ReservationTable:
             reserved = self._reserved_runs.pop(run.id, None)
             self._running_ranks[run.id] = reserved.rank if reserved else next(self._rank_counter)
         else:
-            self._running_ranks.pop(run.id, None)
+            rank = self._running_ranks.pop(run.id, None)
             self._running_debits.pop(run.id, None)
+            if rank and run.phase == Phase.CLOSED and set(run.answers) & set(RETRIED_REASONS):
+                self._reserve_retry(run, rank)
+
+    def _reserve_retry(self, run: Run, rank: int) -> None:
+        """If run is a later round of a fit, let its retry keep rank for those who missed it."""
+        document = decode(decode(run.signed, Signed).payload, RunDocument)
+        keys = list_round_keys(document.parameters)
+        if keys[:1] == [document.idempotency_key] and self._proposer.get_incarnation():
+            names = (
+                n for n in document.datasets if run.get_answer(get_owner(n)) in RETRIED_REASONS
+            )
+            debit = _Debit(run.researcher, document.request_id, document.epsilon, frozenset(names))
+            run_id = compute_run_id(run.researcher, document.request_id, keys[1])
+            expiry_time = self._get_time() + RESERVATION_LEASE_SECONDS
+            self._reserved_runs[run_id] = _ReservedRun(rank, expiry_time, debit, is_retry=True)
 
     def handle_command(self, command: ReserveRuns) -> None:
         """Add, renew or end a reservation."""
@@ -90,10 +137,16 @@ class ReservationTable:
             return
         now, datasets = self._get_time(), frozenset(command.datasets)
         runs = {key: item for key, item in self._reserved_runs.items() if item.expiry_time > now}
-        ranks = [runs.pop(run_id).rank for run_id in command.epsilons if run_id in runs]
+        ranks = {runs[run_id].rank for run_id in command.epsilons if run_id in runs}
+        # A renewal replaces the whole reservation, which so stays within one run or one fit.
+        runs = {
+            key: item
+            for key, item in runs.items()
+            if item.rank not in ranks or (item.is_retry and datasets)
+        }
         rank = min(ranks, default=next(self._rank_counter))
         for run_id, epsilon in command.epsilons.items():
-            if datasets and epsilon and not self._state.runs.find_entry(run_id):
+            if datasets and not self._state.runs.find_entry(run_id):
                 debit = _Debit(command.researcher, command.request_id, epsilon, datasets)
                 runs[run_id] = _ReservedRun(rank, now + RESERVATION_LEASE_SECONDS, debit)
         self._reserved_runs = runs
@@ -113,9 +166,12 @@ class ReservationTable:
         if state.requests.find_state(call.request_id) == "integrated":
             self._listings.find_request(caller, call.request_id)
             terms = self._load_terms(call.request_id)
-            if max(epsilons.values()) > terms.epsilon or set(call.datasets) - terms.datasets:
-                raise InvalidRequestError("epsilons and datasets must be within the request's")
-            if self._needs_commit(command):
+            first_key = _check_reservation(call, terms)
+            # Later rounds are not counted toward max_runs, so they need the first.
+            has_first_run = first_key in call.epsilons or state.runs.find_entry(
+                compute_run_id(caller.name, call.request_id, first_key)
+            )
+            if has_first_run and self._needs_commit(command):
                 await self._proposer.open_store()
                 await self._commit_command(command)
         datasets = self._listings.list_datasets(call.datasets, True, caller)
@@ -131,12 +187,32 @@ class ReservationTable:
         is_due = reserved.expiry_time - self._get_time() < RESERVATION_LEASE_SECONDS * 0.8
         return is_due or reserved.debit.datasets != frozenset(command.datasets)
 
-    def _iterate_debits(self, rank: int, datasets: frozenset[str]) -> Iterator[tuple[str, _Debit]]:
-        """A hospital's report of a debit precedes its answer, so an answered run is omitted."""
+    def _iterate_reserved_debits(self, rank: int) -> Iterator[_Debit]:
+        """Yield the debits reserved before rank, less those that max_runs or a revocation bars."""
         now = self._get_time()
+        # By request and the researcher for whom max_runs counts, and then by reservation.
+        groups = collections.defaultdict[tuple[str, str], dict[int, list[_Debit]]](dict)
         for other in self._reserved_runs.values():
             if other.rank < rank and other.expiry_time > now:
-                yield from ((name, other.debit) for name in other.debit.datasets & datasets)
+                debit = other.debit
+                is_library = self._load_terms(debit.request_id).is_library
+                group = groups[debit.request_id, debit.researcher if is_library else ""]
+                group.setdefault(other.rank, []).append(debit)
+        for (request_id, researcher), reservations in groups.items():
+            quota = self._state.requests.load_quota(request_id)
+            round_count = len(self._load_terms(request_id).epsilons)
+            started = [debits for debits in reservations.values() if len(debits) < round_count]
+            unstarted = [debits for debits in reservations.values() if len(debits) == round_count]
+            unused_count = quota.max_runs - quota.get_run_count(researcher)
+            largest = heapq.nlargest(unused_count, unstarted, key=_sum_epsilons)
+            for debit in itertools.chain(*started, *largest):
+                names = [n for n in debit.datasets if get_owner(n) not in quota.revoked_owners]
+                yield debit._replace(datasets=frozenset(names))
+
+    def _iterate_debits(self, rank: int, datasets: frozenset[str]) -> Iterator[tuple[str, _Debit]]:
+        """A hospital's report of a debit precedes its answer, so an answered run is omitted."""
+        for debit in self._iterate_reserved_debits(rank):
+            yield from ((name, debit) for name in debit.datasets & datasets)
         for dataset in datasets:
             for run in self._state.runs.inboxes.get(get_owner(dataset), {}).values():
                 if self._running_ranks.get(run.id, 0) < rank:
@@ -155,13 +231,37 @@ class ReservationTable:
         """A run that was admitted earlier has no reservation, and waits for no other."""
         if not (reserved := self._find_reserved_run(command)):
             return []
-        groups = collections.defaultdict[tuple[str, bool, bool, bool], list[int]](list)
+        groups = collections.defaultdict[tuple[str, bool, bool, bool, bool], list[_Debit]](list)
         for dataset, debit in self._iterate_debits(reserved.rank, reserved.debit.datasets):
             is_same_request = debit.request_id == command.request_id
-            is_paced = self._load_terms(debit.request_id).is_paced
-            key = dataset, is_same_request, debit.researcher == command.researcher, is_paced
-            groups[key].append(debit.epsilon)
+            is_same_researcher = debit.researcher == command.researcher
+            terms = self._load_terms(debit.request_id)
+            is_stalled = len(terms.epsilons) == 1 and self._is_silent(get_owner(dataset))
+            key = dataset, is_same_request, is_same_researcher, terms.is_paced, is_stalled
+            groups[key].append(debit)
         return [
-            OpenDebits(*key, len(items), sum(items), math.isqrt(sum(n * n for n in items) - 1) + 1)
-            for key, items in sorted(groups.items())
+            OpenDebits(
+                *key[:4],
+                run_count=len(debits),
+                epsilon_sum=_sum_epsilons(debits),
+                epsilon_norm=math.isqrt(sum(debit.epsilon**2 for debit in debits) - 1) + 1,
+                max_charge=self._sum_caps(key[0], debits),
+                is_stalled=key[4],
+            )
+            for key, debits in sorted(groups.items())
         ]
+
+    def _sum_caps(self, dataset: str, debits: list[_Debit]) -> int | None:
+        """Return the most that the reported caps let debits take from dataset, if they limit it."""
+        query = "SELECT budget FROM budgets WHERE dataset = ?"
+        if not (encoded := self._state.store.fetch_value(query, dataset)):
+            return None
+        policy, total = decode(encoded, BudgetStatus).policy, 0
+        for researcher, request_id in {(debit.researcher, debit.request_id) for debit in debits}:
+            caps = [policy.request_cap, policy.get_researcher_cap(researcher)]
+            if self._load_terms(request_id).is_library:
+                caps.append(policy.get_library_cap())
+            if not (amounts := [cap for cap in caps if cap is not None]):
+                return None
+            total += min(amounts)
+        return min(total, policy.budget)

@@ -23,6 +23,10 @@ class OpenDebits(msgspec.Struct, frozen=True, array_like=True):
     epsilon_sum: Count
     # The square root of the sum of their squared epsilons, rounded up.
     epsilon_norm: Count
+    # The most that the caps of their requests and researchers allow. None is no limit.
+    max_charge: Count | None = None
+    # Whether the hospital has stopped reporting, and none of the runs is a round of a longer fit.
+    is_stalled: bool = False
 
 
 class Reservation(msgspec.Struct, frozen=True, array_like=True):

@@ -33,6 +33,9 @@ _IDLE_DELAY_SECONDS, _BUSY_DELAY_SECONDS = 0.12, 0.3
 _MAX_BATCH_BYTES = 2**20
 # A hold also waits for its receipt, and for the envelopes before it.
 _LATENESS_FACTOR = 2.5
+# In a window of 0 a hold takes a whole cycle, however few its bytes. A backlog yields this much per
+# hold to other researchers, up to a share of its deadline that the hub's admission leaves unused.
+_SERIAL_HOLD_SECONDS, _MAX_SERIAL_DELAY_SHARE = 1.0, 0.25
 
 
 @dataclass(eq=False, slots=True)
@@ -87,6 +90,7 @@ class DebitQueue:
     ) -> "asyncio.Future[str]":
         """Return the future of its result. Cancelling it withdraws an unproposed hold."""
         queued = _QueuedHold(hold, deadline, asyncio.Future())
+        submitted_at += self._compute_serial_delay(hold, deadline - submitted_at)
         demand = Demand(submitted_at, hold.terms.researcher, len(encode(hold)))
         self._holds.demands[queued] = demand
         if hold.terms.dataset in self._blocking_holds:
@@ -95,6 +99,16 @@ class DebitQueue:
             self._blocking_holds = {}
         self._is_due.set()
         return queued.result
+
+    def _compute_serial_delay(self, hold: Hold | Resume, deadline_seconds: float) -> float:
+        """Return how much later a hold is ranked for its researcher's backlog in a window of 0."""
+        terms = hold.terms
+        if self.window.compute_size(terms.dataset):
+            return 0.0
+        own_count = sum(
+            item.researcher == terms.researcher for item in self._holds.demands.values()
+        )
+        return min(own_count * _SERIAL_HOLD_SECONDS, deadline_seconds * _MAX_SERIAL_DELAY_SHARE)
 
     def add_early_hold(self, hold: Hold) -> None:
         """Propose hold if the escrow window has room before withdraw_early_hold is called."""

@@ -20,7 +20,7 @@ class _Upload:
     researcher: str
     partial: bytes
     expiry_time: float
-    key: bytes = field(default_factory=functools.partial(os.urandom, uploads.UPLOAD_KEY_BYTES))
+    key: bytes = field(default_factory=lambda: os.urandom(uploads.UPLOAD_KEY_BYTES))
     # The ciphertext exists from the first slice until the gateway has all of it.
     ciphertext: bytes = b""
     offset: int = 0
