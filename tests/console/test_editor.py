@@ -116,7 +116,7 @@ def test_request_that_cannot_run_says_so_and_reopens(cluster, open_console, chec
         with cluster.connect(f"{hospital}-owner-1") as owner:
             owner.revoke_request(revoked.id)
     page.goto("requests")
-    assert page.locator(".badge").all_inner_texts() == ["Revoked", "Used up"]
+    assert page.locator(".badge").all_inner_texts() == ["Revoked", "All runs started"]
     page.goto(f"requests/{revoked.id}")
     check_page(page, "request-revoked", "Every hospital has revoked")
     expect(page.locator("body")).not_to_contain_text("Approved by all")

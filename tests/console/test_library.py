@@ -37,6 +37,10 @@ def test_the_library_serves_a_colleague(create_cluster, open_console, check_page
     colleague.get_by_label("SQL").fill(COUNT)
     click_button(colleague, "Query")
     check_page(colleague, "catalog-refusal", "distinct patients across condition")
+    colleague.get_by_label("SQL").fill("SELECT count(*) AS n FROM cells WHERE condition = 'E11'")
+    click_button(colleague, "Query")
+    check_page(colleague, "catalog-cell-count", "1 row")
+    assert colleague.locator("tbody td").all_inner_texts() == ["108"]
     colleague.get_by_label("SQL").fill(f"{COUNT}\nWHERE condition = 'E11'")
     colleague.get_by_label("Show each hospital").check()
     click_button(colleague, "Query")

@@ -42,8 +42,8 @@ class ErrorEstimate(msgspec.Struct, frozen=True):
 
 
 _OMISSION_SENTENCE = (
-    "Since Riverbend 0.3, a new request releases one more noised number, at no further cost: the "
-    "patients whom an error in Riverbend left out, normally none."
+    "Each run releases one more noised number, at no further cost: the patients whom an error in "
+    "Riverbend left out, normally none."
 )
 _GAUSSIAN_SENTENCE = (
     "The noise is Gaussian, so a run needs the zcdp accountant at every dataset, and costs a rho "

@@ -2,10 +2,11 @@
 
 import itertools
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from riverbend.client.models import Run
 from riverbend.protocol.documents import RunDocument, compute_run_id
+from riverbend.views.formatting import SHORT_ID_LENGTH
 
 _STEP_KEY_PATTERN = re.compile(r"step-([0-9]+)-([0-9a-f]{32})")
 _LEGACY_KEY_PATTERN = re.compile(r"(.+)/([1-9][0-9]{0,2})")
@@ -58,3 +59,14 @@ def iterate_step_ids(researcher: str, request_id: str, probe_id: str) -> Iterato
     yield probe_id
     for index in itertools.count(1):
         yield compute_run_id(researcher, request_id, format_step_key(probe_id, index))
+
+
+def label_steps(researcher: str, runs: Sequence[Run]) -> dict[str, str]:
+    """Return, by run id, a label for each of runs that is a step of a margin whose probe is too."""
+    run_ids, labels = {run.id for run in runs}, {}
+    for run in runs:
+        step_ids = iterate_step_ids(researcher, run.request_id, run.id)
+        if refinement_ids := list(itertools.takewhile(run_ids.__contains__, step_ids))[1:]:
+            labels[run.id] = "probe of a margin"
+            labels |= dict.fromkeys(refinement_ids, f"refines {run.id[:SHORT_ID_LENGTH]}")
+    return labels

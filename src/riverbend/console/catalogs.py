@@ -6,6 +6,7 @@ from aiohttp import web
 
 from riverbend.client.library import LIBRARY_SCHEMAS
 from riverbend.console.pages import Notice, Page, get_download_headers
+from riverbend.console.requests import find_expired_ids
 from riverbend.system.errors import InvalidRequestError
 from riverbend.views.formatting import SHORT_ID_LENGTH
 from riverbend.views.results import tabulate_estimates
@@ -23,7 +24,12 @@ async def show_library(request: web.Request) -> web.Response:
         page.client.list_library(allow_omissions=bool(notice)),
     )
     return page.render_template(
-        "library", notice=notice, catalogs=catalogs, summaries=summaries, schemas=LIBRARY_SCHEMAS
+        "library",
+        notice=notice,
+        catalogs=catalogs,
+        summaries=summaries,
+        expired_ids=await find_expired_ids(page, summaries),
+        schemas=LIBRARY_SCHEMAS,
     )
 
 

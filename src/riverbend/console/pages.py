@@ -16,6 +16,7 @@ from riverbend.client.accuracy_plans import AccuracyReport
 from riverbend.client.affordability import get_utc_date
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.client.decisions import describe_outage
+from riverbend.client.margin_steps import label_steps
 from riverbend.system import errors
 from riverbend.system.caches import LruCache
 from riverbend.system.text import escape_for_terminal, format_count, quote_value
@@ -109,6 +110,7 @@ class Console:
             count=format_count,
             exclusion=describe_exclusion,
             sentence=_format_sentence,
+            step_labels=lambda runs: label_steps(client.name, runs),
             terms=describe_terms,
             time=_format_time,
         )

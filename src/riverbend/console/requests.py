@@ -12,7 +12,7 @@ from riverbend.aggregator.accuracy import PublicMargins
 from riverbend.client.accuracy_plans import describe_margins
 from riverbend.client.affordability import describe_charges
 from riverbend.client.model_checks import estimate_needed_size, estimate_run_errors
-from riverbend.client.models import Request
+from riverbend.client.models import Request, RequestSummary
 from riverbend.client.request_text import diff_requests, find_earlier_request
 from riverbend.client.reviews import Review, review_request
 from riverbend.console.pages import PAGE_SIZE, Page
@@ -46,9 +46,18 @@ async def show_requests(request: web.Request) -> web.Response:
     return page.render_template(
         "requests",
         summaries=summaries[:PAGE_SIZE],
+        expired_ids=await find_expired_ids(page, summaries[:PAGE_SIZE]),
         has_more=len(summaries) > PAGE_SIZE,
         notice=notice,
     )
+
+
+async def find_expired_ids(page: Page, summaries: Sequence[RequestSummary]) -> set[str]:
+    """Return the ids of the pending or integrated requests whose last day has passed."""
+    ids = [item.id for item in summaries if item.state in ("pending", "integrated")]
+    documents = await asyncio.gather(*map(page.client.get_request_document, ids))
+    items = zip(ids, documents, strict=True)
+    return {key for key, document in items if await page.client.is_expired(document.draft)}
 
 
 @routes.get("/requests/{id}")

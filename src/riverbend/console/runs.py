@@ -30,7 +30,7 @@ from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError
 from riverbend.views.charts import build_chart, list_chart_columns
 from riverbend.views.formatting import SHORT_ID_LENGTH, format_value
-from riverbend.views.results import tabulate_estimates
+from riverbend.views.results import describe_hidden_differences, tabulate_estimates
 from riverbend.views.survival import list_survival_columns
 from riverbend.views.svg import render_chart
 
@@ -51,6 +51,7 @@ def _build_result_view(page: Page, result: Result) -> object:
         column = column if column in chart_columns else chart_columns[0]
         chart = build_chart(column, rows, intervals, column in curve_names, result.noise_intervals)
         view |= {"chart": chart, "svg": render_chart(chart)}
+        view["noise_note"] = describe_hidden_differences([item[column] for item in intervals])
         view |= {"column": column, "chart_columns": chart_columns}
     return view
 

@@ -1,5 +1,6 @@
 """A result's table, and the caveats that accompany it wherever it is shown or exported."""
 
+import bisect
 import math
 import re
 from collections.abc import Mapping, Sequence
@@ -22,6 +23,8 @@ INTERVAL_NOTE = (
 )
 # Counted after the leading zeros of the largest value.
 _MAX_DECIMAL_PLACES = 9
+# Pure noise leaves 95% of the intervals around one value.
+_MIN_OVERLAP_SHARE, _MIN_OVERLAP_COUNT = 0.9, 5
 _EXCLUSION_DESCRIPTIONS = {
     "pending": "It is silent, but can still answer until the deadline.",
     "cannot_finish": "Its budget or a cap could no longer pay for the rest of the fit.",
@@ -195,3 +198,17 @@ def _format_range(interval: tuple[Any, Any], places: int) -> object:
         return None
     low, high = interval
     return FormattedNumber(f"{_format_estimate(low, places)} to {_format_estimate(high, places)}")
+
+
+def describe_hidden_differences(intervals: Sequence[tuple[float, float] | None]) -> str:
+    """Return a sentence if nearly all of a column's noise intervals contain one value, or ""."""
+    noised = [item for item in intervals if item and item[0] < item[1]]
+    lows, highs = (sorted(item[index] for item in noised) for index in (0, 1))
+    overlaps = (count - bisect.bisect_left(highs, low) for count, low in enumerate(lows, 1))
+    count = max(overlaps, default=0)
+    if count < max(_MIN_OVERLAP_COUNT, _MIN_OVERLAP_SHARE * len(intervals)):
+        return ""
+    return (
+        f"{count:,} of the {len(intervals):,} intervals contain one common value, so noise alone "
+        "can explain the differences between those estimates."
+    )
