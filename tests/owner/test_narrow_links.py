@@ -15,7 +15,14 @@ from riverbend.protocol import uploads
 from riverbend.protocol.closures import PENDING
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import Answer, PullWork, Report
-from tests.simulation.network_scenario import DATASET, OWNER, is_report, open_scenario
+from tests.simulation.network_scenario import (
+    DATASET,
+    OWNER,
+    is_report,
+    mark_known_issue,
+    open_scenario,
+    require_outcome,
+)
 
 BYTES_PER_SECOND = 125_000
 
@@ -114,6 +121,21 @@ def test_an_upload_that_its_gateway_has_lost_is_sent_again(scenario, monkeypatch
     [run_id] = start_large_runs(scenario, 1, transfer_seconds=3, deadline_seconds=30)
     assert scenario.wait_for_answer(run_id) == "delivered" and lost_counts
     assert len(list_sent_keys(scenario)) == 2
+
+
+@pytest.mark.parametrize(
+    "has_failovers",
+    [False, pytest.param(True, marks=mark_known_issue("each gateway needs the whole upload"))],
+)
+def test_an_upload_outlasts_the_failovers_that_a_stalling_link_causes(scenario, has_failovers):
+    [run_id] = start_large_runs(scenario, 1, transfer_seconds=12, deadline_seconds=20)
+    for _ in range(8):
+        for node in scenario.deployment.list_nodes(OWNER) if has_failovers else ():
+            # This is what a call does that a stall has left unanswered.
+            node.hub._silence_times[node.hub._current] = scenario.simulation.now
+            node.hub._choose_next_endpoint(node.hub._current, [])
+        scenario.simulation.run_for(2)
+    require_outcome(scenario.wait_for_answer(run_id), "delivered")
 
 
 def test_a_new_leader_uploads_the_envelope_of_a_held_debit(scenario):

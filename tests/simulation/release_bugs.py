@@ -165,14 +165,14 @@ RELEASE_BUGS = {
     "acknowledging a decision before the hub": (
         "omits an acknowledged",
         Injection(
-            OwnerApi, "_wait_for_receipt", functools.partial(_skip_receipt, ledger.DecisionEntry)
+            OwnerApi, "wait_for_receipt", functools.partial(_skip_receipt, ledger.DecisionEntry)
         ),
     ),
     "acknowledging a change before the hub": (
         "acknowledged change of .* was undone",
         Injection(
             OwnerApi,
-            "_wait_for_receipt",
+            "wait_for_receipt",
             functools.partial(_skip_receipt, ledger.PolicyEntry | ledger.DataOwnerEntry),
         ),
         replace_result(OwnerApi, "_confirm_read", False),
