@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from riverbend.owner.compute.arrays.placement import Placement
 from tests.simulation.hospital_model import (
     HospitalModel,
     create_statistic,
@@ -94,3 +95,70 @@ def test_the_margin_of_one_statistic_stops_growing_in_contended_bursts(patient_s
             hospital.run_for(1 / 300)
         hospital.run_for(120)
         assert max(map(hospital.get_wait, works)) < 30
+
+
+def start_contended_burst(is_divided, run_seconds=0.06):
+    """Return a hospital of 12 workers 3 s into a burst, which takes about 190 * run_seconds."""
+    hospital = HospitalModel(worker_count=4)
+    hospital.slowdowns, hospital.outside_wait_seconds = dict.fromkeys(hospital.workers, 5), 0.02
+    statistics = [create_statistic(0.02, 0.05) for _ in range(40)]
+    for statistic in statistics:
+        statistic.placement = Placement(("a", "b", "c")) if is_divided else None
+    works = [
+        hospital.submit_run(statistics[index % 40], run_seconds, f"researcher-{index}")
+        for index in range(300)
+    ]
+    hospital.run_for(3)
+    assert hospital.schedule.counts_core_waits()
+    return hospital, works
+
+
+def delay_next_scan(hospital, slowdown):
+    """Give only the next scan of the first worker another slowdown, and return its attempt."""
+    worker, attempt_count = hospital.workers[0], len(hospital.attempts)
+    usual_slowdown, hospital.slowdowns[worker] = hospital.slowdowns[worker], slowdown
+    for _ in range(10_000):
+        hospital.run_for(0.001)
+        for attempt in hospital.attempts[attempt_count:]:
+            if attempt.worker == worker and not attempt.task.exact_parts:
+                hospital.slowdowns[worker] = usual_slowdown
+                return attempt
+    raise AssertionError(f"{worker} started no scan")
+
+
+@pytest.mark.parametrize(("is_divided", "slowdown"), [(False, 20), (True, 60)])
+def test_a_slow_scan_is_not_hedged_behind_a_backlog_on_contended_cores(is_divided, slowdown):
+    hospital, works = start_contended_burst(is_divided)
+    slow_attempt = delay_next_scan(hospital, slowdown)
+    hospital.run_for(30)
+    assert slow_attempt.padded_seconds > 8
+    assert max(map(hospital.get_wait, works)) < 15
+    assert not any(attempt.is_hedge for attempt in hospital.attempts)
+
+
+@pytest.mark.parametrize("is_divided", [False, True])
+def test_a_stuck_scan_is_hedged_in_time_although_the_backlog_lasts(is_divided):
+    hospital, works = start_contended_burst(is_divided, run_seconds=0.11)
+    stuck_attempt = delay_next_scan(hospital, math.inf)
+    hospital.run_for(30)
+    [hedge] = [item for item in hospital.attempts if item.is_hedge]
+    assert hedge.job is stuck_attempt.job
+    assert hedge.start_time < (stuck_attempt.start_time + 30) / 2 + 1
+    assert max(map(hospital.get_wait, works)) < 30
+
+
+def test_a_stuck_part_stays_on_a_contended_replica_that_completes_other_scans():
+    hospital, works = start_contended_burst(is_divided=True)
+    stuck_attempt = delay_next_scan(hospital, math.inf)
+    hospital.run_for(30)
+    hedges = [item for item in hospital.attempts if item.is_hedge and item.job is stuck_attempt.job]
+    assert [hedge.worker.replica for hedge in hedges] == [stuck_attempt.worker.replica]
+    assert max(map(hospital.get_wait, works)) < 20
+
+
+@pytest.mark.parametrize("is_divided", [False, True])
+def test_a_contended_burst_completes_although_one_replica_is_stuck(is_divided):
+    hospital, works = start_contended_burst(is_divided)
+    hospital.slowdowns |= dict.fromkeys(hospital.workers[:4], math.inf)
+    hospital.run_for(30)
+    assert max(map(hospital.get_wait, works)) < 25

@@ -17,8 +17,9 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 # A job is hedged when it is overdue by this long plus this many times the mean delay of jobs.
 _HEDGE_SECONDS, _HEDGE_FACTOR, _DELAY_SMOOTHING = 0.06, 4, 0.2
 _LATE_HEDGE_SECONDS, _MAX_ATTEMPT_COUNT = 1.0, 3
-# On contended cores, a part stays on the replica that holds its segments this much longer. A load
-# elsewhere takes many times the scan's CPU time, which would make further jobs late.
+# On contended cores, a part stays on the replica that holds its segments this much longer, counted
+# from that replica's last completed scan. A load elsewhere takes many times the scan's CPU time and
+# evicts the other replica's own segments, which would make further jobs late.
 _CONTENDED_LOAD_SECONDS = 3.0
 # A worker gets no job for this long after it has lost one.
 _LOSS_BACKOFF_SECONDS = 0.2
@@ -37,6 +38,8 @@ class Retries:
         self._schedule = schedule
         self._limits = limits
         self._backoff_seconds: dict[WorkerId, float] = {}
+        # By replica, when the padded time of its last completed scan ended.
+        self._completion_times: dict[str, float] = {}
 
     def compute_hedge_time(self, job: Job) -> float:
         """Return when job, whose last attempt starts now, needs another."""
@@ -59,6 +62,8 @@ class Retries:
         padding, work = job.batch.padding, job.works[0]
         may_compile = (padding and padding.statistic.is_measured) or self._limits.may_compile(work)
         if job.attempts and (not may_compile or (padding and not padding.noise_scale)):
+            return None
+        if padding and job.attempts and self._must_defer_hedge(job):
             return None
         workers = [
             worker
@@ -106,6 +111,7 @@ class Retries:
         """Take an attempt that has completed its job, and follow the delay of scans."""
         if (batch := attempt.job.batch).padding:
             self._backoff_seconds.pop(attempt.worker, None)
+            self._completion_times[attempt.worker.replica] = self._schedule.now
             seconds = batch.get_min_overhead_seconds() + attempt.padded_seconds
             delay_seconds = self._schedule.now - attempt.start_time - seconds
             seconds = _HEDGE_SECONDS + _HEDGE_FACTOR * min(delay_seconds, self.hedge_seconds)
@@ -120,6 +126,18 @@ class Retries:
                 seconds = min(_SLOWNESS_BACKOFF_FACTOR * seconds, _MAX_SLOWNESS_BACKOFF_SECONDS)
                 self._backoff_seconds[attempt.worker] = seconds
 
+    def _must_defer_hedge(self, job: Job) -> bool:
+        """Tell whether a hedge would take a core from a backlog, while its runs can still wait.
+
+        On contended cores the overdue jobs are the costliest ones, and a hedge is as slow as the
+        first attempt. Half of the remaining time is kept for the case of a stuck worker.
+        """
+        schedule = self._schedule
+        if not schedule.counts_core_waits():
+            return False
+        hedge_time = (job.attempts[-1].start_time + min(work.deadline for work in job.works)) / 2
+        return not schedule.has_passed(min(hedge_time, schedule.get_backlog_expiry_time()))
+
     def _find_required_replica(self, job: Job) -> str | None:
         """Return the replica that holds the job's segments, unless a load would be no slower."""
         task, padding = job.task, job.batch.padding
@@ -129,11 +147,13 @@ class Retries:
         if replica is not None and job.attempts:
             seconds = padding.get_expected_seconds() + _LATE_HEDGE_SECONDS
             seconds += padding.statistic.load_seconds / padding.part_count
-            if job.attempts[0].start_time < self._schedule.contention.expiry_time:
+            start_time = job.attempts[0].start_time
+            if start_time < self._schedule.contention.expiry_time:
                 seconds += _CONTENDED_LOAD_SECONDS
+                seconds += max(self._completion_times.get(replica, start_time) - start_time, 0.0)
             # A run with a short deadline needs the other half of its time for the load.
             seconds = min(seconds, *((work.deadline - work.arrival_time) / 2 for work in job.works))
-            if self._schedule.has_passed(job.attempts[0].start_time + seconds):
+            if self._schedule.has_passed(start_time + seconds):
                 return None
         return replica
 

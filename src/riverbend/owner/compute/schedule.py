@@ -53,8 +53,12 @@ class Schedule:
 
     def counts_core_waits(self) -> bool:
         """Tell whether runs are backlogged behind scans whose noised time includes waits."""
-        has_backlog = self.now < self._backlog_time + _BACKLOG_MEMORY_SECONDS
-        return has_backlog and self.is_contended() and self.contention.counts_waits
+        has_backlog = self.now < self.get_backlog_expiry_time()
+        return has_backlog and self.contention.is_contended and self.contention.counts_waits
+
+    def get_backlog_expiry_time(self) -> float:
+        """Return when counts_core_waits becomes False, unless a long queue or a job renews it."""
+        return min(self._backlog_time + _BACKLOG_MEMORY_SECONDS, self.contention.expiry_time)
 
     def record_backlog(self) -> None:
         """Note whether the queue is long now."""
