@@ -32,16 +32,18 @@ class DepartureRecovery:
                 self._set_departure(name, self._build_departure(name))
 
     def list_warnings(self) -> list[str]:
-        """Name each removed hospital whose nodes are revoked, but not as a whole group."""
+        """Name each removed hospital that seems gone, and whose whole group is not revoked.
+
+        The hub has no last leader of one that has not connected since release 0.3, or since a loss.
+        """
         owners, is_revoked = self._owners, self._store.revocations.is_revoked
         return [
-            f"{name} is removed and its last leader is revoked, but its group is not, so a restore "
-            f"of the hub would wait for it; run `riverbend certificate revoke --group {name}` "
-            "with this release, and publish the list"
+            f"{name} is removed, but a restored hub would wait for it; if it has left for good, "
+            f"run `riverbend certificate revoke --group {name}` with this release, and publish "
+            "the list"
             for name in sorted(owners.removed_names & owners.records.keys())
-            if (leader := owners.records[name].leader)
-            and is_revoked(leader)
-            and not owners.is_group_revoked(name)
+            if (not (leader := owners.records[name].leader) or is_revoked(leader))
+            and not owners.is_removed_and_revoked(name)
         ]
 
     def _build_departure(self, owner: str) -> Departure:
