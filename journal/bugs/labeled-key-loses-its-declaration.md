@@ -17,4 +17,8 @@ the key's undeclared domain. The entry is refused if the column merges values, a
 rows is complete, so `year + 1 AS year` passes. So does an entry of single ages. A first version matched the key's alias in place of the entry's name, and refused
 `k // 2 AS k` over `age AS k` with an entry `age`. An approved request with such bands needs revision.
 
+**Bands under another name.** A further model tester got 2,053 and 519 of 18,343 visits: the band came from an inner `SELECT` under another alias, or from a constant table. The check took
+every column for a copy of the key, and a `SELECT` with `GROUP BY` had only the check of its syntax. The column is now resolved to its definition, in both kinds of `SELECT`. A constant
+table's column that lists most of the entry's values is a band, unless the SQL equates it with the key. `upper(code) AS code` stays refused, since it can merge values of an open text.
+
 **Tests.** `test_an_entry_applies_to_a_key_that_its_output_column_labels` and `test_an_entry_that_names_two_values_is_refused` in `tests/query/test_sql_ambiguities.py`.

@@ -105,6 +105,9 @@ def test_a_quoted_margin_holds_in_every_row_of_a_selection_or_union(query, noise
         """SELECT sex, age, n FROM cells WHERE n > 700
         UNION ALL SELECT sex, age, m FROM cells WHERE n <= 700""",
         "SELECT sex, age, b.n FROM cells LEFT JOIN (FROM cells WHERE n > 700) b USING (sex, age)",
+        "SELECT sex, age, a.n, b.m FROM cells a FULL JOIN cells b USING (sex, age)",
+        """SELECT sex, age, n FROM cells WHERE age < 50 UNION ALL SELECT sex, age, m FROM cells
+        WHERE age NOT IN (SELECT age FROM cells WHERE age < 50)""",
     ],
 )
 def test_a_selection_without_its_keys_has_no_public_margin(query):

@@ -149,6 +149,18 @@ def test_the_keys_of_an_output_column_restrict_no_other_column(assert_equals_duc
         ("SELECT a // 10 * 10 AS age FROM (SELECT age a, count(*) FROM visits GROUP BY 1)", "keys"),
         (f"SELECT * REPLACE (if(age < 10, 0, 10) AS age) FROM ({BY_AGE})", "keys"),
         (f"SELECT years // 10 * 10 AS age FROM (SELECT age AS years FROM ({BY_AGE}))", "keys"),
+        (f"SELECT band AS age FROM (SELECT age // 10 * 10 AS band FROM ({BY_AGE}))", "keys"),
+        (f"SELECT b AS age FROM (SELECT age // 10 * 10 b FROM ({BY_AGE})) GROUP BY 1", "keys"),
+        (f"SELECT min(b) AS age FROM (SELECT age // 10 * 10 b FROM ({BY_AGE})) GROUP BY b", "keys"),
+        *(
+            (
+                f"""SELECT low AS age, sum(n) FROM ({BY_AGE}) c
+                {kind} JOIN (VALUES (0, 9), (10, 110)) b(low, high) ON {condition} GROUP BY 1""",
+                "keys",
+            )
+            for kind in ("", "LEFT", "RIGHT")
+            for condition in ("c.age BETWEEN low AND high", "c.age >= low")
+        ),
         (f"SELECT {DECADES}, sum(age) AS total FROM visits", "bounds"),
         (f"SELECT {DECADES} FROM visits HAVING avg(age) > 12", "bounds"),
         (f"SELECT sex, {DECADES}, sum(age) FROM visits GROUP BY ROLLUP (sex)", "bounds"),
@@ -159,6 +171,20 @@ def test_the_keys_of_an_output_column_restrict_no_other_column(assert_equals_duc
 def test_an_entry_that_names_two_values_is_refused(sql, section):
     with pytest.raises(InvalidRequestError, match="both an output column and an input column"):
         compile_sql(sql, **{section: {"age": [0, 10]}})
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "{cells} JOIN {labels} ON c.age = b.years",
+        "{labels} LEFT JOIN {cells} ON b.years = c.age",
+        "{cells}, {labels} WHERE b.years = c.age",
+    ],
+)
+def test_an_entry_applies_to_a_key_that_a_constant_table_repeats(rows, assert_equals_duckdb):
+    labels = "(VALUES (30, 'a'), (40, 'b')) b(years, label)"
+    rows = rows.format(cells=f"({BY_AGE}) c", labels=labels)
+    assert_equals_duckdb(f"SELECT b.years AS age, label, n FROM {rows}", keys={"age": [30, 40]})
 
 
 def test_an_entry_does_not_list_the_categories_of_a_subquerys_codes():
@@ -313,6 +339,7 @@ def check_range(sql, low, high):
         ("SELECT count(*) FROM (FROM visits WHERE age >= $low) WHERE age <= $high", 18, 80),
         ("SELECT count(*), count_if(age BETWEEN $low AND $high) FROM visits", 18, 80),
         (f"{COUNT} WHERE sex = 'F' OR age BETWEEN $low AND $high", 18, 80),
+        (f"SELECT sum(n) FROM ({BY_AGE}) WHERE age BETWEEN $low AND $high", 18, 80),
         (f"{COUNT} UNION ALL {COUNT} WHERE age BETWEEN $low AND $high", 18, 80),
         (
             """SELECT count(*) FROM (SELECT patient_id FROM visits GROUP BY 1
@@ -337,6 +364,10 @@ def test_a_run_whose_range_has_its_upper_end_first_is_refused(sql, low, high):
     "sql",
     [
         f"{COUNT} WHERE age NOT BETWEEN $low AND $high",
+        f"""{COUNT} WHERE patient_id NOT IN
+        (SELECT patient_id FROM visits WHERE age BETWEEN $low AND $high)""",
+        """SELECT count(*) FROM visits a WHERE NOT EXISTS (FROM visits b
+        WHERE a.patient_id = b.patient_id AND b.age BETWEEN $low AND $high)""",
         f"{COUNT} WHERE if($low <= $high, age BETWEEN $low AND $high, age >= $low OR age <= $high)",
         f"{COUNT} WHERE $low > $high OR age BETWEEN $low AND $high",
         f"{COUNT} WHERE age >= $low AND length_of_stay <= $high",
@@ -348,6 +379,33 @@ def test_a_run_whose_range_has_its_upper_end_first_is_refused(sql, low, high):
 )
 def test_a_range_that_may_be_empty_on_purpose_is_accepted(sql):
     check_range(sql, 80, 18)
+
+
+@pytest.mark.parametrize(
+    ("column", "ends"),
+    [("age", (64, 65, 66)), ("admit_date", ("2020-01-01", "2020-01-02", "2020-01-03"))],
+)
+def test_a_required_range_between_adjacent_excluded_ends_is_refused(column, ends):
+    sql = f"{COUNT} WHERE {column} > $low AND {column} < $high"
+    check_range(sql, ends[0], ends[2])
+    with pytest.raises(InvalidRequestError, match="a range in sql is empty"):
+        check_range(sql, ends[0], ends[1])
+
+
+@pytest.mark.parametrize(
+    ("sql", "high"),
+    [
+        (f"{COUNT} WHERE hba1c > $low AND hba1c < $high", 7),
+        (f"{COUNT} WHERE age / 10 > $low AND age / 10 < $high", 7),
+        (
+            """SELECT count(*) FROM (SELECT patient_id FROM visits GROUP BY 1
+            HAVING count_if(age >= $low AND age < $high) = 0)""",
+            6,
+        ),
+    ],
+)
+def test_a_narrow_range_that_rows_can_pass_is_accepted(sql, high):
+    check_range(sql, 6, high)
 
 
 def test_a_quotient_of_many_nested_maxima_compiles():

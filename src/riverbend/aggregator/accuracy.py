@@ -5,6 +5,7 @@ import math
 from collections.abc import Container, Mapping, Sequence
 from typing import Any, NamedTuple
 
+from riverbend.aggregator.join_bounds import find_full_left_join
 from riverbend.aggregator.margins import TAIL_PROBABILITY, Epsilons, compute_total_noises
 from riverbend.aggregator.selection_keys import find_subquery_rows, has_identified_rows
 from riverbend.aggregator.totals import Totals, add_partials
@@ -22,6 +23,7 @@ from riverbend.model.relations import (
     get_columns,
     get_inputs,
     list_column_sources,
+    walk_relation,
 )
 from riverbend.model.release import ReleaseSpec
 
@@ -103,6 +105,7 @@ def _count_candidates(release: ReleaseSpec) -> int | None:
     noised_names: set[str] = set()
     selections: list[Relation] = []
     uncertain_join_ids: set[int] = set()
+    full_joins: list[Join] = []
 
     def bound_selection(node: Relation) -> _Selection:
         if isinstance(node, Scan):
@@ -126,8 +129,12 @@ def _count_candidates(release: ReleaseSpec) -> int | None:
         candidate_counts = [item.total_candidate_count for item in inputs]
         match node:
             case UnionAll():
-                # A key can move between two branches that noise selects.
-                selections.extend([node] * (sum(count > 1 for count in candidate_counts) > 1))
+                # A key can move between two branches that noise selects. A join can also take
+                # the key of another branch's cell that may be empty.
+                selected = [b for b, n in zip(node.inputs, candidate_counts, strict=True) if n > 1]
+                has_join = any(isinstance(r, Join) for b in selected for r in walk_relation(b))
+                selections.extend([node] * (len(selected) > 1 or has_join))
+                full_joins.extend(filter(None, [find_full_left_join(release, node)]))
                 return _Selection(sum(row_counts), max(candidate_counts))
             case Join():
                 is_noised = bool(noised_names & get_column_names(node.condition))
@@ -146,7 +153,7 @@ def _count_candidates(release: ReleaseSpec) -> int | None:
     count = bound_selection(release.output).total_candidate_count
     if find_total_columns(release, uncertain_join_ids).keys() != find_total_columns(release).keys():
         return None
-    return count if has_identified_rows(release, selections) else None
+    return count if not full_joins and has_identified_rows(release, selections) else None
 
 
 class PublicMargins:

@@ -47,7 +47,11 @@ def parse_targets(margin: Margin, column_names: Sequence[str], label: str) -> di
     kind = "a noised number" if is_relative else "a count or sum"
     advice = "" if is_relative else " Other margins depend on the data, so use relative_margin."
     if not column_names:
-        kind += "" if is_relative else ", and every group key of rows that HAVING or LIMIT selects"
+        if not is_relative:
+            kind += (
+                ", and every group key of rows that HAVING or LIMIT selects. No key may be able to "
+                "move between the sides of an outer join or the branches of a union"
+            )
         raise InvalidRequestError(f"{label} needs an output column that is {kind}.{advice}")
     if isinstance(margin, str) and "=" in margin:
         assignments = parse_assignments(margin.split(","), label)

@@ -23,8 +23,8 @@ def refuse_empty_ranges(
         if item.is_empty(_evaluate_end(item.low, values), _evaluate_end(item.high, values)):
             assignments = " and ".join(f"{name} = {text}" for name, text in encoded.items())
             raise InvalidRequestError(
-                f"with {assignments}, a range in sql does not have its lower end first, so no row "
-                "can pass it"
+                f"with {assignments}, a range in sql is empty or does not have its lower end "
+                "first, so no row can pass it"
             )
 
 

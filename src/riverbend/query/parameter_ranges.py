@@ -18,7 +18,13 @@ from riverbend.model.relations import Filter, Join, Relation, UnionAll, get_inpu
 from riverbend.model.scalars import parse_scalar
 from riverbend.model.statistic import ParameterDomain
 from riverbend.query.analysis.unmatched_conditions import has_switch
-from riverbend.query.builders import is_operation, split_connective, substitute_expressions
+from riverbend.query.builders import (
+    is_operation,
+    make_add,
+    make_constant,
+    split_connective,
+    substitute_expressions,
+)
 from riverbend.query.plan import Plan
 from riverbend.query.render.evaluation import evaluate_constants
 from riverbend.query.rewriting import list_expressions
@@ -48,9 +54,11 @@ def list_parameter_ranges(
     required_ranges, conjunctions = [], []
     for aggregation in plan.aggregations if domains else ():
         tests = list(_list_required_tests(aggregation.input))
-        required_ranges.append(list(_pair_limits(tests)))
-        for root in list_expressions((aggregation, *walk_relation(aggregation.input))):
+        required_ranges.append(list(itertools.starmap(_make_range, _pair_limits(tests))))
+        for root in list_expressions((aggregation, *_walk_included_rows(aggregation.input))):
             conjunctions += _list_conjunctions(root)
+    for root in list_expressions(tuple(walk_relation(plan.release.output))) if domains else ():
+        conjunctions += _list_conjunctions(root)
     ranges = [
         item
         for item in itertools.chain(*required_ranges[:1])
@@ -60,10 +68,11 @@ def list_parameter_ranges(
     for limit in (item for tests in conjunctions for test in tests for item in _list_limits(test)):
         for name in _list_parameter_names(limit.value):
             roles[name].add(limit.is_lower)
-    for item in (pair for tests in conjunctions for pair in _pair_limits(tests)):
-        ends = [_list_parameter_names(item.low), _list_parameter_names(item.high)]
+    for low, high in (pair for tests in conjunctions for pair in _pair_limits(tests)):
+        ends = [_list_parameter_names(low.value), _list_parameter_names(high.value)]
         if all(ends) and all(len(roles[name]) == 1 for names in ends for name in names):
-            ranges.append(item)
+            # Equal ends are the usual way to switch such a range off.
+            ranges.append(ParameterRange(low.value, high.value, is_strict=False))
     return tuple(item for item in dict.fromkeys(ranges) if _can_be_empty(item, domains))
 
 
@@ -74,6 +83,21 @@ def _list_required_tests(node: Relation) -> Iterator[Expression]:
         yield from split_connective("and", node.condition)
     for child in () if isinstance(node, UnionAll) else get_inputs(node)[: 2 - is_optional]:
         yield from _list_required_tests(child)
+
+
+def _walk_included_rows(root: Relation) -> list[Relation]:
+    """Return the relations of root, without the joins that exclude rows and their right inputs."""
+    nodes = list(walk_relation(root))
+    expressions = list_distinct_nodes(*list_expressions(tuple(nodes)))
+    negated_names = get_column_names(*(item for item in expressions if is_operation(item, "not")))
+    excluded_ids = {
+        id(item)
+        for node in nodes
+        if isinstance(node, Join)
+        and (node.kind == "anti" or (node.mark is not None and node.mark.name in negated_names))
+        for item in (node, *walk_relation(node.right))
+    }
+    return [node for node in nodes if id(node) not in excluded_ids]
 
 
 def _list_conjunctions(root: Expression) -> list[list[Expression]]:
@@ -108,11 +132,19 @@ def _list_limits(test: Expression) -> Iterator[_Limit]:
             yield _Limit(subject, base, shift, is_lower, is_strict)
 
 
-def _pair_limits(tests: list[Expression]) -> Iterator[ParameterRange]:
+def _pair_limits(tests: list[Expression]) -> Iterator[tuple[_Limit, _Limit]]:
     limits = [limit for test in tests for limit in _list_limits(test)]
     for low, high in itertools.product(limits, repeat=2):
         if low[:2] == high[:2] and low.is_lower and not high.is_lower:
-            yield ParameterRange(low.value, high.value, low.is_strict or high.is_strict)
+            yield low, high
+
+
+def _make_range(low: _Limit, high: _Limit) -> ParameterRange:
+    start = low.value
+    if low.is_strict and high.is_strict and low.subject.type.kind in ("integer", "date"):
+        # No whole number lies between adjacent ones.
+        start = make_add(start, make_constant(1))
+    return ParameterRange(start, high.value, low.is_strict or high.is_strict)
 
 
 def _list_parameter_names(expression: Expression) -> list[str]:

@@ -6,13 +6,26 @@ shift such as `year + 1 AS year` merges no values, so each of its rows is comple
 
 from collections.abc import Callable, Collection
 
-from riverbend.model.expressions import TEXT, Column, Constant, Expression, Operation, Value
-from riverbend.model.relations import Relation, list_scans
+from riverbend.model.expressions import (
+    TEXT,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+    Value,
+    list_distinct_nodes,
+)
+from riverbend.model.relations import Relation, Values, list_scans, walk_relation
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.analysis.inference import DomainInference
-from riverbend.query.analysis.key_neighbors import list_nearby_values
+from riverbend.query.analysis.key_neighbors import (
+    collect_definitions,
+    list_nearby_values,
+    resolve_column,
+)
 from riverbend.query.binder.declarations import DeclaredKey
 from riverbend.query.binder.scopes import Compilation
+from riverbend.query.rewriting import list_expressions
 
 # If a key's numbers or dates cannot be listed, this many from the least declared one on are tried.
 _PROBED_VALUE_COUNT = 5_000
@@ -22,15 +35,19 @@ def find_banded_key(
     compilation: Compilation, name: str, value: Expression, relation: Relation
 ) -> DeclaredKey | None:
     """Return the key of the entry `name`, if value merges its values into most of the entry's."""
-    for key in compilation.declarations.keys.list_entry_keys(name, compilation.declared_keys):
-        if _is_copy_or_label(value, key.values):
-            continue
+    keys = compilation.declarations.keys.list_entry_keys(name, compilation.declared_keys)
+    definition = resolve_column(value, collect_definitions(relation) if keys else {})
+    for key in keys:
         columns = [
             column.name
             for scan in list_scans(relation)
             for column, source in zip(scan.columns, scan.sources, strict=True)
             if source == key.name and column.type == key.expression.type
         ]
+        if columns and _is_looked_up_band(key, definition, relation, columns):
+            return key
+        if _is_copy_or_label(definition, key.values):
+            continue
 
         def infer_results(domain: Domain, columns: list[str] = columns) -> Domain:
             inference = DomainInference(compilation.declarations.parameter_domains)
@@ -41,6 +58,33 @@ def find_banded_key(
         if columns and _is_band(key, value, relation, infer_results):
             return key
     return None
+
+
+def _is_looked_up_band(
+    key: DeclaredKey, value: Expression, relation: Relation, key_names: Collection[str]
+) -> bool:
+    """Return whether value is a constant table's column that lists most of the entry's values.
+
+    A column that the SQL equates with one of the columns key_names is a copy of the key.
+    """
+    nodes, definitions = tuple(walk_relation(relation)), collect_definitions(relation)
+    constants = {
+        item.value
+        for node in nodes
+        if isinstance(node, Values)
+        for row in node.rows
+        for column, item in zip(node.columns, row, strict=True)
+        if column == value and isinstance(item, Constant)
+    }
+    declared, inputs = set(key.values), key.domain.list_values(key.expression.type)
+    if 2 * len(constants & declared) < len(declared) or (inputs and declared.issuperset(inputs)):
+        return False
+    for test in list_distinct_nodes(*list_expressions(nodes)):
+        if isinstance(test, Operation) and test.operator == "equal":
+            sides = [resolve_column(item, definitions) for item in test.arguments]
+            if value in sides and any(isinstance(s, Column) and s.name in key_names for s in sides):
+                return False
+    return True
 
 
 def _is_copy_or_label(value: Expression, declared: Collection[Value]) -> bool:

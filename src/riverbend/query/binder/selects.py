@@ -30,9 +30,9 @@ def bind_select(select: exp.Expr, environment: Environment) -> BoundQuery:
     block.add_filter(bind_having(block, select))
     block.allows_windows = True
     fields = bind_fields(block, items)
-    if block.level == "cells" and select.args.get("group"):
-        _check_key_outputs(block, items, fields)
-    elif block.level == "cells":
+    if block.level == "cells":
+        if select.args.get("group"):
+            _check_key_outputs(block, items, fields)
         _check_key_bands(block, fields)
     qualify = select.args.get("qualify")
     is_qualified = block.bind_final(qualify.this) if qualify else build.TRUE
