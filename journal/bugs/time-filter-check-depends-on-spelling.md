@@ -15,5 +15,15 @@ whichever function computes it. Qualifiers and column lists are resolved. `IS TR
 **Cost.** A result has no schema. So an upper limit that no patient can exceed was still refused, as were bins without `ELSE` that cover only whole numbers,
 until [a later fix](estimators-refuse-after-the-charge.md).
 
+**Twelve more spellings.** A further model tester got 0.443 for 0.806 from a limit under a name (`days < horizon`), a flag of 0 and 1, a reason for exclusion that is tested for NULL, a filter
+below the `arg_min` that picks the time, and `age()`. Any column had counted as another value of the patient, and any `CASE` as rising with the time. A limit is now constant if it reaches no stored column.
+`inference/flag_tests.py` evaluates a test for each branch of a `CASE`, and passes the branches' conditions on with their polarity. That also accepts `eligible = 1` for a lower limit, which was refused.
+A stored column that `SELECT *` passes on had also counted as another value in each `SELECT`.
+The cost is that `max(age) ... WHERE age < 65` is refused although it only censors, since its syntax equals that of a biased `max(length_of_stay)`.
+
+**Open.** Three of the tester's 66 forms limit the time through other rows or another aggregate, and are accepted: `NOT EXISTS` of a later visit, `HAVING max(x)` beside `arg_min(x, ...)`,
+and an inner join with the events of a window. Following each aggregate to its rows would find the first two, but would equate the start and the end of `max(admit_date) - min(admit_date)`, on which the
+other rules depend. That was not built. A check on the bound plan, which knows that a maximum bounds every row, is left to try. The first form is an expected failure.
+
 **Tests.** `test_life_table_with_lost_times_is_refused`, `test_exhaustive_case_needs_no_else` and `test_lower_limit_is_accepted_in_any_spelling`
 in `tests/inference/test_estimator_inputs.py`.

@@ -40,6 +40,10 @@ FIRST_VISITS = """(SELECT patient_id AS id, sex = 'F' AS treated, age > 90 AS di
     least(length_of_stay, 5) AS month, admit_date AS day FROM visits WHERE visit_type = 'inpatient'
     QUALIFY row_number() OVER (PARTITION BY patient_id ORDER BY admit_date) = 1)"""
 DATES_BY_ID = DATES.replace("(SELECT", "(SELECT patient_id AS id,")
+FIRST_STAYS = """(SELECT bool_or(sex = 'F') AS treated, bool_or(age > 90) AS died,
+    least(arg_min(length_of_stay, admit_date), 5) AS month FROM visits WHERE {} GROUP BY patient_id)
+    """
+FLAGS = "(SELECT *, {} AS flag FROM patients) WHERE {}"
 BINS = "CASE WHEN month < 1 THEN 0 WHEN month < 3 THEN 1 {} 2 END"
 DECLARED_TIMES = {"t": {"min": 0, "max": 5}}
 
@@ -298,6 +302,62 @@ def test_noise_of_a_mean_near_its_bound_is_covered():
             "in sql drops",
         ),
         (select_rows("patients WHERE month NOT BETWEEN 1 AND 2"), {}, "in sql drops"),
+        *(
+            (select_rows(source), {}, "in sql drops")
+            for source in (
+                "patients, (SELECT 3 AS horizon) WHERE month < horizon",
+                "patients, (VALUES (3)) c(horizon) WHERE month < horizon",
+                "patients WHERE month < (SELECT horizon FROM (SELECT 3 AS horizon))",
+                "(SELECT *, 1 + 2 AS horizon FROM patients) WHERE month <= horizon - 1",
+                "patients WHERE month < CASE WHEN is_old THEN 3 ELSE 4 END",
+                FIRST_STAYS.format("length_of_stay <= 3"),
+            )
+        ),
+        *(
+            (select_rows(FLAGS.format(flag, test)), {}, "in sql drops")
+            for flag, test in (
+                ("CASE WHEN month < 3 THEN 1 ELSE 0 END", "flag > 0"),
+                ("if(month < 3, 1, 0)", "flag <> 0"),
+                ("(month < 3)::INT", "0 < flag"),
+                ("CASE WHEN month < 3 THEN 1 END", "flag BETWEEN 1 AND 9"),
+                ("CASE WHEN age < 18 THEN 'minor' WHEN month > 2 THEN 'long' END", "flag IS NULL"),
+                ("CASE WHEN month < 3 THEN month END", "flag IS NOT NULL"),
+                ("CASE WHEN month > 2 THEN 'long' ELSE 'short' END", "flag NOT IN ('long', 'x')"),
+            )
+        ),
+        *(
+            (select_rows(f"{DATES} WHERE {test}", YEARS), DECLARED_TIMES, "in sql drops")
+            for test in (
+                "CASE WHEN last < first + 900 THEN 1 ELSE 0 END = 1",
+                "date_part('year', age(last, first)) < 2",
+                "year(age(last, first)) < 2",
+            )
+        ),
+        *(
+            (
+                select_rows(
+                    "(FROM (SELECT *, sex = 'F' AS treated, age > 90 AS died, "
+                    "age - length_of_stay AS days FROM visits QUALIFY row_number() OVER "
+                    f"(PARTITION BY patient_id ORDER BY admit_date) = 1) p WHERE {test})",
+                    "least(greatest(days, 0) // 20, 5)",
+                ),
+                DECLARED_TIMES,
+                "in sql drops",
+            )
+            for test in ("age < length_of_stay + 50", "if(p.age < p.length_of_stay + 50, 1, 0) = 1")
+        ),
+        pytest.param(
+            select_rows(
+                f"{DATES_BY_ID} a WHERE NOT EXISTS (FROM visits b "
+                "WHERE b.patient_id = a.id AND b.admit_date > a.first + 900)",
+                YEARS,
+            ),
+            DECLARED_TIMES,
+            "in sql drops",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="it limits rows, not the time"
+            ),
+        ),
         (
             select_rows(
                 f"{FIRST_VISITS} WHERE id NOT IN (SELECT patient_id FROM visits "
@@ -350,6 +410,17 @@ def test_complete_life_table_is_accepted(run_sql, sql):
                 "(month <= 0) IS FALSE",
                 "0 - month < 0",
                 "CASE WHEN month > 0 THEN true ELSE false END",
+            )
+        ),
+        *(
+            (f"(SELECT *, {flag} AS flag FROM patients)", "month", test, "month > 0")
+            for flag, test in (
+                ("CASE WHEN month > 0 THEN 1 ELSE 0 END", "flag = 1"),
+                ("if(month <= 0, 1, 0)", "flag < 1"),
+                ("(month > 0)::INT", "flag = 1"),
+                ("CASE WHEN month < 1 THEN 'short' END", "flag IS NULL"),
+                ("CASE WHEN month < 1 THEN 0 WHEN month < 3 THEN 1 ELSE 2 END", "flag IN (1, 2)"),
+                ("0", "month > flag"),
             )
         ),
         ("patients", "month", "NOT (died AND month = 0)", "NOT died OR month > 0"),
@@ -414,6 +485,9 @@ def test_exhaustive_case_needs_no_else(run_sql, time):
     "source",
     [
         f"{STAYS} WHERE id IN (SELECT id FROM {STAYS} WHERE month > 0)",
+        FIRST_STAYS.format("length_of_stay >= 0 AND admit_date < DATE '2024-01-01'"),
+        f"""{DATES_BY_ID.replace(" FROM", f", {YEARS} AS month FROM")} a WHERE EXISTS (FROM visits b
+            WHERE b.patient_id = a.id AND b.admit_date > a.first + 30)""",
         f"{STAYS} WHERE id NOT IN (SELECT id FROM {STAYS} WHERE month < 1)",
         f"{STAYS} a ANTI JOIN {STAYS} b ON a.id = b.id AND b.month < 1",
         f"{STAYS} LEFT JOIN (SELECT id FROM {STAYS} WHERE month < 3) USING (id)",

@@ -25,6 +25,19 @@ def resolve_column(column: exp.Expr, has_outer_joins: bool = False) -> list[exp.
     return definitions or [item.this for item in aliases if not table]
 
 
+def find_star_source(column: exp.Column) -> exp.Expr | None:
+    """Return the innermost SELECT whose star passes a stored column on to column, if any."""
+    select: exp.Expr | None = column.parent_select
+    table, source_select = column.table.lower(), None
+    while select is not None:
+        sources = (s for s in list_sources(select) if table in ("", s.alias_or_name.lower()))
+        children = [child for source in sources for child, _ in list_selects(source)]
+        stars = [child for child in children if child.is_star]
+        select, table = stars[0] if len(stars) == 1 else None, ""
+        source_select = select or source_select
+    return source_select
+
+
 def list_sources(select: exp.Expr, has_outer_joins: bool = True) -> list[exp.Expr]:
     """Return the tables and subqueries of select's FROM."""
     joins = select.args.get("joins") or () if has_outer_joins else list_inner_joins(select)
@@ -160,3 +173,25 @@ def is_constant_table(source: exp.Expr) -> bool:
     """Return whether source reads no table."""
     query = (find_cte(source) if isinstance(source, exp.Table) else None) or source
     return not any(isinstance(table.this, exp.Identifier) for table in query.find_all(exp.Table))
+
+
+def has_constant_values(node: exp.Expr) -> bool:
+    """Return whether node takes only values that the SQL or a parameter states, under any name."""
+    if isinstance(node, exp.Column):
+        if definitions := [item for item in resolve_column(node, True) if not item.is_star]:
+            return all(map(has_constant_values, definitions))
+        return any(
+            node.table.lower() in ("", source.alias_or_name.lower())
+            and is_constant_table(source)
+            and node.name.lower() in _list_column_names(source)
+            for source in (list_sources(node.parent_select) if node.parent_select else ())
+        )
+    if isinstance(node, exp.Query):
+        return all(map(is_constant_table, node.find_all(exp.Table)))
+    parts = list_results(node) if isinstance(node, exp.Case | exp.If) else node.iter_expressions()
+    return not node.is_star and all(map(has_constant_values, parts))
+
+
+def _list_column_names(source: exp.Expr) -> list[str]:
+    cte = find_cte(source) if isinstance(source, exp.Table) else None
+    return [name.lower() for item in (source, cte) if item for name in item.alias_column_names]

@@ -9,7 +9,10 @@ from collections.abc import Collection, Hashable, Iterable, Iterator
 from sqlglot import exp
 
 from riverbend.inference.case_coverage import is_exhaustive
+from riverbend.inference.flag_tests import list_flag_conditions
 from riverbend.inference.sql_sources import (
+    find_star_source,
+    has_constant_values,
     is_constant_table,
     list_conjuncts,
     list_own_nodes,
@@ -33,9 +36,16 @@ _INCREASING_FUNCTIONS = (
     *("floor", "ceil", "ceiling", "round", "trunc", "abs", "sqrt", "ln", "log", "log2", "log10"),
     *("nullif", "year", "date_trunc"),
 )
+# These return their first argument's value in one of the rows.
+_PICKING_AGGREGATES = (
+    *("min", "max", "first", "last", "any_value"),
+    *("arg_min", "arg_max", "argmin", "argmax", "min_by", "max_by"),
+)
 _COMPARISONS = exp.LT | exp.LTE | exp.GT | exp.GTE
 
 _Pair = tuple[exp.Expr, exp.Expr]
+# A condition, and whether it is negated.
+_Test = tuple[exp.Expr, bool]
 
 
 class TimeTrace:
@@ -68,6 +78,13 @@ class TimeTrace:
         with whether it is negated.
         """
         terms = [term for key in self._keys for term in self._list_terms(key)]
+        # A filter below the aggregate that picks the time limits that time too.
+        terms += [
+            item
+            for term in terms
+            if get_function_name(term) in _PICKING_AGGREGATES
+            for item in self._list_terms(term.expressions[0])
+        ]
         selects = {id(term.parent_select): term.parent_select for term in terms}.values()
         tests = [test for select in selects if select for test in list_row_tests(select)]
         for key in self._keys:
@@ -75,10 +92,21 @@ class TimeTrace:
                 if item.output_name in total_names:
                     tests += ((node.this, False) for node in item.find_all(exp.Where))
                     tests += ((t, False) for t in map(_get_counted_test, item.walk()) if t)
-        for node, is_negated in (part for test in tests for part in split_test(*test)):
+        for node, is_negated in self._split_tests(tests):
             if self._drops_later_times(node, is_negated, terms):
                 yield node, is_negated
         yield from _CopyTrace(self._keys, self._redundant_tests).list_copy_filters()
+
+    def _split_tests(
+        self, tests: Iterable[tuple[exp.Expr, bool]]
+    ) -> Iterator[tuple[exp.Expr, bool]]:
+        """Yield the parts of tests, with the conditions that set a flag in place of its test."""
+        for node, is_negated in (part for test in tests for part in split_test(*test)):
+            conditions = list_flag_conditions(node, is_negated, self._has_outer_joins)
+            if conditions is None or self._drops_null_times(node):
+                yield node, is_negated
+            else:
+                yield from self._split_tests(conditions)
 
     def _drops_null_times(self, test: exp.Expr) -> bool:
         """Even a lower limit drops the times that the SQL has made NULL."""
@@ -99,10 +127,9 @@ class TimeTrace:
             return False
         if isinstance(test, exp.Column):
             # A Boolean column stands for the test that defines it.
-            parts = (
-                split_test(item, is_negated) for item in resolve_column(test, self._has_outer_joins)
-            )
-            return any(self._drops_later_times(*part, terms) for items in parts for part in items)
+            definitions = resolve_column(test, self._has_outer_joins)
+            parts = self._split_tests((item, is_negated) for item in definitions)
+            return any(self._drops_later_times(*part, terms) for part in parts)
         if isinstance(test, exp.Join):
             columns = [exp.column(name.name) for name in test.args["using"]]
             for column in columns:
@@ -114,7 +141,7 @@ class TimeTrace:
         pairs += [moved for pair in pairs for moved in self._move_subtrahends(*pair)]
         return any(
             # A comparison with another value of the patient, such as her last day, selects a row.
-            ((is_lookup or not limit.find(exp.Column)) and self._reads_terms(value, terms))
+            ((is_lookup or has_constant_values(limit)) and self._reads_terms(value, terms))
             or any(self._limits_difference(value, limit, *ends) for ends in _list_ends(terms))
             for value, limit in pairs
         )
@@ -125,9 +152,9 @@ class TimeTrace:
 
     def _move_subtrahends(self, value: exp.Expr, limit: exp.Expr) -> list[_Pair]:
         """Rewrite `end - start < 9` as end < start, and `0 < end - start` as start < end."""
-        if not limit.find(exp.Column):
+        if has_constant_values(limit):
             return [(end, start) for start, end in _list_ends(self._list_terms(value))]
-        return [] if value.find(exp.Column) else _list_ends(self._list_terms(limit))
+        return _list_ends(self._list_terms(limit)) if has_constant_values(value) else []
 
     def _limits_difference(
         self, value: exp.Expr, limit: exp.Expr, start: exp.Expr, end: exp.Expr
@@ -188,7 +215,7 @@ class _CopyTrace(TimeTrace):
             for test in list_conjuncts(condition)
         }
         roots = filter(None, (key.parent_select for key in self._keys))
-        for test, is_negated in list_selecting_tests(roots):
+        for test, is_negated in self._split_tests(list_selecting_tests(roots)):
             select = test.parent_select
             self._equates_stored_columns = bool(
                 names
@@ -228,6 +255,9 @@ def _identify_term(term: exp.Expr) -> tuple[int, str]:
     """A term is its text within one SELECT. Constants and stars equal only themselves."""
     if term.is_star or not term.find(exp.Column):
         return id(term), ""
+    source = find_star_source(term) if isinstance(term, exp.Column) else None
+    if source and not resolve_column(term, True):
+        return id(source), term.name.lower()
     select = term.parent_select
     if select is None or not select.args.get("joins"):
         return id(select), remove_qualifiers(term).sql().lower()
@@ -298,6 +328,8 @@ def _list_operands(node: exp.Expr) -> list[exp.Expr]:
     if isinstance(node, exp.Filter | exp.Window | exp.Query | exp.Predicate):
         return []
     operands = [item for item in node.iter_expressions() if item.find(exp.Column)]
+    if get_function_name(node) in ("date_part", "datepart") or isinstance(node, exp.Extract):
+        return [item for item in operands if get_function_name(item) == "age"]
     if name := get_function_name(node):
         return operands if name in _CHOICE_FUNCTIONS else operands[: name in _INCREASING_FUNCTIONS]
     if isinstance(node, _ASYMMETRIC_OPERATORS) and not any(item is node.this for item in operands):
@@ -316,6 +348,8 @@ def _split_difference(term: exp.Expr) -> _Pair | None:
     """Return the start and the end of a term that is the time between them."""
     if get_function_name(term) in ("date_diff", "datediff", "date_sub", "datesub"):
         return term.expressions[-2], term.expressions[-1]
+    if get_function_name(term) == "age" and len(term.expressions) == 2:
+        return term.expressions[1], term.expressions[0]
     is_difference = isinstance(term, exp.Sub) and term.expression.find(exp.Column)
     return (term.expression, term.this) if is_difference else None
 
