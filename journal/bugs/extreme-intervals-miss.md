@@ -28,4 +28,8 @@ most its deviation under P times the root of c / k.
   cell has a bias of at least 22 in one of them. `MIN` is symmetric.
 - For d = 1, the root is 0.0022, and the true distinct counts are 1 and 2. An unbiased count then has a deviation of at least 450, which is more than the number of cells.
 
+An independent model tester reproduced these figures, and noted that they bound only estimates that read each cell's total. With the three partials, c is 43.6 for d = 50, so the least
+deviation is 145 and the least bias 20.8. For d = 1 the least deviation is 191, which still exceeds the 182.5 that a count between 1 and 366 can have. So no usable estimate is unbiased.
+The argument does not show that the plain maximum, whose bias is 85, is the best.
+
 **Tests.** `tests/aggregator/test_extreme_values.py`, which has an expected failure for the bias.

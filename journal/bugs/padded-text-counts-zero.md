@@ -11,3 +11,6 @@ and zero decimals is refused too. In a list with matching values, either gets a 
 **Cost.** A column under `verbatim_columns` can hold `99213.0`, and the client cannot see that option. `LIKE '99213.0'` selects it.
 
 **Test.** `test_an_unmatched_condition_is_refused` and `test_a_parameter_that_import_would_change_is_refused` in `tests/query/test_unmatched_conditions.py`.
+
+**A regression of this fix.** A further model tester had 250 patients with the morphology code `8140.0` in a verbatim column. The refusal advised `'8140'`, which counted 0. A column that
+the schema declares verbatim is no longer checked. A hospital's mapping is not public, so the refusal now also names `LIKE`. See `test_a_verbatim_code_may_end_with_a_zero_fraction`.

@@ -5,8 +5,8 @@ An independent model tester confirmed this known issue. Each patient has 3 inpat
 **Cause.** Each aggregate keeps its own rows. The stays are exact, and the visits are cut off; the result says so, and their interval is open above.
 
 **Why it is open.** Give each of 1,000 patients 3 stays, and either 27 or 297 other visits. Both columns and the count of cut-off patients are the same, for true
-quotients of 0.1 and 0.01. Any fixed set of bounded sums has such a pair of datasets, and one patient with very many rows changes the quotient at will while
-differential privacy hides her. So no point estimate is right in general. The most that can be done is a notice and an interval that is open above, and the result has both
+quotients of 0.1 and 0.01. Any fixed set of bounded sums has such a pair of datasets, and one patient with very many rows changes the quotient while
+differential privacy hides her. That holds for any row bound below the patients' rows; a second tester confirmed it, and noted that a bound of `patient_row_limit` is unbiased, with far more noise. So no point estimate is right in general. The most that can be done is a notice and an interval that is open above, and the result has both
 when it detects the cut-off. Refusing two counts of one `SELECT` would refuse ordinary tables, whose reader may never divide them. An independent model tester gave this argument.
 
 **Wrong guesses.** The first argument was that no release under this bound makes both the first column and the quotient right. That tester refuted it: on these data,

@@ -302,6 +302,7 @@ def test_noise_of_a_mean_near_its_bound_is_covered():
             "in sql drops",
         ),
         (select_rows("patients WHERE month NOT BETWEEN 1 AND 2"), {}, "in sql drops"),
+        (select_rows("patients WHERE month NOT IN (0, 2)"), {}, "in sql drops"),
         *(
             (select_rows(source), {}, "in sql drops")
             for source in (
@@ -433,6 +434,7 @@ def test_complete_life_table_is_accepted(run_sql, sql):
         (DATES, YEARS, "last <> first", "last > first"),
         (DATES, YEARS, "last NOT BETWEEN first AND first + 30", "last > first + 30"),
         ("patients", "month", "month NOT BETWEEN 0 AND 1", "month > 1"),
+        ("patients", "month", "month NOT IN (1, 0)", "month > 1"),
         (DATES, YEARS, "date_diff('day', first, last) > 0", "last > first"),
         (
             f"(SELECT *, least(last, first + 900) - first AS days FROM {DATES})",

@@ -107,3 +107,16 @@ def test_one_hospital_may_lack_a_value_but_not_spell_it_differently():
 def test_a_parameter_that_import_would_change_is_refused(value):
     with pytest.raises(InvalidRequestError, match="Import writes '99213'"):
         check_condition("procedure_code = $p", value)
+
+
+def test_a_verbatim_code_may_end_with_a_zero_fraction():
+    columns = (
+        replace(c, import_rules=replace(c.import_rules, verbatim=c.name == "procedure_code"))
+        for c in SCHEMA.columns
+    )
+    schema = replace(SCHEMA, columns=tuple(columns))
+    statistic = make_statistic("SELECT count(*) FROM visits WHERE procedure_code = '8140.0'")
+    refuse_unmatched_conditions({"a": compile_statistic(statistic, schema)}, {"a": schema}, {})
+    with pytest.raises(InvalidRequestError, match="imports the column verbatim, use LIKE"):
+        check_condition("procedure_code = '8140.0'")
+    check_condition("procedure_code LIKE '8140.0'")

@@ -311,6 +311,11 @@ def _list_ordered_pairs(test: exp.Expr, is_negated: bool, is_lookup: bool) -> li
             # It excludes the times from the start of follow-up on, as a lower limit does.
             return [(test.args["high"], test.this)]
         return [(test.this, test.args["high"]), (test.args["low"], test.this)]
+    if isinstance(test, exp.In) and is_negated and test.expressions:
+        # `days NOT IN (0, 1)` drops only the earliest times, as a lower limit does.
+        values = {item.to_py() if item.is_number else None for item in test.expressions}
+        if values == set(range(len(values))):
+            return []
     if not isinstance(test, exp.EQ | exp.NEQ):
         return [(column, exp.null()) for column in list_own_nodes(test)]
     operands = test.this, test.expression

@@ -346,8 +346,12 @@ class TextChecker:
             return Mismatch("misspelled", summary, f"Import writes {quote_value(trimmed_text)}.")
         if not column.values and not column.pattern:
             match = operator == "equal" and _FLOAT_CODE_PATTERN.fullmatch(text)
-            if match and all(map(_is_copy, sources)):
-                return Mismatch("misspelled", summary, f"Import writes {quote_value(match[1])}.")
+            if match and not column.import_rules.verbatim and all(map(_is_copy, sources)):
+                advice = (
+                    f"Import writes {quote_value(match[1])}. If a hospital's mapping imports the "
+                    "column verbatim, use LIKE."
+                )
+                return Mismatch("misspelled", summary, advice)
             summary = f"{source.sql} is compared with {quote_value(text)}"
             return Mismatch("unusual", summary, hint) if hint else None
         if _is_placeholder(column, operator, text):
