@@ -280,6 +280,22 @@ def test_a_power_loss_gives_up_no_receipted_record_for_a_longer_backup(own_state
     assert recovery.should_adopt(copies) == expected
 
 
+@pytest.mark.parametrize(("hub_position", "expected"), [(5, True), (2, False)])
+def test_a_longer_backup_replaces_no_record_of_a_rebooted_hub(hub_position, expected):
+    copies = recovery.Copies("lost", 9, 9, "rebooted", hub_position, common_position=2)
+    assert recovery.is_double_loss(copies)
+    assert recovery.should_adopt(copies) == expected
+
+
+@pytest.mark.parametrize(("own_position", "hub_position"), [(9, 5), (5, 9)])
+@pytest.mark.parametrize("is_hub_later", [False, True])
+def test_of_two_backups_the_one_that_follows_a_loss_wins(own_position, hub_position, is_hub_later):
+    copies = recovery.Copies(
+        "lost", own_position, own_position, "lost", hub_position, 2, not is_hub_later, is_hub_later
+    )
+    assert recovery.should_adopt(copies) == is_hub_later
+
+
 def test_a_statement_under_zcdp_reserves_the_same_share_of_rho(harness):
     harness.owner.integrate(max_runs=1000, sql=PATIENT_COUNT)
     harness.owner.set_policy(accountant="zcdp")

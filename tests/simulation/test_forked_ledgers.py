@@ -50,7 +50,8 @@ def test_a_longer_discarded_history_undoes_no_acknowledged_change(scenario, is_h
     assert scenario.get_budget().policy.budget == epsilon
 
 
-def test_a_backup_from_before_a_double_loss_undoes_no_later_change(scenario):
+@pytest.mark.parametrize("hub_fault", [None, "reboot", "restore"])
+def test_a_backup_from_before_a_double_loss_undoes_no_later_change(scenario, hub_fault):
     deployment, epsilon = scenario.deployment, scenario.workload.epsilon
     first_backups = {group: deployment.create_backup(group) for group in (OWNER, "hub")}
     for run_count in range(100, 110):
@@ -61,6 +62,11 @@ def test_a_backup_from_before_a_double_loss_undoes_no_later_change(scenario):
     scenario.run_task(scenario.workload.add_data_owner(OWNER))
     scenario.set_policy(budget=epsilon)
     deployment.restore_backup(OWNER, longer_backup)
+    if hub_fault == "reboot":
+        reboot_hub(scenario)
+    elif hub_fault == "restore":
+        deployment.restore_backup("hub", deployment.create_backup("hub"))
+    scenario.simulation.run_for(15)
     assert scenario.get_budget().policy.budget == epsilon
 
 

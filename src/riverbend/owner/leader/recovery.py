@@ -115,7 +115,11 @@ class LedgerSync:
             # The receipts are no whole chain, and no checkpoint of this ledger restates them.
             hub_state = "lost"
         own = (ledger.copy_state, ledger.position, ledger.receipted_position)
-        return recovery.Copies(*own, hub_state, hub_position, common_position), records
+        losses = (
+            ledger.values.get("loss_position", 0) > common_position,
+            any(isinstance(decode(record, LedgerRecord).entry, LossEntry) for record in records),
+        )
+        return recovery.Copies(*own, hub_state, hub_position, common_position, *losses), records
 
     async def _fetch_chain(
         self, head: ReceiptDocument, sequence: int

@@ -47,6 +47,9 @@ class Copies(NamedTuple):
     hub_state: CopyState
     hub_position: int
     common_position: int
+    # Whether each copy has a LossEntry after common_position.
+    has_own_loss: bool = False
+    has_hub_loss: bool = False
 
     def lacks_receipts(self) -> bool:
         """Tell whether the hub has lost a record that it acknowledged, whatever it says."""
@@ -86,11 +89,12 @@ def should_adopt(copies: Copies) -> bool:
         may_be_current = copies.lacks_receipts() and (
             copies.hub_state != "confirmed" or copies.own_state == "confirmed"
         )
-        # A ledger that shows no loss outranks a backup, which may be of a history that has ended.
-        if may_be_current and (copies.own_state, copies.hub_state) == ("rebooted", "lost"):
-            return False
-        own_position = copies.own_position if may_be_current else copies.common_position
-        return copies.hub_position > own_position
+        # A backup may be of a history that has ended, however long it is. It yields to a copy that
+        # was not restored, and to a branch that has continued after a loss.
+        own_rank = (copies.own_state != "lost", copies.has_own_loss, copies.own_position)
+        hub_rank = (copies.hub_state != "lost", copies.has_hub_loss, copies.hub_position)
+        has_branch = copies.hub_position > copies.common_position
+        return has_branch and (not may_be_current or hub_rank > own_rank)
     # Otherwise a copy that is not current can have only uncommitted receipts beyond the ledger.
     return is_hub_current(copies) and copies.hub_position > copies.common_position
 
