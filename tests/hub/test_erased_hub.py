@@ -1,5 +1,6 @@
 """A hub of real processes loses every disk, and has no backup."""
 
+import concurrent.futures
 import shutil
 from decimal import Decimal
 
@@ -8,6 +9,8 @@ import pytest
 from riverbend import ConflictError
 from riverbend.deploy.authority import CertificateAuthority, write_certificate
 from riverbend.transport.identity import load_certificate
+from tests.cli.test_interrupted_spending import LOGISTIC
+from tests.console.studies import approve_study, submit_study
 from tests.deploy.waiting import wait_until
 from tests.hub.test_blob_stores import HUB_NODES, assert_results_are_served
 from tests.hub.test_skipped_work import REQUEST
@@ -85,3 +88,31 @@ def test_the_hospitals_return_every_result_and_an_absent_one_blocks_only_its_own
         # A debit that was reserved at the loss is settled once its hospital has the closure.
         wait_until(lambda: first_owner.get_budget(DATASETS[0]).spent == Decimal("1.03"))
         assert second_owner.get_budget(DATASETS[1]).spent == Decimal("1.00")
+
+
+def test_a_fit_retries_the_round_that_a_hospital_has_missed_at_the_loss(create_cluster):
+    cluster = create_cluster(hospital_count=2, row_counts=[20_000] * 2)
+
+    def stop_hospital(finished_count, _):
+        if finished_count == 1:
+            cluster.stop(*ABSENT_NODES)
+
+    def list_awaited_owners():
+        return [rika.get_run(run.id).list_awaited_owners() for run in rika.list_runs()]
+
+    with connect_with_copies(cluster) as rika, concurrent.futures.ThreadPoolExecutor() as pool:
+        request = approve_study(cluster, submit_study(cluster, epsilon=1, **LOGISTIC))
+        rika.wait_for_request(request.id)
+        options = {"fit_id": "fit", "deadline_seconds": 300}
+        attempt = pool.submit(rika.fit_model, request.id, on_progress=stop_hospital, **options)
+        wait_until(lambda: list_awaited_owners() == [["hospital-02"], []], 300)
+        open_id = rika.list_runs()[0].id
+        erase_hub(cluster)
+        for name in ABSENT_NODES:
+            cluster.start(name)
+        assert attempt.exception()
+        resumed_result = rika.wait_for_result(rika.resume_run(open_id).id)
+        assert resumed_result.excluded == {"hospital-02": "hub_restored"}
+        fit = rika.fit_model(request.id, **options)
+        assert fit.contributors == cluster.hospitals and len(fit.retry_run_ids) == 1
+        assert set(fit.charges.values()) == {1}

@@ -33,7 +33,7 @@ from riverbend.protocol.documents import (
 )
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.fits import format_round_key, get_round_number, is_counted_run
-from riverbend.protocol.hub_calls import FINAL_RUN_STATES, GetRunStatus, RunRow
+from riverbend.protocol.hub_calls import FINAL_RUN_STATES, HUB_RESTORED_REASON, GetRunStatus, RunRow
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.system.text import quote_value
 
@@ -41,7 +41,7 @@ if TYPE_CHECKING:
     from riverbend.client.fit import Fit
     from riverbend.client.report import Report
 
-_RETRIED_REASONS = ("deadline", "failed")
+_RETRIED_REASONS = ("deadline", "failed", HUB_RESTORED_REASON)
 
 
 class _Question(NamedTuple):
