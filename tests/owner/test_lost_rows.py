@@ -29,13 +29,15 @@ def test_no_debit_names_an_abandoned_publication():
 
 def start_upload(harness, call_peer):
     """Check the publications on a replica without rows, whose peers' statuses list none."""
-    peers = [SimpleNamespace(status=True, endpoint=SimpleNamespace(call=call_peer))] * 2
+    names = [f"hospital-01-{number}" for number in (1, 2, 3)]
+    endpoints = [SimpleNamespace(peer_name=name, call=call_peer) for name in names[1:]]
+    peers = [SimpleNamespace(status=True, endpoint=endpoint) for endpoint in endpoints]
     owner_api = mock.AsyncMock()
     owner_api.wait_for_receipt.side_effect = lambda *_: harness.send_receipts()
     snapshots = SimpleNamespace(install_snapshot=mock.AsyncMock(return_value=False))
     parts = (harness, snapshots, SimpleNamespace(list_peers=lambda: peers), None, owner_api)
     api = DatasetApi("hospital-01-1", harness.owner.state, *parts)
-    api._list_copies = mock.AsyncMock(return_value=dict.fromkeys("123", frozenset()))
+    api._list_copies = mock.AsyncMock(return_value=dict.fromkeys(names, frozenset()))
     asyncio.run(api._abandon_lost_publications())
 
 

@@ -58,8 +58,30 @@ def test_an_addition_ignores_a_snapshot_only_if_every_member_reports_its_absence
 ):
     api = DatasetApi("own", OwnerHarness().state, *[None] * 5)
     api._list_copies = mock.AsyncMock(return_value={"own": frozenset(), "other": other_ids})
+    api._verify_copy = mock.AsyncMock(return_value=False)
     with expectation:
         asyncio.run(api.check_addition("own"))
+
+
+@pytest.mark.parametrize("method_name", ["check_removal", "check_addition"])
+@pytest.mark.parametrize("holder_name", ["a", "b", None])
+def test_a_change_of_members_counts_the_only_copy_while_it_is_hashed(method_name, holder_name):
+    replica = mock.AsyncMock(members=[Member(name, f"{name}:1", f"{name}:2") for name in "abcd"])
+    snapshots, peers = mock.AsyncMock(list_snapshot_ids=frozenset), mock.AsyncMock()
+    snapshots.install_snapshot.return_value = holder_name == "a"
+    peers.list_peers = lambda: [
+        mock.Mock(
+            endpoint=mock.Mock(
+                peer_name=name, call=mock.AsyncMock(return_value=name == holder_name)
+            ),
+            status=mock.Mock(snapshot_ids=frozenset()),
+        )
+        for name in "bcd"
+    ]
+    api = DatasetApi("a", OwnerHarness().state, replica, snapshots, peers, None, None)
+    refusal = pytest.raises(riverbend.UnavailableError, match="replicas have the rows")
+    with refusal if holder_name else contextlib.nullcontext():
+        asyncio.run(getattr(api, method_name)(holder_name or "b"))
 
 
 def test_a_voter_is_added_only_once_it_has_the_rows_that_a_dead_member_lacks(create_cluster):

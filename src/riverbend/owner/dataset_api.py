@@ -69,6 +69,7 @@ class DatasetApi:
     async def check_removal(self, name: str) -> None:
         """Raise UnavailableError while a majority of the other members lack a dataset's rows."""
         ids_by_name = await self._list_copies()
+        await self._add_unverified_copies(ids_by_name, [name])
         removed_ids = ids_by_name.pop(name, frozenset())
         self._check_copies(ids_by_name, removed_ids, f"{name} cannot be removed yet: without it,")
 
@@ -78,6 +79,7 @@ class DatasetApi:
         if member.name in ids_by_name:
             return
         await self._replica.check_reachable(member)
+        await self._add_unverified_copies(ids_by_name, list(ids_by_name))
         holders = [(m.address, ids_by_name.get(m.name) or ()) for m in self._replica.members]
         addresses_by_id = {
             entry.snapshot_id: [address for address, ids in holders if entry.snapshot_id in ids]
@@ -90,7 +92,34 @@ class DatasetApi:
 
     async def check_addition(self, name: str) -> None:
         """Raise UnavailableError while a majority of the members lack rows that they can fetch."""
-        self._check_obtainable_copies(await self._list_copies(), f"{name} is added, but")
+        ids_by_name = await self._list_copies()
+        await self._add_unverified_copies(ids_by_name, list(ids_by_name))
+        self._check_obtainable_copies(ids_by_name, f"{name} is added, but")
+
+    async def _add_unverified_copies(
+        self, ids_by_name: dict[str, frozenset[str] | None], names: list[str]
+    ) -> None:
+        """Add the current snapshots that none of names lists, but that one is still verifying."""
+        for entry in list(self._state.governance.datasets.values()):
+            ids_by_peer = {key: ids for key in names if (ids := ids_by_name.get(key)) is not None}
+            if not any(entry.snapshot_id in ids for ids in ids_by_peer.values()):
+                for name, ids in ids_by_peer.items():
+                    if await self._verify_copy(name, entry.snapshot_id):
+                        ids_by_name[name] = ids | {entry.snapshot_id}
+
+    async def _verify_copy(self, name: str, snapshot_id: str) -> bool:
+        """Return whether member name has the snapshot, once it has verified its files."""
+        try:
+            async with asyncio.timeout(_VERIFICATION_TIMEOUT_SECONDS):
+                if name == self._name:
+                    return await asyncio.shield(self._snapshots.install_snapshot(snapshot_id))
+                for peer in self._peers.list_peers():
+                    if peer.endpoint.peer_name == name:
+                        call = owner_calls.InstallSnapshot(snapshot_id)
+                        return await peer.endpoint.call(call, 2 * _VERIFICATION_TIMEOUT_SECONDS)
+        except TimeoutError:
+            raise UnavailableError(f"{name} is still verifying its snapshots") from None
+        raise UnavailableError(f"{name} does not answer")
 
     def _check_obtainable_copies(
         self, ids_by_name: dict[str, frozenset[str] | None], message_prefix: str
@@ -187,15 +216,14 @@ class DatasetApi:
         """Raise UnavailableError while no majority answers, or a replica is verifying its files."""
         if await self._snapshots.install_snapshot(entry.snapshot_id):
             return True
-        copies = list((await self._list_copies()).values())
-        if any(entry.snapshot_id in (ids or ()) for ids in copies):
+        ids_by_name = await self._list_copies()
+        if any(entry.snapshot_id in (ids or ()) for ids in ids_by_name.values()):
             return True
-        if copies.count(None) * 2 >= len(copies):
+        names = [name for name, ids in ids_by_name.items() if ids is not None]
+        if 2 * len(names) <= len(ids_by_name):
             raise UnavailableError(f"no majority has said whether it has {entry.dataset}")
-        # A status lists only verified snapshots. This call waits for the verification.
-        call = owner_calls.InstallSnapshot(entry.snapshot_id)
-        for endpoint in [peer.endpoint for peer in self._peers.list_peers() if peer.status]:
-            if await endpoint.call(call, _VERIFICATION_TIMEOUT_SECONDS):
+        for name in names:
+            if await self._verify_copy(name, entry.snapshot_id):
                 return True
         return False
 
