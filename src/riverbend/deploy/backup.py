@@ -30,6 +30,7 @@ from riverbend.hub.blobs.format import Extent, measure_intact_prefix
 from riverbend.hub.state.machine import HubState
 from riverbend.migrations.hub_conversion import HUB_MIGRATION
 from riverbend.migrations.machine import MigratingState
+from riverbend.node.disk_space import check_free_space
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.errors import (
     ConflictError,
@@ -203,12 +204,18 @@ def _lock_data_directory(config: NodeConfig) -> Iterator[None]:
         yield
 
 
+def _copy_file(source: Path, destination: Path) -> None:
+    """The destination may share its disk with a node, which exits at a failed write."""
+    check_free_space(destination.parent, source.stat().st_size)
+    shutil.copyfile(source, destination)
+
+
 def _copy_blobs(source: Path, destination: Path) -> None:
     for path in source.glob(_BLOB_PATTERN):
         copy = destination / path.name
         with contextlib.suppress(FileNotFoundError):
             if not copy.exists() or copy.stat().st_size < path.stat().st_size:
-                shutil.copyfile(path, copy)
+                _copy_file(path, copy)
 
 
 def _complete_blobs(source: Path, destination: Path, blobs: list[_ReferencedBlob]) -> int:
@@ -262,7 +269,7 @@ def _copy_files(source: Path, destination: Path) -> bool:
     try:
         for pattern in _FILE_PATTERNS:
             for path in sorted(source.glob(pattern)):
-                shutil.copyfile(path, destination / path.name)
+                _copy_file(path, destination / path.name)
     except FileNotFoundError:
         return False
     return True
@@ -320,7 +327,9 @@ def _write_archive(directory: Path, backup_path: Path) -> None:
     archive_path = directory.with_suffix(".tar")
     with tarfile.open(archive_path, "w") as archive:
         for path in sorted(directory.iterdir()):
+            check_free_space(directory, path.stat().st_size)
             archive.add(path, path.name)
+            path.unlink()
     os.chmod(archive_path, 0o600)
     sync_path(archive_path)
     link_new_file(archive_path, backup_path)

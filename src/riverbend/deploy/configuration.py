@@ -33,6 +33,10 @@ _SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 _CONTAINER_WITNESS_DIRECTORY = Path("/var/tmp")
 # Docker and Podman create these files, and a new /dev/shm at each start of a container.
 _CONTAINER_MARKER_PATHS = (Path("/.dockerenv"), Path("/run/.containerenv"))
+# It exists if systemd is the init process, as sd_booted(3) documents.
+_SYSTEMD_MARKER_PATH = Path("/run/systemd/system")
+# With PrivateTmp, riverbend.service gets these empty at each start.
+_PRIVATE_DIRECTORIES = ("/tmp", "/var/tmp")
 
 
 def parse_member(text: str, is_learner: bool = False) -> Member:
@@ -84,6 +88,11 @@ def is_in_container() -> bool:
     return any(path.exists() for path in _CONTAINER_MARKER_PATHS)
 
 
+def is_emptied_by_service(path: Path) -> bool:
+    """Return whether systemd runs here, and a restart of riverbend.service would delete path."""
+    return _SYSTEMD_MARKER_PATH.exists() and any(map(path.is_relative_to, _PRIVATE_DIRECTORIES))
+
+
 def share_mount(first: Path, second: Path) -> bool:
     """Return whether a copy of one mounted file system would include both paths."""
     first_mount, second_mount = (
@@ -98,6 +107,7 @@ def choose_witness_directory(node_name: str, data_directory: Path | None = None)
     if (
         data_directory
         and is_in_container()
+        and not is_emptied_by_service(_CONTAINER_WITNESS_DIRECTORY)
         and not share_mount(data_directory, _CONTAINER_WITNESS_DIRECTORY)
     ):
         parent = _CONTAINER_WITNESS_DIRECTORY

@@ -15,6 +15,7 @@ import msgspec
 
 from riverbend.deploy.backup import is_node_running
 from riverbend.deploy.configuration import (
+    is_emptied_by_service,
     share_mount,
     validate_node_config,
     verify_identity,
@@ -127,6 +128,9 @@ def _check_witness(config: NodeConfig) -> Finding:
         return Finding("witness", "failed", problem)
     if share_mount(path, Path(config.data_directory)):
         detail = f"{path} must be on another file system than data_directory, such as /dev/shm"
+        return Finding("witness", "warning", detail)
+    if is_emptied_by_service(path):
+        detail = f"the service's PrivateTmp deletes {path} at each restart; use /dev/shm instead"
         return Finding("witness", "warning", detail)
     return Finding("witness", "ok", str(path))
 

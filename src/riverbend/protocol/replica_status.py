@@ -8,8 +8,9 @@ ReplicaRole = Literal[
     "leader", "follower", "learner", "candidate", "recovering", "joining", "removed"
 ]
 REPLACEMENT_ADVICE = (
-    "If a machine is gone for good, start its replica elsewhere under the same name and address "
-    "with an empty data directory. If a restore has undone its removal, leave it stopped, "
+    "If a machine is gone for good, start its replica elsewhere under the same name with an "
+    "empty data directory, and at the same address unless another replica has taken that. "
+    "If a restore has undone its removal, leave it stopped, "
     "finish the restore without it, and repeat `group add` and `group remove`."
 )
 
