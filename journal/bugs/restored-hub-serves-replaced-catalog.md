@@ -9,18 +9,23 @@ One holder confirmed a publication, but any half of the members reopens a restor
 
 ## Fix
 
-More than half of the members must store it, or all of its contributors. So either the reopened hub has the key, or every contributor is absent, and a query that names one excludes it as `unknown`.
-Requiring a majority alone would leave every refresh unconfirmed in a network of two while one hospital is down.
+More than half of the members must store the key, or all that the request names. So either the reopened hub has the key, or every hospital with cells is absent, and a query excludes it as `unknown`.
+The hub serves no partial of a refresh before that, so no reader sees cells that a restore can take back. It stores the version that each such publication waits for, and forgets it once that is durable.
+A first publication is served at once, since no earlier cells exist. A returned one waits, since an absent hospital may hold an earlier one.
 
-An unconfirmed publication is served too, so the tester's script still showed the earlier cells. While a member is absent after a loss, the hub therefore refuses a query if it has a later result without its key.
-That also refuses a catalog whose author has not read her refresh yet, until she does or the hospital returns.
+While a member is absent after a loss, the hub also refuses a query if it has a later result without its key.
 
-## What remains
+## What was tried
 
-If every contributor and every holder is absent, the hub knows of no later result. The other hospitals' cells are those of the earlier run, with its time, until one returns. Refusing every query while a hospital is absent would close this, but would stop all catalogs for one paused hospital.
-Requiring a majority for each confirmation would narrow it to unconfirmed publications.
+- **Confirmation by the run's contributors.** A refresh of only some datasets was then lost with them, and the other hospitals' earlier cells came back.
+- **Refusing every query while a hospital of the request is absent after a loss.** It is safe too, but one paused hospital of forty would stop the starter catalog.
+- **Serving the earlier cells until the refresh is durable.** A reader would get them without a notice after their author has read later ones.
+
+## Cost
+
+A refresh makes its catalog unavailable while half of the hospitals are down and one of those is in its request. In a network of two, one outage suffices. The same holds after a restore that has lost the key.
 
 ## Tests
 
 `tests/hub/test_lost_publications.py`, and
-`test_a_catalog_is_confirmed_by_most_hospitals_or_by_its_contributors` in `tests/hub/test_departures.py`.
+`test_a_catalog_is_confirmed_by_most_hospitals_or_by_all_of_its_request` in `tests/hub/test_departures.py`.

@@ -6,7 +6,7 @@ import pytest
 
 from riverbend import ConflictError, PermissionDeniedError, UnavailableError
 from riverbend.protocol import hub_calls
-from tests.hub.histories import LOSSES
+from tests.hub.histories import LOSSES, ScriptedHospital
 
 
 @pytest.mark.parametrize("names", ["b", "ab"])
@@ -156,3 +156,27 @@ def test_a_revoked_admin_gives_a_revoked_member_no_access(network, removed_names
     remove_hospitals(network, removed_names, lose_revocation(network, "rika"))
     with pytest.raises((PermissionDeniedError, UnavailableError)):
         network.get_request_state()
+
+
+@pytest.mark.parametrize("backup_name", ["empty", "before the run"])
+@pytest.mark.parametrize("is_rebooted", [False, True])
+@pytest.mark.parametrize("names", ["cd", "dc"])
+def test_a_new_hospital_does_not_count_toward_the_half_that_ends_the_wait(
+    network, backup_name, is_rebooted, names
+):
+    network.c.session = None
+    network.publish_revocations("rika")
+    network.restore(backup_name)
+    network.hospitals["d"] = ScriptedHospital(network, "d")
+    for name in names:
+        network.sync(name)
+        network.pull_work()
+    if is_rebooted:
+        network.reboot()
+        network.sync("dc")
+    network.hub.run_for(6)
+    with pytest.raises(UnavailableError, match="only 1 of 3 hospitals"):
+        network.call(hub_calls.ListDatasets(allows_omissions=True))
+    network.sync("a")
+    with pytest.raises(PermissionDeniedError, match="revoked"):
+        network.call(hub_calls.ListDatasets(allows_omissions=True))

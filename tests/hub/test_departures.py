@@ -255,7 +255,7 @@ def test_an_added_hospital_counts_only_once_most_earlier_members_know_it(network
     network.publish_revocations("other")
 
 
-def test_a_catalog_is_confirmed_by_most_hospitals_or_by_its_contributors(network):
+def test_a_catalog_is_confirmed_by_most_hospitals_or_by_all_of_its_request(network):
     owners = network.hub._node.state.owners
     owners.advance_records_version()
     version = owners.get_network_records().version

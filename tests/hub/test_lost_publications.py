@@ -1,14 +1,13 @@
 """A restored hub serves no cells that a lost publication may have replaced."""
 
-import contextlib
-
 import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
 from riverbend import UnavailableError
 from riverbend.hub.state.commands import StoreCatalog
 from riverbend.protocol import hub_calls
-from riverbend.protocol.catalogs import CatalogDocument, ListCatalogs
+from riverbend.protocol.catalogs import CatalogDocument, GetCatalogRun, ListCatalogs
 from riverbend.protocol.documents import RunDocument, compute_request_id
 from riverbend.protocol.encoding import decode, encode
 from tests.hub.harness import build_request
@@ -27,7 +26,8 @@ def integrate_catalog(network):
 def publish_run(network, number, names="ab"):
     """Publish the run with catalog_number number, whose key no hospital has stored yet."""
     document = decode(network.sign_run(str(number), names).payload, RunDocument)
-    document = replace(document, has_own_key=True, catalog_number=number)
+    public_key = X25519PrivateKey.from_private_bytes(bytes(32)).public_key().public_bytes_raw()
+    document = replace(document, has_own_key=True, catalog_number=number, partial_key=public_key)
     network.submit_run(run := network.rika.sign("run", encode(document)), is_key_new=True)
     for name in names:
         network.hospitals[name].claim(run)
@@ -62,13 +62,51 @@ def test_a_query_waits_for_an_absent_member_only_if_there_is_a_later_result(netw
     assert [row.catalog for row in network.call(call)] == [expected]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the absent hospital has it")
-def test_no_earlier_cells_are_served_while_the_only_contributor_of_a_refresh_is_absent(network):
-    earlier = publish_run(integrate_catalog(network), 1)
-    backup = network.hub.create_backup()
+def is_served(network):
+    (row,) = network.call(ListCatalogs(network.request_id))
+    catalog = decode(row.catalog.payload, CatalogDocument)
+    datasets = [name for name, consent in row.consents.items() if consent == "approved"]
+    call = GetCatalogRun(catalog.request_id, catalog.run_id, catalog.generation, [])
+    assert datasets and network.call(call).closure
+    try:
+        return any(network.call(replace(call, datasets=datasets)).partials)
+    except UnavailableError as error:
+        assert "stored the key" in str(error)
+        return False
+
+
+def test_a_refresh_that_a_restore_could_lose_is_not_served(network):
+    publish_run(integrate_catalog(network), 1)
+    assert is_served(network)
     publish_run(network, 2, names="a")
     network.a.pull_work()
+    assert not is_served(network)
+    network.reboot()
+    network.sync("a")
+    network.hub.run_for(6)
+    assert not is_served(network)
+
+
+@pytest.mark.parametrize("holder_names", ["ab", "ac", "bc"])
+@pytest.mark.parametrize("returned_names", ["ab", "ac", "bc"])
+def test_no_earlier_cells_follow_a_refresh_that_was_served(network, holder_names, returned_names):
+    publish_run(integrate_catalog(network), 1)
+    backup = network.hub.create_backup()
+    expected = publish_run(network, 2, names="a")
+    for name in holder_names:
+        network.hospitals[name].pull_work()
+    assert is_served(network)
     network.restore(backup)
-    network.sync("bc")
-    with contextlib.suppress(UnavailableError):
-        assert network.call(ListCatalogs(network.request_id))[0].catalog != earlier
+    network.sync(returned_names)
+    network.pull_work()
+    assert [row.catalog for row in network.call(ListCatalogs(network.request_id))] == [expected]
+
+
+def test_a_served_refresh_stays_served_while_most_hospitals_are_absent(network):
+    publish_run(integrate_catalog(network), 1)
+    publish_run(network, 2)
+    network.pull_work()
+    network.reboot()
+    network.sync("a")
+    network.hub.run_for(6)
+    assert is_served(network)

@@ -5,6 +5,8 @@ import contextlib
 import pytest
 
 from riverbend import ConflictError, NotFoundError, PermissionDeniedError, UnavailableError
+from riverbend.protocol import hub_calls
+from tests.hub.histories import ScriptedHospital
 from tests.hub.test_closures import finish_run
 from tests.hub.test_departures import remove_absent_majority, restore_hub, retire_hospital
 from tests.hub.test_network_records import list_requests
@@ -115,3 +117,13 @@ def test_an_uncommitted_admission_in_an_image_is_not_resumed_past_max_runs(netwo
     network.sync("abc")
     with pytest.raises(ConflictError, match="max_runs"):
         network.resume_run(uncommitted_run)
+
+
+@mark_limit("the hub looks like that of a new network")
+def test_an_erased_hub_that_only_a_new_hospital_has_reached_refuses_a_revoked_user(network):
+    network.publish_revocations("rika")
+    network.restore("empty")
+    ScriptedHospital(network, "d").sync()
+    network.hub.run_for(6)
+    with contextlib.suppress(PermissionDeniedError, UnavailableError):
+        assert not network.call(hub_calls.ListDatasets())

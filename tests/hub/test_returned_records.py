@@ -3,7 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from riverbend import ConflictError, InvalidRequestError, NotFoundError, PermissionDeniedError
+from riverbend import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import RunRecord, decode_closure
 from riverbend.protocol.documents import PartialDocument, compute_request_id
@@ -162,3 +168,33 @@ def test_a_request_with_invented_hospitals_stops_no_hub_that_has_lost_nothing(ne
     data_owner = network.issue_credentials("a-owner", "data_owner", "a")
     network.call(hub_calls.ReturnRequest(network.request), data_owner)
     assert network.list_members() == "abc"
+
+
+def test_a_removed_hospital_that_stays_absent_lets_nobody_invent_hospitals(network):
+    network.set_membership("c", is_removed=True)
+    network.restore(network.hub.create_backup())
+    network.sync("ab")
+    datasets = tuple(f"{name}/visits" for name in "awxyz")
+    network.request = network.rika.sign("request", encode(build_request(datasets, 1)))
+    network.request_id = compute_request_id(network.request.payload)
+    network.a.decide("approve")
+    data_owner = network.issue_credentials("a-owner", "data_owner", "a")
+    network.call(hub_calls.ReturnRequest(network.request), data_owner)
+    assert network.list_members() == "ab"
+
+
+def test_an_integration_is_refused_at_once_if_no_hospital_can_return_an_approval(network):
+    status = finish_run(network)[1]
+    network.restore("empty")
+    network.a.requests[network.request_id] = hub_calls.ReturnedRequest(network.request, 0)
+    network.sync("ac")
+    network.return_result(status)
+    call = hub_calls.GetIntegration(network.request_id)
+    with pytest.raises(UnavailableError):
+        network.a.call(call)
+    network.b.ledger, network.b.requests, network.b.records = [None], {}, {}
+    network.sync("b")
+    with pytest.raises(ConflictError, match="approve it again"):
+        network.a.call(call)
+    network.b.decide("approve")
+    assert len(network.a.call(call).endorsements) == 2

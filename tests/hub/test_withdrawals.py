@@ -4,8 +4,8 @@ import pytest
 
 from riverbend import UnavailableError
 from riverbend.protocol import hub_calls
-from tests.hub.histories import LOSSES
-from tests.hub.test_departures import revoke_hospital, start_withdrawal
+from tests.hub.histories import LOSSES, ScriptedHospital
+from tests.hub.test_departures import retire_hospital, revoke_hospital, start_withdrawal
 from tests.hub.test_votes import find_request_state
 
 
@@ -152,3 +152,21 @@ def test_after_a_reboot_an_approver_is_asked_once_the_removed_hospital_is_revoke
     revoke_hospital(network, "b")
     network.withdraw_request()
     assert network.get_request_state() == "withdrawn"
+
+
+@pytest.mark.parametrize("backup_name", ["empty", "approved"])
+def test_a_revocation_rejects_no_request_that_a_departed_hospital_has_integrated(
+    network, backup_name
+):
+    network.hospitals["d"] = ScriptedHospital(network, "d")
+    network.sync("d")
+    network.pull_work()
+    network.a.decide("approve")
+    network.backups["approved"], network.a.session = network.hub.create_backup(), None
+    network.b.decide("approve")
+    assert network.get_request_state() == "integrated"
+    retire_hospital(network, "b")
+    restore_and_sync(network, backup_name, "node restore", "acd")
+    network.a.decide("reject")
+    network.pull_work()
+    assert find_request_state(network) is None

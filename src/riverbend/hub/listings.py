@@ -247,7 +247,8 @@ class Listings:
             lost_owners = self._list_lost_partials(catalog)
             if lost_owners is not None or call.request_id:
                 consents = self._get_consents(sequence, lost_owners or set())
-                catalogs.append(CatalogRow(title, author, signed, consents))
+                is_durable = catalog.request_id not in self._state.owners.catalog_versions
+                catalogs.append(CatalogRow(title, author, signed, consents, is_durable))
         return catalogs
 
     def _check_later_publication(

@@ -86,16 +86,12 @@ class NetworkApi:
 
     async def _publish_catalog(self, caller: Identity, call: PublishCatalog) -> None:
         await self._commit_command(commands.StoreCatalog(call.catalog, caller.name))
-        entry = self._state.runs.find_entry(decode(call.catalog.payload, CatalogDocument).run_id)
-        names = [
-            name for attempt in (entry.final if entry else ()) for name in attempt.contributors
-        ]
+        request_id = decode(call.catalog.payload, CatalogDocument).request_id
+        names = self._state.votes.get_votes(request_id)
         if not await self._wait_until_stored(
             lambda version: is_catalog_durable(self._state.owners, version, names)
         ):
-            raise UnavailableError(
-                "the catalog is in force, but too few hospitals have stored its key yet"
-            )
+            raise self._build_storage_error("the hub has the catalog's key", "it")
 
     async def _check_change(self, caller: Identity, owner: str) -> None:
         await self._read_barrier()

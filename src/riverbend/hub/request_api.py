@@ -227,5 +227,9 @@ class RequestApi:
             raise ConflictError(f"request {call.request_id} is not integrated")
         endorsements = self._listings.list_endorsements(sequence)
         if len(endorsements) < len(status.decisions):
-            raise UnavailableError("the hub has yet to recover an approval of the request")
+            owners = map(get_owner, status.decisions)
+            raise self._state.generations.find_absence_error(owners) or ConflictError(
+                f"an approval of request {call.request_id} is lost; its hospital must approve it "
+                "again"
+            )
         return hub_calls.Integration(self._listings.load_document(call.request_id), endorsements)

@@ -49,10 +49,12 @@ class CatalogRow(msgspec.Struct, frozen=True, array_like=True):
     # By dataset: its DecisionState, "removed", or RESTORED_REASON if its partial is lost.
     # The hub serves only those that are "approved".
     consents: dict[str, str]
+    # False while a restore could bring an earlier publication back. The hub then serves no partial.
+    is_durable: bool = True
 
 
 class PublishCatalog(Call[None], frozen=True):
-    """Store the caller's signed CatalogDocument. The reply waits until a hospital has it."""
+    """Store the caller's signed CatalogDocument. The reply waits until it is durable."""
 
     catalog: Signed
 

@@ -24,6 +24,7 @@ from riverbend.system.errors import (
     InvalidRequestError,
     PermissionDeniedError,
     RiverbendError,
+    UnavailableError,
 )
 from riverbend.transport.identity import Identity, Verifier
 
@@ -95,5 +96,10 @@ class CatalogApi:
             call.generation,
         ) or not is_approved:
             raise ConflictError(STALE_CATALOG_MESSAGE)
+        if call.datasets and not row.is_durable:
+            raise UnavailableError(
+                f"too few hospitals have stored the key of catalog {call.request_id[:12]}: it "
+                "needs more than half of them, or all that its request names"
+            )
         run = await self._load_run(catalog, set(map(get_owner, call.datasets)))
         return self._results.prepare_status(run, False, [])

@@ -42,9 +42,9 @@ def is_membership_durable(owners: OwnerTable, version: int, owner: str) -> bool:
     return _is_stored_by_majority(owners, version, names, owner)
 
 
-def is_catalog_durable(owners: OwnerTable, version: int, contributors: Iterable[str]) -> bool:
-    """Return whether most members, or all that have cells in the catalog, have stored version."""
-    names = _list_possible_members(owners).intersection(contributors)
+def is_catalog_durable(owners: OwnerTable, version: int, request_owners: Iterable[str]) -> bool:
+    """Return whether most members, or all that the catalog's request names, have stored version."""
+    names = _list_possible_members(owners).intersection(request_owners)
     versions = [owners.records[name].records_version for name in names]
     return min(versions, default=-1) >= version or is_revocation_durable(owners, version)
 

@@ -10,7 +10,7 @@ from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.state import commands
 from riverbend.hub.state.attempts import AttemptTable
 from riverbend.hub.state.blobs import BlobTable
-from riverbend.hub.state.durability import clear_durable_changes
+from riverbend.hub.state.durability import clear_durable_changes, is_catalog_durable
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.receipts import ReceiptTable
 from riverbend.hub.state.recovery.departures import DepartureRecovery
@@ -357,6 +357,7 @@ class HubState:
             if record.has_returned_records and report.records_version > record.records_version:
                 record.records_version = report.records_version
                 clear_durable_changes(self.owners)
+                self._confirm_catalogs()
             self.owners.unsaved_names.add(owner)
         inbox = self.runs.inboxes[owner]
         open_run_count = len(inbox)
@@ -368,6 +369,16 @@ class HubState:
                 adopted_items.append(partial)
         self.answer_counts[owner] += open_run_count - len(inbox)
         return outcomes
+
+    def _confirm_catalogs(self) -> None:
+        versions = self.owners.catalog_versions
+        remaining_versions = {
+            request_id: version
+            for request_id, version in versions.items()
+            if not is_catalog_durable(self.owners, version, self.votes.get_votes(request_id))
+        }
+        if remaining_versions != versions:
+            self.owners.set_catalog_versions(remaining_versions)
 
     def _apply_ledger_changes(self, logged: commands.LoggedReport) -> None:
         owner, report = logged.owner, logged.report
@@ -393,7 +404,7 @@ class HubState:
             self.votes.add_record(record)
             if record.kind == "approval" and 0 < report.loss_position < record.position:
                 self.votes.add_renewal(record)
-            elif record.kind == "block":
+            elif record.kind == "block" and not self.generations.find_vote_error(record.request_id):
                 self.votes.reopen_approvals(record.request_id)
         if report.is_complete:
             if not self.owners.is_synced(owner):

@@ -76,6 +76,9 @@ class OwnerTable:
         self.unsaved_names: set[str] = set()
         self._unsaved_budgets: dict[str, object] = {}
         self._network_records: NetworkRecords | None = None
+        encoded = store.fetch_value("SELECT value FROM settings WHERE name = 'catalog_versions'")
+        # By request id: the NetworkRecords.version of a publication until that is durable.
+        self.catalog_versions = decode(encoded, dict[str, int]) if encoded else {}
 
     def is_synced(self, owner: str) -> bool:
         """Return whether the hub's copy of owner's ledger is confirmed in this generation."""
@@ -107,7 +110,15 @@ class OwnerTable:
         returned_count = sum(
             self.records[name].has_returned_records for name in self.list_members()
         )
-        return 2 * returned_count > len(names)
+        new_count = len(self.list_new_members())
+        return 2 * (returned_count - new_count) > len(names) - new_count
+
+    def list_new_members(self) -> list[str]:
+        """Return the connected members that may have joined too late to hold a lost record."""
+        records = ((name, self.records[name]) for name in self.list_members())
+        return [
+            name for name, item in records if item.admission_version and item.has_returned_records
+        ]
 
     def get_issue_limit(self, owner: str) -> int:
         """Return 0 unless the authority has revoked owner's whole group at some time."""
@@ -148,6 +159,13 @@ class OwnerTable:
             self.unsynced_names.discard(owner)
         else:
             self.unsynced_names.add(owner)
+
+    def reopen_admissions(self, names: set[str]) -> None:
+        """Make the memberships of names uncertain until most other members have stored them."""
+        for name in sorted(names - self.removed_names):
+            self.advance_records_version()
+            self.records[name].admission_version = self._store.get_setting("records_version")
+            self.unsaved_names.add(name)
 
     def add_origins(self, owner: str, origins: list[bytes]) -> None:
         """Add origins to the roster's entry of owner."""
@@ -246,6 +264,15 @@ class OwnerTable:
         row = (catalog.request_id, signer, encode(signed))
         self._store.execute("INSERT OR REPLACE INTO catalogs VALUES (?, ?, ?)", row)
         self.advance_records_version()
+        # Without an earlier publication, here or at an unsynced hospital, none can come back.
+        if encoded or self.unsynced_names:
+            version = self._store.get_setting("records_version")
+            self.set_catalog_versions(self.catalog_versions | {catalog.request_id: version})
+
+    def set_catalog_versions(self, versions: dict[str, int]) -> None:
+        """Store catalog_versions."""
+        self.catalog_versions = versions
+        self._store.set_setting("catalog_versions", encode(versions))
 
     def advance_records_version(self) -> None:
         """Note that the revocation list or another of the NetworkRecords has changed."""

@@ -192,6 +192,7 @@ class VoteTable:
         """Ask the members that have approved for a veto, if every undecided hospital is removed.
 
         Their approvals do not count meanwhile, so no returning hospital can integrate the request.
+        The caller has checked find_vote_error, since a departed hospital's approval can be lost.
         """
         owners, votes = self._owners, self.get_votes(request_id)
         undecided_names = [name for name, vote in votes.items() if not vote]

@@ -111,8 +111,8 @@ class Generations:
 
     def expect_owners(self, names: Iterable[str]) -> None:
         """Await the hospitals of a returned request. Just after an upgrade, none has a roster."""
-        # Without a loss the roster is whole, and the request's author has invented any other name.
-        if not any(map(self._owners.is_copy_lost, self._owners.unsynced_names)):
+        # Once every member has returned the roster, the author has invented any other name.
+        if not self.list_lost_members():
             return
         for name in sorted(set(names) - self._owners.get_network_records().roster.keys()):
             self.lose_copy(name)
@@ -124,6 +124,9 @@ class Generations:
         record.assumes_no_loss |= command.assumes_no_loss
         known_names = owners.get_network_records().roster
         lost_names = {name for name in command.roster if name not in known_names}
+        if lost_names and not owners.is_synced(holder):
+            # These were admitted without the hospitals that the hub had forgotten.
+            owners.reopen_admissions(set(known_names).difference(command.roster))
         if command.is_history_lost and record.copy_state != "lost":
             lost_names.add(holder)
         # A hospital gets its list only from the hub.

@@ -90,12 +90,14 @@ class MembershipRecovery:
         """Return an error until half of the members have returned their records after a loss.
 
         More than half have stored each acknowledged revocation and membership. A provisional
-        removal does not lower the count, since a revoked admin can make it.
+        removal does not lower the count, since a revoked admin can make it. A hospital
+        whose admission is not durable counts only while it is absent.
         """
         records = self._owners.records
         names = {*self._owners.list_members(), *filter(self._is_removal_provisional, records)}
-        returned_count = sum(records[name].has_returned_records for name in names)
+        names.difference_update(self._owners.list_new_members())
         is_lost = any(map(self._owners.is_copy_lost, names))
+        returned_count = sum(records[name].has_returned_records for name in names)
         if not is_lost or 2 * returned_count >= len(names) or self.is_list_current():
             return None
         return UnavailableError(
