@@ -354,3 +354,13 @@ def test_the_random_histories_catch_a_deliberate_bug(monkeypatch, target, name, 
     monkeypatch.setattr(target, name, lambda *_: result)
     with pytest.raises(AssertionError):
         list(map(check_random_history, range(60)))
+
+
+def test_a_deposed_leader_does_not_declare_a_loss_again():
+    owner = OwnerHarness()
+    loss, previous_id = LossEntry(owner.state.budgets.year), owner.state.session_id
+    owner.apply(commands.StartSession, b"new", bytes(32), loss, [], previous_id)
+    position = owner.state.ledger.position
+    refusal = owner.apply(commands.StartSession, b"deposed", bytes(32), loss, [], previous_id)
+    assert isinstance(refusal, ConflictError)
+    assert (owner.state.session_id, owner.state.ledger.position) == (b"new", position)

@@ -52,6 +52,7 @@ class LedgerSync:
 
     async def start_session(self, session: hub_calls.Session, session_id: bytes) -> int:
         """Give the ledger what it lacks, and return the position that receipts follow."""
+        previous_id = self._state.session_id
         copies, hub_records = await self._compare_copies(session)
         records = self._state.read_network_records()
         flags = (copies.lacks_receipts(), recovery.assumes_no_loss(copies))
@@ -59,6 +60,8 @@ class LedgerSync:
         # The revocation list must be in force before the ledger is confirmed.
         await self.store_network_records(await self._link.call_hub(call))
         position = await self._merge_copies(copies, hub_records)
+        # An adoption ends the earlier session, and is refused if the ledger has changed.
+        previous_id = b"" if recovery.should_adopt(copies) else previous_id
         loss, origins = None, self.list_lost_origins()
         # Both groups have returned to a time before the chain's first receipt.
         is_forgotten = self._had_receipts and not (copies.receipted_position or copies.hub_position)
@@ -67,7 +70,7 @@ class LedgerSync:
             _logger.error("both copies of the ledger may have lost records", extra=copies._asdict())
             loss = LossEntry(max(self._state.budgets.year, get_utc_year(time.time()), 1), origins)
         fields = (session_id, os.urandom(32), loss, session.open_run_ids if loss else [])
-        await record_command(self._replica, commands.StartSession, *fields)
+        await record_command(self._replica, commands.StartSession, *fields, previous_id)
         while self._state.recovery.has_discarded_records():
             await commit_command(self._replica, commands.RepeatRecords(session_id))
         # A reboot of the hub interrupts its runs too, whose provisional results were readable.

@@ -36,6 +36,8 @@ class StartSession(RecordedCommand, frozen=True):
     loss: ledger.LossEntry | None = None
     # With loss, the runs of a LostRunsEntry.
     open_run_ids: list[Name] = []
+    # With loss, the session id at the comparison of the copies. A later session has repeated that.
+    previous_session_id: bytes | None = None
 
 
 class StoreNetworkRecords(Command, frozen=True):

@@ -195,6 +195,8 @@ class OwnerState:
             raise ConflictError("the tables are being rebuilt from the ledger")
         if command.session_id == self.session_id:
             return
+        if command.loss and command.previous_session_id not in (None, self.session_id):
+            raise ConflictError("another session has started since the copies were compared")
         self.noise_secret = self.noise_secret or command.noise_secret
         self.store.set_setting("noise_secret", self.noise_secret)
         self.store.set_setting("session_id", command.session_id)
