@@ -39,11 +39,14 @@ lost with its contributor. And a lost run that is submitted again can get a new 
 | `year_not_open` | An exhausted budget | Also wrong clocks on two of the hospital's nodes |
 | `reserved` and `unresolved` | Nothing: the recorder added them | Each read shows both amounts of one ledger position. A plain reserve needs the hub's refusal, and an unresolved debit an epoch of the hub since the last sync. |
 | `restored`, in the simulator | Any earlier restore, or any `LostRunsEntry` | A restore or a missing import after the run's submission, or a `LostRunsEntry` that follows its `LossEntry` and lists only what the hub awaited at that session. No such run may get a new debit. |
+| A `LossEntry`, in the simulator | Any earlier epochs of both groups, and any earlier loss | Faults of both groups since the last sync, of which one is a loss. Otherwise new evidence of an earlier double loss: a backup of an ended history, or an origin that the ledger has not named yet. |
+| A request's outcome, in the simulator | Any double loss since its submission | That the hospital has not synced since, or that its ledger lacked a vote on that request at the sync |
 | A reserve that counts as spent, in the simulator | Any earlier epoch of the hub, for the whole reserve | The same, but only for the debits of interrupted runs |
 
+The simulator also raised one false alarm. It counted a receipt only with the reply to its own report, although the reply to a later report acknowledges it too.
+
 **What remains broad.** The overlapping soak returns to old backups on purpose, so many of its debits are really lost and still exempt. The soak
-that restores one group at a time has no such excuse. The simulator excuses a `LossEntry` after any earlier epochs of both groups, and a request's
-outcome after any double loss since its submission. The checker of real processes is the stricter one there.
+that restores one group at a time has no such excuse.
 
 **Tests.** `tests/faults/test_restore_excuses.py` has, for each row, a history that passes and one that fails.
 

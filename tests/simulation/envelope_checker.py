@@ -10,6 +10,7 @@ from riverbend.protocol.closures import DELIVERED, RunRecord
 from riverbend.protocol.documents import PartialDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.uploads import UploadSlice
+from tests.simulation.loss_excuses import FaultCounts
 
 
 @dataclass
@@ -19,10 +20,13 @@ class _Session:
     nonce: bytes
     generation: int
     loss_count: int
+    fault_counts: FaultCounts
     # The debits that were settled at its start, whose partials it must return.
     settled_ids: list = field(default_factory=list)
     # By run id: the charge of each envelope that fills the escrow window.
     outstanding_charges: dict = field(default_factory=dict)
+    # By report number: each receipt that was sent, until the hub has acknowledged it.
+    receipts: dict = field(default_factory=dict)
     # The signed runs, by sequence.
     pulled_runs: dict = field(default_factory=dict)
 
@@ -71,6 +75,8 @@ class EnvelopeChecker:
         if isinstance(call, hub_calls.Report):
             is_deposed = replica is not self._deployment.groups[owner].find_leader()
             self._path_counts["report of a deposed leader"] += is_deposed
+            if call.receipt:
+                self._sessions[owner, call.session].receipts[call.number] = call.receipt
             for sent in call.answers:
                 answer = self._uploads.resolve_answer(owner, sent)
                 assert answer.partial or not sent.upload_key, "a key was sent before its upload"
@@ -145,7 +151,8 @@ class EnvelopeChecker:
     def _observe_session(self, owner, call, reply, loss_count):
         if reply.generation == self._checker.hub.generation:
             loss_count = self._losses.count_losses(owner)
-        session = _Session(call.nonce, reply.generation, loss_count)
+        fault_counts = self._checker.ledgers.get_fault_counts(owner)
+        session = _Session(call.nonce, reply.generation, loss_count, fault_counts)
         session.settled_ids = self._checker.ledgers.models[owner].list_run_ids("settled")
         self._sessions[owner, reply.number] = session
         if reply.receipt:
@@ -155,10 +162,12 @@ class EnvelopeChecker:
 
     def _observe_outcomes(self, owner, session, report, outcomes):
         is_current = session.loss_count == self._losses.count_losses(owner)
-        if report.receipt:
-            receipt = decode(report.receipt.payload, ledger.ReceiptDocument)
+        # The hub refuses a gap, so its reply also acknowledges the earlier reports.
+        for number in [number for number in session.receipts if number <= report.number]:
+            receipt = decode(session.receipts.pop(number).payload, ledger.ReceiptDocument)
             self._checker.ledgers.observe_receipt(owner, receipt)
         if report.is_complete and is_current:
+            self._checker.ledgers.observe_sync(owner, session.fault_counts)
             self._losses.observe_sync(owner)
             self._losses.share_partials(session.settled_ids, owner)
         for answer, outcome in zip(report.answers, outcomes, strict=True):

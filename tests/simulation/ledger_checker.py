@@ -13,6 +13,7 @@ from riverbend.protocol.envelope import read_draws
 from riverbend.system.configuration import HUB_GROUP
 from riverbend.system.errors import RiverbendError
 from tests.simulation.ledger_model import SPENT_STATES, LedgerModel, are_covered, sum_charges
+from tests.simulation.loss_excuses import FaultCounts, LossExcuses
 
 _WEEK_SECONDS = 7 * 86_400
 
@@ -32,6 +33,7 @@ class LedgerChecker:
 
     def __init__(self, deployment, checker):
         self.models = {owner: LedgerModel() for owner in deployment.owners}
+        self.excuses = {owner: LossExcuses() for owner in deployment.owners}
         self.receipted_session_ids = set()
         # The owners whose ledger has had a LossEntry in any history.
         self.stopped_owners = set()
@@ -42,7 +44,7 @@ class LedgerChecker:
         self._path_counts = deployment.simulation.path_counts
         # By hash, over all histories: each record, and the time at which it first appeared.
         self._records, self._record_times = {}, {}
-        self._votes, self._receipted_hashes = set(), set()
+        self._receipted_hashes = set()
         # By owner: the hashes that its ledger must have, since a hospital or a user relies on them.
         self._durable_hashes = collections.defaultdict(set)
         # By owner: the DebitEntry of each envelope that left before a known double loss.
@@ -72,7 +74,7 @@ class LedgerChecker:
 
     def has_vote(self, owner, request_id, is_approval):
         """Tell whether any history of owner's ledger has had the given vote."""
-        return (owner, request_id, is_approval) in self._votes
+        return (request_id, is_approval) in self.excuses[owner].votes
 
     def has_one_sender(self, owner, run_id):
         return run_id in self._senders[owner]
@@ -119,6 +121,16 @@ class LedgerChecker:
 
     def _count_faults(self, owner):
         return self._losses.count_losses(owner), self._epoch_counts[HUB_GROUP]
+
+    def get_fault_counts(self, owner):
+        own_count = self._losses.counts[owner]
+        epoch_counts = (self._epoch_counts[owner], self._epoch_counts[HUB_GROUP])
+        return FaultCounts(own_count, self._losses.count_losses(owner) - own_count, *epoch_counts)
+
+    def observe_sync(self, owner, fault_counts):
+        has_double_loss = self._losses.has_unsynced_double_loss(owner)
+        arguments = (self.models[owner], fault_counts, has_double_loss, self.is_receipted)
+        self.excuses[owner].observe_sync(*arguments)
 
     def observe_proof_of_rollback(self):
         """A hospital has shown the hub that its last epoch was no mere power loss."""
@@ -198,6 +210,7 @@ class LedgerChecker:
             record_hash = ledger.compute_record_hash(encoded)
             is_new, is_known = record_hash not in self._records, record_hash in known_hashes
             record = self._records[record_hash] = model.append_record(encoded, is_checked=is_new)
+            self.excuses[owner].observe_record(record_hash, record)
             if is_new:
                 self._record_times[record_hash] = self._simulation.now
                 if isinstance(record.entry, ledger.DebitEntry):
@@ -215,7 +228,7 @@ class LedgerChecker:
         self.lost_runs.update((owner, run_id) for run_id in model.lost_run_ids)
         if model.loss_hash:
             self.stopped_owners.add(owner)
-        self._votes.update((owner, *vote) for vote in model.votes.items())
+        self.excuses[owner].votes.update(model.votes.items())
 
     def _has_had_epoch(self, group):
         """The first epoch founds the group, and does not count."""
@@ -239,6 +252,7 @@ class LedgerChecker:
                 assert self._losses.count_losses(owner), "a power loss has stopped a hospital"
                 for group in (owner, HUB_GROUP):
                     assert self._has_had_epoch(group), "the loss of one copy has stopped a hospital"
+                self._check_loss_entry(owner, entry)
             case ledger.LostRunsEntry():
                 copies = self._awaited_run_ids[self.models[owner].loss_session_ids[-1]]
                 is_awaited = set().union(*copies).issuperset(entry.run_ids)
@@ -252,6 +266,14 @@ class LedgerChecker:
                 self._path_counts[type(entry).__name__] += 1
             case ledger.YearEntry():
                 self._check_year(owner, entry.year)
+
+    def _check_loss_entry(self, owner, entry):
+        model, known_origins = self.models[owner], set()
+        for record_hash in model.record_hashes - {model.record_hash}:
+            known_origins.add(record_hash)
+            if isinstance(earlier := self._records[record_hash].entry, ledger.LossEntry):
+                known_origins.update(earlier.origins)
+        self.excuses[owner].check_loss_entry(entry, self.get_fault_counts(owner), known_origins)
 
     def _check_debit(self, owner, entry):
         policy = self.models[owner].find_policy()

@@ -65,6 +65,9 @@ class LossHistory:
     def is_hub_copy_stale(self, owner):
         return HUB_GROUP in self._unsynced_losses[owner]
 
+    def has_unsynced_double_loss(self, owner):
+        return len(self._unsynced_losses[owner]) == 2
+
     def has_double_loss(self, owners, start_time=0):
         return any(self._double_loss_times.get(owner, -1) >= start_time for owner in owners)
 

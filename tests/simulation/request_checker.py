@@ -51,8 +51,13 @@ class RequestChecker:
         return list(map(get_owner, self.drafts[request_id].datasets))
 
     def has_lost_votes(self, request_id):
-        start_time = self._submission_times[request_id]
-        return self._losses.has_double_loss(self.list_owners(request_id), start_time)
+        """Once a hospital has synced after a double loss, only a vote that it lacked counts."""
+        start_time, excuses = self._submission_times[request_id], self._checker.ledgers.excuses
+        return any(
+            self._losses.has_unsynced_double_loss(name) or request_id in excuses[name].lost_vote_ids
+            for name in self.list_owners(request_id)
+            if self._losses.has_double_loss([name], start_time)
+        )
 
     # The hub's log
 

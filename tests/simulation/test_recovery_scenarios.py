@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.votes import VoteTable
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.state import recovery
 from riverbend.owner.state.debits import Debits
@@ -107,6 +108,33 @@ def check_open_run_at_a_double_loss(scenario):
     assert scenario.resume_run(run_id).answers == ["restored"]
 
 
+def check_losses_with_a_sync_between(scenario):
+    for group in ("hub", OWNER):
+        scenario.deployment.restore_backup(group, scenario.deployment.create_backup(group))
+        scenario.simulation.run_for(15)
+    assert not scenario.get_budget().needs_confirmation
+
+
+def check_outcome_after_a_double_loss(scenario):
+    """The double loss takes no vote. Only the hub's later restore loses the outcome."""
+    deployment, workload = scenario.deployment, scenario.workload
+    request_id = scenario.run_task(workload.submit_request((DATASET,), 1000))
+    for group in ("hub", OWNER):
+        deployment.restore_backup(group, deployment.create_backup(group))
+    scenario.simulation.run_for(15)
+    scenario.run_task(workload.add_data_owner(OWNER))
+    backup = deployment.create_backup("hub")
+    scenario.run_task(workload.decide_request(request_id, DATASET, "reject"))
+    deployment.restore_backup("hub", backup)
+    scenario.simulation.run_for(15)
+    scenario.run_task(workload.read_request(request_id))
+    assert scenario.checker.requests.states[request_id] == "rejected"
+
+
+def _distrust_every_restore(is_double_loss, copies):
+    return copies.own_state == "lost" or is_double_loss(copies)
+
+
 def _list_every_run(start_session, state, *arguments):
     run_ids = [run_id for (run_id,) in state.store.execute("SELECT id FROM runs")]
     return replace(start_session(state, *arguments), open_run_ids=run_ids)
@@ -139,6 +167,16 @@ BUGS = {
         "a current hub lost a verdict",
         replace_result(recovery, "is_hub_current", False),
         replace_result(recovery, "is_double_loss", False),
+    ),
+    "stopping a hospital that is restored after the hub's sync": (
+        check_losses_with_a_sync_between,
+        "the loss of one copy has stopped a hospital",
+        Injection(recovery, "is_double_loss", _distrust_every_restore),
+    ),
+    "counting no vote again after a double loss has been synced": (
+        check_outcome_after_a_double_loss,
+        "outcome rejected became pending",
+        replace_result(VoteTable, "recount_votes"),
     ),
     "recording no lost verdict": (
         check_lost_acceptance,
