@@ -227,7 +227,9 @@ def test_a_resumed_run_replaces_no_later_refresh(create_cluster, tmp_path):
         old_id = rika.submit_run(request_id, deadline_seconds=600).id
         wait_until(lambda: rika.get_run(old_id).owners["hospital-01"] == "delivered")
         refresh = rika.execute_run(request_id, datasets=cluster.datasets, deadline_seconds=5)
-        assert refresh.is_published
+        # The hub has the key, but one holder of two does not confirm it.
+        assert not refresh.is_published
+        assert rika.get_catalog(request_id).run_id == refresh.run.id
         restore_hub(cluster, tmp_path)
         for name in absent_names:
             cluster.start(name)
@@ -247,7 +249,8 @@ def test_the_returned_refreshes_of_a_lost_history_replace_no_later_one(create_cl
     cluster.stop(*second_names)
     with connect_with_copies(cluster) as rika, cluster.connect("admin") as admin:
         for _ in range(2):
-            assert rika.execute_run(request_id, datasets=cluster.datasets[:1]).is_published
+            lost = rika.execute_run(request_id, datasets=cluster.datasets[:1])
+            assert not lost.is_published and rika.get_catalog(request_id).run_id == lost.run.id
         cluster.stop(*first_names)
         restore_hub(cluster, tmp_path)
         for name in second_names:

@@ -277,3 +277,57 @@ def test_a_hospital_whose_nodes_were_revoked_by_name_departs_by_the_advised_step
     assert network.hub.get_warnings() == []
     restore_hub(network, "before the run")
     assert network.submit_run(network.sign_run("other")).answers == ["pending", "removed"]
+
+
+def test_a_revoked_hospital_counts_as_absent_unless_all_others_have_the_change(network):
+    network.hospitals["d"] = ScriptedHospital(network, "d")
+    network.sync("d")
+    network.pull_work()
+    network.a.session = None
+    with pytest.raises(UnavailableError, match=r"too few hospitals have stored.* waits for a$"):
+        revoke_hospital(network, "d")
+    network.sync("a")
+    network.publish_revocations()
+    network.a.session = None
+    with pytest.raises(UnavailableError, match="too few hospitals have stored"):
+        network.publish_revocations("rika")
+    network.sync("a")
+    network.set_membership("d", is_removed=True)
+    network.a.session = None
+    network.publish_revocations()
+
+
+@pytest.mark.parametrize("change", ["first sync", "admission", "removal"])
+@pytest.mark.parametrize("backup_name", ["empty", "before the change"])
+def test_a_change_that_was_not_durable_is_not_after_a_restore_either(network, change, backup_name):
+    if change != "removal":
+        network.set_membership("c", is_removed=True)
+    network.pull_work()
+    network.backups["before the change"], network.a.session = network.hub.create_backup(), None
+    names = {"first sync": "bd", "admission": "bc", "removal": "b"}[change]
+    if change == "first sync":
+        network.hospitals["d"] = ScriptedHospital(network, "d")
+        network.sync("d")
+    elif change == "admission":
+        with pytest.raises(UnavailableError, match="too few hospitals have stored"):
+            network.set_membership("c", is_removed=False)
+    else:
+        network.c.session = None
+        for name in "ac":
+            with pytest.raises(UnavailableError, match="too few hospitals have stored"):
+                network.set_membership(name, is_removed=True)
+    network.pull_work()
+    network.restore(backup_name)
+    network.sync(names)
+    network.pull_work()
+    with pytest.raises(UnavailableError, match="too few hospitals have stored"):
+        network.publish_revocations("rika")
+    network.sync("ac")
+    network.publish_revocations()
+
+
+def test_an_erased_hub_takes_durable_memberships_for_certain(network):
+    network.pull_work()
+    network.restore("empty")
+    network.sync("bc")
+    network.publish_revocations("rika")

@@ -43,3 +43,5 @@ class NetworkRecords(msgspec.Struct, frozen=True):
     catalogs: list[Signed] = []
     # By hospital.
     departures: dict[Name, Departure] = {}
+    # The hospitals whose first connection, admission or removal too few hospitals have stored.
+    uncertain_names: list[Name] = []

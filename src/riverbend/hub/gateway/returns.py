@@ -153,6 +153,7 @@ class ReturnApi:
             [],
             call.assumes_no_loss,
             departures=records.departures,
+            uncertain_names=records.uncertain_names,
         )
         for signed in records.memberships:
             with _skip_invalid_record(caller):

@@ -275,6 +275,7 @@ class MergeNetworkRecords(Command, frozen=True):
     assumes_no_loss: bool = False
     catalogs: list[StoreCatalog] = []
     departures: dict[Name, Departure] = {}
+    uncertain_names: list[Name] = []
 
 
 class ReopenRun(FencedCommand, frozen=True):

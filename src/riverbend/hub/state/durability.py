@@ -10,15 +10,27 @@ from riverbend.hub.state.owners import OwnerTable
 
 
 def _list_possible_members(owners: OwnerTable) -> set[str]:
-    """Return the hospitals that a restored hub may take for members, and that can still connect."""
-    names = {*owners.list_members(), *owners.list_unstored_removals()}
-    return {name for name in names if not owners.is_group_revoked(name)}
+    """Return the hospitals that a restored hub may take for members."""
+    return {*owners.list_members(), *owners.list_unstored_removals()}
+
+
+def _list_missing_names(owners: OwnerTable, version: int, names: Iterable[str]) -> list[str]:
+    """Return those of names that lack version, and can still connect."""
+    return sorted(
+        name
+        for name in names
+        if owners.records[name].records_version < version and not owners.is_group_revoked(name)
+    )
 
 
 def _is_stored_by_majority(
     owners: OwnerTable, version: int, names: set[str], certain_name: str = ""
 ) -> bool:
-    """Among the names whose membership is uncertain, count only those that lack version."""
+    """Among the names whose membership is uncertain, count only those that lack version.
+
+    A revoked hospital counts too, since it can connect to a hub that has lost its revocation. It
+    stores nothing more, so all the others suffice.
+    """
     records = {name: owners.records[name] for name in names}
     missing_count = sum(record.records_version < version for record in records.values())
     holder_count = sum(
@@ -26,7 +38,7 @@ def _is_stored_by_majority(
         for name, record in records.items()
         if record.records_version >= version
     )
-    return not missing_count or holder_count > missing_count
+    return holder_count > missing_count or not _list_missing_names(owners, version, names)
 
 
 def is_membership_durable(owners: OwnerTable, version: int, owner: str) -> bool:
@@ -35,7 +47,7 @@ def is_membership_durable(owners: OwnerTable, version: int, owner: str) -> bool:
     owner may be gone for good, so all the others suffice too.
     """
     names = _list_possible_members(owners) - {owner}
-    if all(owners.records[name].records_version >= version for name in names):
+    if not _list_missing_names(owners, version, names):
         return True
     if owner in owners.records and not owners.records[owner].admission_version:
         names.add(owner)
@@ -60,6 +72,7 @@ def clear_durable_changes(owners: OwnerTable) -> None:
         record = owners.records[name]
         if is_membership_durable(owners, record.removal_version, name):
             record.removal_version = 0
+            owners.advance_records_version()
             owners.unsaved_names.add(name)
     items = owners.records.items()
     admissions = [(item.admission_version, name) for name, item in items if item.admission_version]
@@ -67,10 +80,11 @@ def clear_durable_changes(owners: OwnerTable) -> None:
         if not is_membership_durable(owners, version, name):
             return
         owners.records[name].admission_version = 0
+        owners.advance_records_version()
         owners.unsaved_names.add(name)
 
 
 def list_missing_holders(owners: OwnerTable) -> list[str]:
     """Return the possible members that have not stored the present version."""
-    version, names = owners.get_network_records().version, _list_possible_members(owners)
-    return sorted(name for name in names if owners.records[name].records_version < version)
+    version = owners.get_network_records().version
+    return _list_missing_names(owners, version, _list_possible_members(owners))

@@ -160,12 +160,15 @@ class OwnerTable:
         else:
             self.unsynced_names.add(owner)
 
-    def reopen_admissions(self, names: set[str]) -> None:
-        """Make the memberships of names uncertain until most other members have stored them."""
-        for name in sorted(names - self.removed_names):
-            self.advance_records_version()
-            self.records[name].admission_version = self._store.get_setting("records_version")
-            self.unsaved_names.add(name)
+    def mark_uncertain(self, owner: str) -> None:
+        """Make the membership of owner uncertain until enough other members have stored it."""
+        self.advance_records_version()
+        record, version = self.records[owner], self._store.get_setting("records_version")
+        if owner in self.removed_names:
+            record.removal_version = version
+        else:
+            record.admission_version = version
+        self.unsaved_names.add(owner)
 
     def add_origins(self, owner: str, origins: list[bytes]) -> None:
         """Add origins to the roster's entry of owner."""
@@ -292,6 +295,9 @@ class OwnerTable:
                 roster={name: item.origins for name, item in records if item.copy_state != "new"},
                 catalogs=[decode(document, Signed) for (document,) in self._store.execute(query)],
                 departures={name: item.departure for name, item in records if item.departure},
+                uncertain_names=[
+                    name for name, item in records if item.removal_version or item.admission_version
+                ],
             )
         return self._network_records
 

@@ -126,7 +126,8 @@ class Generations:
         lost_names = {name for name in command.roster if name not in known_names}
         if lost_names and not owners.is_synced(holder):
             # These were admitted without the hospitals that the hub had forgotten.
-            owners.reopen_admissions(set(known_names).difference(command.roster))
+            for name in sorted(known_names.keys() - command.roster.keys() - owners.removed_names):
+                owners.mark_uncertain(name)
         if command.is_history_lost and record.copy_state != "lost":
             lost_names.add(holder)
         # A hospital gets its list only from the hub.
@@ -148,8 +149,13 @@ class Generations:
             for signed in command.unverified_memberships
             if self._trusts_holder(holder, decode(signed.payload, MembershipDocument))
         ]
+        uncertain_names = sorted(owners.records.keys() & command.uncertain_names)
+        previous_memberships = list(map(owners.find_membership, uncertain_names))
         for signed in (*command.memberships, *unverified):
             self.merge_membership(signed)
+        for name, previous in zip(uncertain_names, previous_memberships, strict=True):
+            if name not in known_names or owners.find_membership(name) != previous:
+                owners.mark_uncertain(name)
         record.has_returned_records = True
         # Any other hospital's list has no revocation that the hub had lost.
         is_lost = record.copy_state == "lost"

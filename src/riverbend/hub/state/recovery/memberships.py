@@ -41,15 +41,15 @@ class MembershipRecovery:
         if record:
             if owners.find_membership(membership.owner) != previous:
                 record.is_removed_since_sync = False
-            version = owners.get_network_records().version
+            versions = (record.removal_version, record.admission_version)
+            if admin and was_member == in_force.is_removed:
+                owners.mark_uncertain(membership.owner)
             if not in_force.is_removed or self.is_list_current():
                 record.removal_version = 0
-            elif admin and was_member:
-                record.removal_version = version
             if in_force.is_removed:
                 record.admission_version = 0
-            elif admin and not was_member:
-                record.admission_version = version
+            if versions != (record.removal_version, record.admission_version):
+                owners.advance_records_version()
             owners.unsaved_names.add(membership.owner)
         return in_force
 
