@@ -3,7 +3,7 @@
 Release 0.3 listed 22 exceptions to its guarantees, and called most of them unavoidable. Many were not: they followed from
 a restored hub deciding a run again, or from strict release. So an exception now needs two histories that end in equal disks and
 messages, and that need different actions. If refusing is right in both and stops nobody else, the system must refuse.
-These seven remain, and in 3 to 6 the refusal would stop a healthy network. A reviewer who wrote none of the code checked them.
+These seven remain, and in 3 to 6 the refusal would stop a healthy network. A model tester who wrote none of the code checked them. It found that case 2 has gained the idempotency key, and case 3 any revocation while only revoked hospitals have returned. Release 0.4 had both faults without listing them.
 The numbers are those of `docs/guarantees.md`.
 
 1. **The reserve.** In one history a link delays an envelope past the deadline. In the other the hub gets it, gives it to the

@@ -14,11 +14,15 @@ The hub reopens the approvals of the remaining members, and one of them records 
 - A reopened approval does not count until its hospital's next sync. A veto names its session, so none can commit after that sync.
 - After a loss, an absent, removed approver may hold such a veto. The hub waits for it unless more than half of the hospitals have returned their records, and one that has not approved was never removed.
 
-A departure now also carries the veto of a hospital whose approval the hub has. The audit accepts a veto after an approval until the integration.
+At first only a new withdrawal or rejection reopened approvals, so a rejection that preceded the removal stayed pending. That tester found it. Each sync, departure and durable removal now checks the open cancellations.
+
+A departure now also carries the veto of a hospital whose approval the hub has. The audit accepts a veto after an approval until the integration, and only one.
 
 ## Cost
 
 By the third rule, a pending request in a network of two cannot be read if its approver disappears at a restore of the hub. It could not have been integrated before either.
+An independent model tester of restores showed that the same holds for a request that the other hospital has rejected, which was readable before. In one history it was only rejected. In the other that hospital was removed, only the approver stored that, and its veto
+withdrew the request before the rejection. The returned disks are equal, so showing `rejected` could reverse an outcome. The authority's statement covers revocations, not vetoes, so it does not end this wait. The request cannot run in either history.
 
 ## What remains
 

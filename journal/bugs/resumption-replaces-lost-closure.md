@@ -17,7 +17,8 @@ the hub asks each hospital that only one of the closures lists, and only that ho
 
 ## Cost
 
-A run whose hospital never returns after a restore cannot be resumed, so the other hospitals' debits for it stay reserved.
+A run whose hospital is absent after a restore cannot be resumed until that hospital is removed and its group is revoked. The resumed run then lacks its partial, which the lost result may have had.
+Refusing for good would be safe, but would leave the other hospitals' debits without a result.
 
 ## The first fix only shortened the race
 

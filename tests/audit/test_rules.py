@@ -84,6 +84,10 @@ def list_violations(f):
             *start,
             ledger.VetoEntry(debit.request_id, debit.dataset, "withdrawn"),
         ],
+        "has a vote": [
+            *start[:-1],
+            *[ledger.VetoEntry(debit.request_id, debit.dataset, "withdrawn")] * 2,
+        ],
         "further dataset": [*start, replace(f.build_policy("operator"), dataset="hospital-01/b")],
         "only an upgrade": [*start, ledger.TotalsEntry(BudgetTotals(debit.dataset, 1, Policy()))],
         "early debit has a commitment": [

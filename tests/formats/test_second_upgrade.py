@@ -67,7 +67,10 @@ def test_a_ledger_that_release_0_2_restored_needs_a_confirmation():
     [
         False,
         pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="such a restore leaves no trace")
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="such a restore leaves no trace"
+            ),
         ),
     ],
 )

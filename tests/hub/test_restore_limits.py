@@ -127,3 +127,16 @@ def test_an_erased_hub_that_only_a_new_hospital_has_reached_refuses_a_revoked_us
     network.hub.run_for(6)
     with contextlib.suppress(PermissionDeniedError, UnavailableError):
         assert not network.call(hub_calls.ListDatasets())
+
+
+@mark_limit("the absent approver may hold a veto", UnavailableError)
+def test_a_returned_rejection_is_read_in_a_network_of_two(pending_network):
+    network = pending_network
+    retire_hospital(network, "c")
+    network.a.decide("approve")
+    backup = network.hub.create_backup()
+    network.b.decide("reject")
+    network.restore(backup)
+    network.sync("b")
+    retire_hospital(network, "a")
+    assert network.get_request_state() == "rejected"

@@ -170,3 +170,23 @@ def test_a_revocation_rejects_no_request_that_a_departed_hospital_has_integrated
     network.a.decide("reject")
     network.pull_work()
     assert find_request_state(network) is None
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_a_rejection_takes_effect_once_the_undecided_hospital_has_left(network, is_rebooted):
+    network.b.session = None
+    network.a.decide("approve", "reject")
+    if is_rebooted:
+        restore_and_sync(network, network.hub.create_backup(), None, "ac")
+    assert find_request_state(network) in ("pending", None)
+    retire_hospital(network, "b") if is_rebooted else network.set_membership("b", is_removed=True)
+    assert network.get_request_state() == "rejected"
+
+
+def test_a_rejection_in_an_approvers_sync_needs_no_hospital_that_has_left(network):
+    remove_undecided_hospital(network)
+    revoke_hospital(network, "b")
+    network.a.session = None
+    network.a.decide("reject")
+    restore_and_sync(network, network.hub.create_backup(), "node restore", "ca")
+    assert network.get_request_state() == "rejected"

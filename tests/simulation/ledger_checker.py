@@ -262,7 +262,12 @@ class LedgerChecker:
                 is_behind = is_behind or self._losses.has_double_loss([owner])
                 is_behind = is_behind or owner in self.stopped_owners
                 assert is_behind and self._has_had_epoch(HUB_GROUP), "a current hub lost a verdict"
-            case ledger.VetoEntry() | ledger.BudgetConfirmationEntry() | ledger.ManualYearEntry():
+            case ledger.VetoEntry():
+                self._path_counts["VetoEntry"] += 1
+                if self.models[owner].has_approved(entry.request_id):
+                    is_reopened = entry.request_id in self._checker.requests.reopenable_ids
+                    assert is_reopened, "a veto replaces an approval that the hub may not reopen"
+            case ledger.BudgetConfirmationEntry() | ledger.ManualYearEntry():
                 self._path_counts[type(entry).__name__] += 1
             case ledger.YearEntry():
                 self._check_year(owner, entry.year)

@@ -260,6 +260,9 @@ class LedgerModel:
             case ledger.BudgetConfirmationEntry():
                 self._apply_confirmation(entry.remaining)
 
+    def has_approved(self, request_id):
+        return request_id in self._approved_ids
+
     def _apply_decision(self, request_id, is_approval):
         self.votes.setdefault(request_id, is_approval)
         if is_approval:

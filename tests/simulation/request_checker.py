@@ -31,6 +31,8 @@ class RequestChecker:
         self.blocked_ids = {owner: set() for owner in deployment.owners}
         # By request id, in the hub's present history.
         self.states = {}
+        # The pending requests whose undecided hospitals were all removed at some time.
+        self.reopenable_ids = set()
         self._checker, self._losses = checker, checker.losses
         self._simulation = deployment.simulation
         self._submission_times, self._outcomes, self._tentative_outcomes = {}, {}, {}
@@ -80,9 +82,23 @@ class RequestChecker:
             assert previous_state == "pending", f"outcome {previous_state} became {new_state}"
             if new_state != "pending":
                 self.observe_outcome(request_id, new_state)
+        if state.owners.removed_names:
+            self._observe_undecided_owners(state)
         self._lost_outcome_ids.update(
             key for key in self._outcomes if self.states.get(key, "pending") == "pending"
         )
+
+    def _observe_undecided_owners(self, state):
+        """An approver is one that some history has an approval of, whatever the hub counts."""
+        has_vote, removed_names = self._checker.ledgers.has_vote, state.owners.removed_names
+        for request_id in self.states.keys() & self.drafts.keys():
+            owners = set(self.list_owners(request_id))
+            has_members_approvals = all(
+                has_vote(name, request_id, True) for name in owners - removed_names
+            )
+            is_pending = self.states[request_id] == "pending"
+            if is_pending and has_members_approvals and owners & removed_names:
+                self.reopenable_ids.add(request_id)
 
     def _check_votes(self, request_id, outcome):
         """Check an outcome at the moment that the hub derives it."""

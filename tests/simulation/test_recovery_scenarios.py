@@ -10,10 +10,11 @@ from riverbend.hub.state.votes import VoteTable
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.state import recovery
 from riverbend.owner.state.debits import Debits
+from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.release import ReleaseRule
 from tests.simulation.injection import Injection, inject_bug, replace_result
 from tests.simulation.network_campaign import check_convergence, wait_for_recovery
-from tests.simulation.network_scenario import DATASET, OWNER, open_scenario
+from tests.simulation.network_scenario import DATASET, OWNER, is_report, open_scenario
 from tests.simulation.recovery_bugs import RECOVERY_BUGS
 from tests.simulation.researcher import Researcher
 
@@ -131,6 +132,24 @@ def check_outcome_after_a_double_loss(scenario):
     assert scenario.checker.requests.states[request_id] == "rejected"
 
 
+def check_approval_during_a_withdrawal(scenario):
+    """The hub's request for a veto arrives after the hospital's approval."""
+    workload = scenario.workload
+    request_id = scenario.run_task(workload.submit_request((DATASET,), 1000))
+    scenario.is_lost = is_report
+    workload.start_operation(workload.decide_request(request_id, DATASET, "approve"))
+    scenario.simulation.run_for(0.5)
+    workload.start_operation(workload.withdraw_request(request_id))
+    scenario.simulation.run_for(1)
+    scenario.stop_losing_calls()
+    scenario.simulation.run_for(15)
+    assert scenario.checker.requests.states[request_id] == "integrated"
+
+
+def _replace_every_approval(veto_request, governance, entry, _is_reopened):
+    veto_request(governance, entry, True)
+
+
 def _distrust_every_restore(is_double_loss, copies):
     return copies.own_state == "lost" or is_double_loss(copies)
 
@@ -177,6 +196,11 @@ BUGS = {
         check_outcome_after_a_double_loss,
         "outcome rejected became pending",
         replace_result(VoteTable, "recount_votes"),
+    ),
+    "replacing an approval that the hub has not reopened": (
+        check_approval_during_a_withdrawal,
+        "an approval that the hub may not reopen",
+        Injection(Governance, "veto_request", _replace_every_approval),
     ),
     "recording no lost verdict": (
         check_lost_acceptance,

@@ -42,7 +42,7 @@ def publish_unconfirmed_list(cluster):
     """Publish a list that names every node of hospital-01, which therefore cannot store it."""
     with (
         connect(cluster.get_profile_path("admin"), timeout_seconds=12) as admin,
-        pytest.raises(UnavailableError),
+        pytest.raises(UnavailableError, match="too few hospitals have stored"),
     ):
         admin.publish_revocation_list(cluster.directory / "authority/revocations.crl")
     with cluster.connect("rika") as rika:

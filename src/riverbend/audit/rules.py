@@ -115,6 +115,7 @@ class _RequestState:
 
     approval_position: int = 0
     block_position: int = 0
+    has_veto: bool = False
     limits: RunLimits | None = None
     # By get_quota_key.
     debit_counts: collections.Counter[str] = dataclasses.field(default_factory=collections.Counter)
@@ -206,9 +207,10 @@ class LedgerRules:
                 # A veto can replace an approval until the integration.
                 is_final = state.limits if state.approval_position else state.block_position
                 require_condition(
-                    self._is_restating or not is_final,
+                    self._is_restating or not (is_final or state.has_veto),
                     f"request {entry.request_id} already has a vote",
                 )
+                state.has_veto = True
                 state.block_position = state.block_position or record.position
             case ledger.IntegrationEntry():
                 self._check_integration(entry)

@@ -285,6 +285,11 @@ class HubState:
         self.votes.cancel_request(request_id, "withdrawn")
         self.votes.reopen_approvals(request_id)
 
+    def _reopen_approvals(self, request_ids: list[str]) -> None:
+        for request_id in request_ids:
+            if not self.generations.find_vote_error(request_id):
+                self.votes.reopen_approvals(request_id)
+
     def _open_session(self, index: int, command: commands.StartSession) -> Session:
         """Return the session without its receipt."""
         if not self.generations.current:
@@ -354,10 +359,14 @@ class HubState:
             record.report_number = report.number
             self.owner_loads[owner] = report.load
             self.on_report(owner)
-            if record.has_returned_records and report.records_version > record.records_version:
+            has_new_version = report.records_version > record.records_version
+            if record.has_returned_records and has_new_version:
                 record.records_version = report.records_version
                 clear_durable_changes(self.owners)
                 self._confirm_catalogs()
+            # A sync, a departure or a durable removal can leave only the approvers to ask.
+            if (has_new_version or report.is_complete) and self.owners.removed_names:
+                self._reopen_approvals(self.votes.list_cancelled_ids())
             self.owners.unsaved_names.add(owner)
         inbox = self.runs.inboxes[owner]
         open_run_count = len(inbox)
@@ -404,8 +413,8 @@ class HubState:
             self.votes.add_record(record)
             if record.kind == "approval" and 0 < report.loss_position < record.position:
                 self.votes.add_renewal(record)
-            elif record.kind == "block" and not self.generations.find_vote_error(record.request_id):
-                self.votes.reopen_approvals(record.request_id)
+            elif record.kind == "block":
+                self._reopen_approvals([record.request_id])
         if report.is_complete:
             if not self.owners.is_synced(owner):
                 self.votes.restore_approvals(owner)

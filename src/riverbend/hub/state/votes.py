@@ -284,6 +284,15 @@ class VoteTable:
         query = "SELECT cancellation FROM requests WHERE id = ?"
         return bool(self._store.fetch_value(query, request_id))
 
+    def list_cancelled_ids(self) -> list[str]:
+        """Return the pending requests whose cancellation asks for vetoes."""
+        rows = self._execute(
+            "SELECT id FROM requests INDEXED BY cancelled_requests"
+            " WHERE cancellation != ? AND state = 'pending' ORDER BY sequence",
+            (_SUSPENDED,),
+        )
+        return [request_id for (request_id,) in rows]
+
     def list_cancellations(self, owner: str, limit: int) -> list[Cancellation]:
         """Return up to limit cancellations of requests on which owner has not voted."""
         exempt_ids = self._list_exempt_request_ids(owner)
