@@ -8,6 +8,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [One bound on timing evidence for each dataset](timing-evidence.md)
 - [What one patient's time includes](patient-time.md)
 - [Regression in noised rounds](model-fits.md)
+- [An independent measurement of the intervals' coverage](model-coverage.md)
 - [Catalogs and the library](catalog.md)
 - [The Year benchmark](year.md)
 - [Reuse, refinement and takeover](reuse.md)
