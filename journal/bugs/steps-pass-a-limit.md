@@ -24,7 +24,7 @@ fit reserves all of its unpaid rounds. Replicas keep reservations in memory, wit
 runs of any researcher, and raises `OverloadedError` if none is answered for its deadline plus one lease.
 
 **What remains.** A plain run has no check, so one that is submitted later can be debited first. A hub replica that has
-just restarted lacks the reservations until their renewal, within 4 s.
+just restarted [lacks the reservations](hub-restart-reorders-reservations.md) until their renewal.
 
 **Rejected.** Subtracting the open runs without waiting counts a run twice once its debit is reported, and refuses runs
 that fit. A check inside the admission needs no further commit, but cannot cover a fit between two rounds, and would

@@ -13,7 +13,7 @@ from riverbend.protocol import hub_calls
 from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.documents import RequestDocument, compute_request_id
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.reservations import ReserveDebits
+from riverbend.protocol.reservations import RESERVATION_LEASE_SECONDS, ReserveDebits
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from tests.cli.test_interrupted_spending import LOGISTIC
@@ -109,12 +109,13 @@ def test_reservation_of_a_fit_is_for_its_unpaid_rounds(network):
     assert [item.epsilon_sum for item in debits] == [sum(epsilons), 1]
 
 
-def start_round(network, key, epsilon, datasets=DATASETS):
+def start_round(network, key, epsilon, datasets=DATASETS, **fields):
     statistic = decode(network.request.payload, RequestDocument).draft.statistic
     values = plan_round(build_design(statistic), []) | {FIT_ID: "fit", FIT_ROUND: key.split("/")[1]}
     run = replace(
         build_run(network.request_id, key, epsilon, tuple(datasets)),
         parameters=encode_parameters(statistic.parameters, values),
+        **fields,
     )
     network.submit_run(signed := network.rika.sign("run", encode(run)), is_key_new=True)
     return signed
@@ -142,3 +143,22 @@ def test_retry_of_a_round_keeps_the_rank_of_its_fit(network, missed_index):
     assert get_open_sums() == [unpaid + epsilon, unpaid]
     network.a.claim(run)
     assert get_open_sums() == [unpaid, unpaid]
+
+
+def test_reservations_keep_their_order_across_a_restart(network):
+    other_id, rounds = network.request_id, integrate_model(network)
+    calls = [
+        ReserveDebits(network.request_id, dict(rounds), DATASETS),
+        ReserveDebits(other_id, {"later": 1}, DATASETS),
+    ]
+    fit_call, later_call = (replace(call, rank=network.call(call).rank) for call in calls)
+    start_round(network, *rounds[0], deadline_milliseconds=60_000)
+    commands = network.hub.replica.commands
+    network.restart_process()
+    # The log index continues.
+    network.hub.replica.commands[:0] = commands
+    reply = network.hub.start_call(network.rika, later_call)
+    network.hub.run_for(RESERVATION_LEASE_SECONDS / 4)
+    assert all(item.is_same_request for item in network.call(fit_call).open_debits)
+    debits = network.hub.loop.run_until_complete(reply).open_debits
+    assert [item.epsilon_sum for item in debits] == [sum(dict(rounds).values())] * 2

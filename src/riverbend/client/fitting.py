@@ -33,15 +33,14 @@ from riverbend.protocol.documents import (
 )
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.fits import format_round_key, get_round_number, is_counted_run
-from riverbend.protocol.hub_calls import FINAL_RUN_STATES, HUB_RESTORED_REASON, GetRunStatus, RunRow
+from riverbend.protocol.hub_calls import FINAL_RUN_STATES, GetRunStatus, RunRow
+from riverbend.protocol.reservations import RETRIED_REASONS
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.system.text import quote_value
 
 if TYPE_CHECKING:
     from riverbend.client.fit import Fit
     from riverbend.client.report import Report
-
-_RETRIED_REASONS = ("deadline", "failed", HUB_RESTORED_REASON)
 
 
 class _Question(NamedTuple):
@@ -68,9 +67,7 @@ def _list_missed_datasets(result: Result) -> list[str]:
     if is_counted_run(result.run.parameters):
         return []
     reasons = result.excluded
-    return [
-        name for name in result.run.datasets if reasons.get(get_owner(name)) in _RETRIED_REASONS
-    ]
+    return [name for name in result.run.datasets if reasons.get(get_owner(name)) in RETRIED_REASONS]
 
 
 class FittingClient(ResearcherClient):

@@ -107,6 +107,7 @@ class RunSender(RunReader):
         """
         call = ReserveDebits(run.request_id, epsilons, list(run.datasets))
         reservation = await self.call_hub(call)
+        call = replace(call, rank=reservation.rank)
         renewal = asyncio.create_task(self._renew_reservation(call))
         # The admission of a run ends its reservation, but a fit can end before its last round.
         needs_release = True

@@ -26,10 +26,17 @@ from riverbend.node.store import Command
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import RequestDocument, RunDocument, compute_run_id, get_owner
 from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.fits import RETRIED_REASONS, format_round_key, list_round_keys
-from riverbend.protocol.reservations import RESERVATION_LEASE_SECONDS, OpenDebits, ReserveDebits
+from riverbend.protocol.fits import format_round_key, list_round_keys
+from riverbend.protocol.reservations import (
+    RESERVATION_LEASE_SECONDS,
+    RETRIED_REASONS,
+    OpenDebits,
+    ReserveDebits,
+)
 from riverbend.system.errors import InvalidRequestError
 from riverbend.transport.identity import Identity
+
+_POLL_SECONDS = 0.1
 
 
 class _Debit(NamedTuple):
@@ -76,7 +83,10 @@ def _check_reservation(call: ReserveDebits, terms: _RequestTerms) -> str:
 
 
 class ReservationTable:
-    """A run has the rank of its reservation, or else of its admission. Lower ranks come first."""
+    """Lower ranks come first. That of a reservation is the log index of its first command.
+
+    A run has the rank of its reservation, or else follows the last one before its admission.
+    """
 
     def __init__(
         self,
@@ -93,7 +103,9 @@ class ReservationTable:
         self._is_silent = is_silent
         self._listings = Listings(state)
         self._get_time = asyncio.get_running_loop().time
-        self._rank_counter = itertools.count(1)
+        self._last_index = 0
+        # When this process first applied a command that was not replayed.
+        self._start_time = 0.0
         # Each is by run id. A running run that came with a snapshot has rank 0.
         self._reserved_runs: dict[str, _ReservedRun] = {}
         self._running_ranks: dict[str, int] = {}
@@ -110,7 +122,7 @@ class ReservationTable:
         """Note that run has entered a phase."""
         if run.phase == Phase.RUNNING:
             reserved = self._reserved_runs.pop(run.id, None)
-            self._running_ranks[run.id] = reserved.rank if reserved else next(self._rank_counter)
+            self._running_ranks[run.id] = reserved.rank if reserved else self._last_index + 1
         else:
             rank = self._running_ranks.pop(run.id, None)
             self._running_debits.pop(run.id, None)
@@ -130,21 +142,26 @@ class ReservationTable:
             expiry_time = self._get_time() + RESERVATION_LEASE_SECONDS
             self._reserved_runs[run_id] = _ReservedRun(rank, expiry_time, debit, is_retry=True)
 
-    def handle_command(self, command: ReserveRuns) -> None:
+    def handle_command(self, index: int, command: ReserveRuns) -> None:
         """Add, renew or end a reservation."""
+        self._last_index = index
         if not self._proposer.get_incarnation():
             # It may be replayed long after its proposal. A live reservation is renewed.
             return
         now, datasets = self._get_time(), frozenset(command.datasets)
+        self._start_time = self._start_time or now
         runs = {key: item for key, item in self._reserved_runs.items() if item.expiry_time > now}
         ranks = {runs[run_id].rank for run_id in command.epsilons if run_id in runs}
+        ranks |= {command.rank} - {0}
         # A renewal replaces the whole reservation, which so stays within one run or one fit.
         runs = {
             key: item
             for key, item in runs.items()
-            if item.rank not in ranks or (item.is_retry and datasets)
+            if item.rank not in ranks
+            or item.debit[:2] != (command.researcher, command.request_id)
+            or (item.is_retry and datasets)
         }
-        rank = min(ranks, default=next(self._rank_counter))
+        rank = min([*ranks, index])
         for run_id, epsilon in command.epsilons.items():
             if datasets and not self._state.runs.find_entry(run_id):
                 debit = _Debit(command.researcher, command.request_id, epsilon, datasets)
@@ -161,7 +178,8 @@ class ReservationTable:
             compute_run_id(caller.name, call.request_id, key): epsilon
             for key, epsilon in call.epsilons.items()
         }
-        command = ReserveRuns(caller.name, call.request_id, epsilons, sorted(set(call.datasets)))
+        names = sorted(set(call.datasets))
+        command = ReserveRuns(caller.name, call.request_id, epsilons, names, call.rank)
         # Otherwise the submission is refused, with its precise cause.
         if state.requests.find_state(call.request_id) == "integrated":
             self._listings.find_request(caller, call.request_id)
@@ -174,8 +192,25 @@ class ReservationTable:
             if has_first_run and self._needs_commit(command):
                 await self._proposer.open_store()
                 await self._commit_command(command)
+        while self._find_reserved_run(command) and self._may_lack_fit():
+            await asyncio.sleep(_POLL_SECONDS)
         datasets = self._listings.list_datasets(call.datasets, True, caller)
-        return datasets, self._sum_open_debits(command)
+        reserved = self._find_reserved_run(command)
+        return datasets, self._sum_open_debits(command), reserved.rank if reserved else 0
+
+    def _may_lack_fit(self) -> bool:
+        """Tell whether a fit with an open round may not have renewed since this process started."""
+        if self._get_time() > self._start_time + RESERVATION_LEASE_SECONDS / 2:
+            return False
+        known_keys = {item.debit[:2] for item in self._reserved_runs.values()}
+        runs = self._state.runs.running.values()
+        debits = (self._running_debits.get(run.id) or self._read_debit(run) for run in runs)
+        # Only the rounds before the last leave a reservation to renew.
+        return any(
+            debit.epsilon in self._load_terms(debit.request_id).epsilons[:-1]
+            for debit in debits
+            if debit.datasets and debit[:2] not in known_keys
+        )
 
     def _find_reserved_run(self, command: ReserveRuns) -> _ReservedRun | None:
         return next(filter(None, map(self._reserved_runs.get, command.epsilons)), None)

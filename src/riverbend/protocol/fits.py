@@ -21,8 +21,6 @@ from riverbend.system.text import quote_value
 
 _FIT_ID_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 _RETRY_SUFFIX = "/retry"
-# The answers to a later round for which a hospital is asked once more.
-RETRIED_REASONS = ("deadline", "failed")
 
 
 def format_round_key(fit_id: object, round_number: int, is_retry: bool = False) -> str:

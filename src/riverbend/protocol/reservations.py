@@ -6,10 +6,12 @@ import msgspec
 
 from riverbend.protocol.calls import Call
 from riverbend.protocol.encoding import Count, Name
-from riverbend.protocol.hub_calls import DatasetStatus
+from riverbend.protocol.hub_calls import HUB_RESTORED_REASON, DatasetStatus
 
 # A reservation expires this long after its last renewal, so a crashed client blocks nobody.
 RESERVATION_LEASE_SECONDS = 15.0
+# The answers to a later round of a fit for which a hospital is asked once more.
+RETRIED_REASONS = ("deadline", "failed", HUB_RESTORED_REASON)
 
 
 class OpenDebits(msgspec.Struct, frozen=True, array_like=True):
@@ -34,6 +36,8 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
 
     datasets: list[DatasetStatus]
     open_debits: list[OpenDebits]
+    # The log index at which the caller's reservation began, or 0 without one.
+    rank: Count = 0
 
 
 class ReserveDebits(Call[Reservation], frozen=True):
@@ -46,3 +50,5 @@ class ReserveDebits(Call[Reservation], frozen=True):
     epsilons: Annotated[dict[Name, Count], msgspec.Meta(min_length=1, max_length=100)]
     # Empty ends the reservation.
     datasets: list[Name]
+    # That of an earlier reply, which a replica that has restarted since does not know.
+    rank: Count = 0

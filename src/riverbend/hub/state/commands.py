@@ -175,6 +175,7 @@ class ReserveRuns(Command, frozen=True):
     request_id: Name
     epsilons: dict[Name, Count]
     datasets: list[Name]
+    rank: Count = 0
 
 
 class ArchivedRun(_Record, frozen=True):

@@ -83,7 +83,7 @@ class HubState:
         self.on_owner_change: Callable[[str], None] = lambda _: None
         self.on_epoch: Callable[[], None] = lambda: None
         self.on_deadlines: Callable[[commands.ShareDeadlines], None] = lambda _: None
-        self.on_reservation: Callable[[commands.ReserveRuns], None] = lambda _: None
+        self.on_reservation: Callable[[int, commands.ReserveRuns], None] = lambda *_: None
         # The runs that each owner has answered since this process started. It decides nothing here.
         self.answer_counts: collections.Counter[str] = collections.Counter()
         # The same holds for each owner's last Report.load.
@@ -172,7 +172,7 @@ class HubState:
             case commands.ShareDeadlines():
                 self.on_deadlines(command)
             case commands.ReserveRuns():
-                self.on_reservation(command)
+                self.on_reservation(index, command)
             case commands.CommitArchive():
                 self._commit_archive(command)
             case commands.DrawChangeNumber():
