@@ -170,6 +170,8 @@ class LedgerChecker:
     # A hospital's log
 
     def observe_command(self, owner, command, result):
+        if isinstance(command, commands.ConfirmLedger) and not isinstance(result, RiverbendError):
+            self.excuses[owner].observe_confirmation()
         if not isinstance(command, commands.DebitBatch) or isinstance(result, RiverbendError):
             return
         senders, valueless_ids = self._senders[owner], self._valueless_ids[owner]

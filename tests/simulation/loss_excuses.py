@@ -32,6 +32,8 @@ class LossExcuses:
         self.votes = set()
         # The FaultCounts at the start of the last session that has synced.
         self._synced_counts = FaultCounts()
+        # The same as of the last ConfirmLedger, which ends a sync on the hospital's side.
+        self._confirmed_counts = FaultCounts()
         # The hashes of the records that a sync has given up, and of each chain's first record.
         self._ended_hashes, self._origins = set(), set()
         self._has_ended_record = False
@@ -53,7 +55,10 @@ class LossExcuses:
 
     def _list_new_faults(self, counts):
         """Return whether the hospital has had a fault, whether the hub has, and whether a loss."""
-        previous = self._synced_counts
+        previous = self._synced_counts._replace(
+            own_loss_count=self._confirmed_counts.own_loss_count,
+            own_epoch_count=self._confirmed_counts.own_epoch_count,
+        )
         own_loss, hub_loss, own_epoch, hub_epoch = (
             count != previous_count for count, previous_count in zip(counts, previous, strict=True)
         )
@@ -74,6 +79,9 @@ class LossExcuses:
         if not self._has_ended_record:
             assert has_loss, "a power loss has stopped a hospital"
             raise AssertionError("the loss of one copy has stopped a hospital")
+
+    def observe_confirmation(self):
+        self._confirmed_counts = self._synced_counts
 
     def observe_sync(self, model, counts, has_double_loss, is_receipted):
         """counts are those at the start of the session."""
