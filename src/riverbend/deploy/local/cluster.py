@@ -49,7 +49,13 @@ from riverbend.deploy.provisioning import (
 )
 from riverbend.protocol.calls import NodeStatus
 from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig, Profile, load_config
-from riverbend.system.errors import InvalidRequestError, NotFoundError, UnavailableError
+from riverbend.system.errors import (
+    InvalidRequestError,
+    NotFoundError,
+    PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
+)
 from riverbend.system.files import read_file, replace_file
 from riverbend.system.retries import iterate_attempts
 from riverbend.system.toml_files import read_toml_file
@@ -268,7 +274,8 @@ class LocalCluster:
         sizes = plan_node_sizes(self.settings, *counts)
         for path in map(self.get_config_path, self.get_node_names()):
             config = read_toml_file(path, NodeConfig, "node configuration")
-            if (config.worker_count, config.data_memory_bytes) == estimated_sizes[config.group]:
+            current_sizes = config.worker_count, config.data_memory_bytes
+            if current_sizes == estimated_sizes[config.group] != sizes[config.group]:
                 config = msgspec.structs.replace(config, **sizes[config.group]._asdict())
                 (new_path := path.with_suffix(".new")).unlink(missing_ok=True)
                 write_config(new_path, config)
@@ -375,13 +382,34 @@ class LocalCluster:
             self._check_running(name)
         raise _build_stall_error(node)
 
-    def _load_credentials(self, group: str) -> Credentials:
-        """Only a hospital's own members see all of its problems."""
-        path = self.get_profile_path("admin" if group == HUB_GROUP else f"{group}-operator")
-        profile = load_config(path, Profile)
+    def _load_credentials(self, name: str) -> Credentials:
+        profile = load_config(self.get_profile_path(name), Profile)
         if (certificate := Path(profile.certificate).read_bytes()) not in self._credentials:
             self._credentials[certificate] = Credentials(profile)
         return self._credentials[certificate]
+
+    def _probe_nodes(self, configs: list[NodeConfig]) -> dict[str, NodeStatus | RiverbendError]:
+        """Ask as each hospital's operator, who sees all problems, or if refused as the admin."""
+        replies: dict[str, NodeStatus | RiverbendError] = {}
+        for is_admin in (False, True):
+            targets = {}
+            for config in configs:
+                reply = replies.get(config.name)
+                if reply is not None and not isinstance(reply, PermissionDeniedError):
+                    continue
+                if is_admin:
+                    credentials = self._load_credentials("admin")
+                elif config.group == HUB_GROUP:
+                    continue
+                else:
+                    try:
+                        credentials = self._load_credentials(f"{config.group}-operator")
+                    except (OSError, RiverbendError):
+                        continue
+                targets[config.name] = config.get_own_member().address, config.group, credentials
+            probes = _run_coroutine(probe_nodes(list(targets.values())))
+            replies.update(zip(targets, probes, strict=True))
+        return replies
 
     def _check_running(self, name: str) -> None:
         process = self._get_process(name)
@@ -391,17 +419,7 @@ class LocalCluster:
 
     def _describe_nodes(self, configs: list[NodeConfig], are_local: bool) -> list[ClusterNode]:
         pids = {config.name: self.get_pid(config.name) for config in configs}
-        targets = {
-            config.name: (
-                config.get_own_member().address,
-                config.group,
-                self._load_credentials(config.group),
-            )
-            for config in configs
-            if pids[config.name] or not are_local
-        }
-        probes = _run_coroutine(probe_nodes(list(targets.values())))
-        replies = dict(zip(targets, probes, strict=True))
+        replies = self._probe_nodes([item for item in configs if pids[item.name] or not are_local])
         nodes = []
         for config in configs:
             reply, member = replies.get(config.name), config.get_own_member()
