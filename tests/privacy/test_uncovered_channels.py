@@ -197,6 +197,29 @@ def test_restarts_allow_no_more_late_loads_until_the_next_year(tmp_path, monkeyp
     assert pad_after_restart(0) == 0.02
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_load_padding_of_a_slow_period_expires(tmp_path, monkeypatch, is_restarted):
+    padding = LoadPadding(0.02, 0, tmp_path)
+    for second in range(0, 100, 2):
+        monkeypatch.setattr(time, "time", lambda second=second: 1.9e9 + second)
+        assert padding.pad_duration(1000, 2) >= 2
+    monkeypatch.setattr(time, "time", lambda: 1.9e9 + 400)
+    padding = LoadPadding(0.02, 0, tmp_path) if is_restarted else padding
+    assert padding.pad_duration(1000, 0) == 0.02 * 1.5**3
+
+
+def test_expiring_load_padding_bounds_the_late_loads_of_a_year(tmp_path, monkeypatch):
+    late_count = 0
+    # Every other day of 2030, after a restart. 0.02 s times 1.5 ** 5 exceeds 0.09 s at any share.
+    for day in range(0, 365, 2):
+        monkeypatch.setattr(time, "time", lambda day=day: 1_893_456_000 + day * 86_400)
+        padding = LoadPadding(0.02, 0, tmp_path)
+        for _ in range(6):
+            seconds = padding.pad_duration(1000, 0)
+            late_count += padding.pad_duration(1000, 0.09) != seconds
+    assert 5 < late_count <= 3 + 2 * 11
+
+
 def test_late_load_succeeds_if_its_count_cannot_be_stored(tmp_path):
     (tmp_path / "file").touch()
     padding = LoadPadding(0.02, 0, tmp_path / "file/loads")

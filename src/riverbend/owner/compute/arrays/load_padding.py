@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 import random
 import time
 from pathlib import Path
@@ -9,39 +10,67 @@ from pathlib import Path
 # A load is late after a secret share of its padded duration, which is at least this.
 _MIN_THRESHOLD_SHARE = 0.6
 _GROWTH_FACTOR = 1.5
+# Late loads at this many of the lowest levels lengthen later ones until the year ends.
+_PERMANENT_LEVEL_COUNT = 3
+# One at a higher level does so for this long, times the factor for each earlier one at that level.
+_MIN_LIFETIME_SECONDS, _LIFETIME_FACTOR = 60.0, 4
+
+
+def _get_expiry_time(level: int, earlier_count: int, late_time: float) -> float:
+    if level < _PERMANENT_LEVEL_COUNT:
+        return math.inf
+    return float(late_time + _MIN_LIFETIME_SECONDS * _LIFETIME_FACTOR**earlier_count)
 
 
 class LoadPadding:
-    """Only a late load reveals anything, and it lengthens the year's later ones of about its size.
+    """Only a late load reveals anything, and it lengthens later ones of about its size.
 
     So few loads are ever late. The threshold is drawn again after each, so that an observer who can
-    slow the machine cannot bring a load within one patient of it. Each late load leaves an empty
-    file in directory, from which later processes continue.
+    slow the machine cannot bring a load within one patient of it. A high level expires, so that a
+    disk's slow period does not delay the year's runs. Its lifetime grows with each repetition,
+    which bounds the late loads of a year. Each late load leaves an empty file in directory, from
+    which later processes continue.
     """
 
     def __init__(self, fixed_seconds: float, seconds_per_byte: float, directory: Path) -> None:
         self._fixed_seconds, self._seconds_per_byte = fixed_seconds, seconds_per_byte
         self._directory = directory
         self._generator = random.SystemRandom()
-        # By year and size class: the count of late loads, and the threshold's share.
-        self._levels: dict[str, tuple[int, float]] = {}
+        # By year and size class, then by level: the count of late loads, and the Unix expiry time.
+        self._levels: dict[str, dict[int, tuple[int, float]]] = {}
+        # By year and size class: the threshold's share.
+        self._shares: dict[str, float] = {}
 
     def pad_duration(self, nominal_bytes: int, measured_seconds: float) -> float:
         """Return how long a load has to appear to take, which is at least measured_seconds."""
-        key = f"{time.gmtime(time.time()).tm_year}-{nominal_bytes.bit_length() // 3}"
+        now = time.time()
+        key = f"{time.gmtime(now).tm_year}-{nominal_bytes.bit_length() // 3}"
         if key not in self._levels:
-            self._levels[key] = len(list(self._directory.glob(f"{key}-*"))), self._draw_share()
-        late_count, share = self._levels[key]
+            self._levels[key], self._shares[key] = self._read_levels(key), self._draw_share()
+        levels, share = self._levels[key], self._shares[key]
+        level = max((item + 1 for item in levels if now < levels[item][1]), default=0)
         seconds = self._fixed_seconds + self._seconds_per_byte * nominal_bytes
-        seconds *= _GROWTH_FACTOR**late_count
+        seconds *= _GROWTH_FACTOR**level
         if measured_seconds <= share * seconds:
             return seconds
-        self._levels[key] = late_count + 1, self._draw_share()
+        late_count, _ = levels.get(level, (0, 0.0))
+        levels[level] = late_count + 1, _get_expiry_time(level, late_count, now)
+        self._shares[key] = self._draw_share()
         # A full disk must not fail the load. Workers that are late at one level share its file.
         with contextlib.suppress(OSError):
             self._directory.mkdir(parents=True, exist_ok=True)
-            (self._directory / f"{key}-{late_count}").touch()
+            (path := self._directory / f"{key}-{level}-{late_count}").touch()
+            os.utime(path, (now, now))
         return seconds * math.ceil(measured_seconds / (share * seconds))
+
+    def _read_levels(self, key: str) -> dict[int, tuple[int, float]]:
+        levels: dict[int, tuple[int, float]] = {}
+        for path in self._directory.glob(f"{key}-*-*"):
+            with contextlib.suppress(OSError, ValueError):
+                level, earlier_count = map(int, path.name.split("-")[2:])
+                expiry_time = _get_expiry_time(level, earlier_count, path.stat().st_mtime)
+                levels[level] = max(levels.get(level, (0, 0.0)), (earlier_count + 1, expiry_time))
+        return levels
 
     def _draw_share(self) -> float:
         return self._generator.uniform(_MIN_THRESHOLD_SHARE, 1)
