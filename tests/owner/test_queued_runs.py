@@ -132,3 +132,37 @@ def test_an_import_of_equal_rows_is_planned_again():
         return [item.args[1].publication_id for item in driver._workers.call_worker.call_args_list]
 
     assert asyncio.run(list_publication_ids()) == ["1"]
+
+
+def test_only_a_published_snapshot_starts_background_work():
+    async def list_wakeups():
+        snapshot_ids, wakeups = set(), []
+        driver, call, _ = start_run("new", snapshot_ids, [])
+        await asyncio.wait([call], timeout=0.05)
+        call.cancel()
+        for snapshot_id in ("unpublished", "new"):
+            driver.needs_planning.clear()
+            driver._preloader.has_changed.clear()
+            snapshot_ids.add(snapshot_id)
+            driver.update_workers()
+            wakeups.append(driver.is_preparing())
+        return wakeups
+
+    assert asyncio.run(list_wakeups()) == [False, True]
+
+
+def test_a_publication_updates_the_snapshots_of_all_workers():
+    async def publish_snapshot():
+        snapshot_ids = {"old"}
+        driver, call, _ = start_run("old", snapshot_ids, [])
+        await asyncio.wait([call], timeout=0.05)
+        call.cancel()
+        driver._state.governance.list_recent_integrations.return_value = []
+        driver._peers.refresh_statuses = mock.AsyncMock()
+        snapshot_ids.add("new")
+        driver.follow_state()
+        assert list(driver._schedule.workers.values()) == [{"old", "new"}]
+        await asyncio.wait([asyncio.create_task(driver.plan_statistics())], timeout=0.05)
+        driver._peers.refresh_statuses.assert_awaited_once()
+
+    asyncio.run(publish_snapshot())

@@ -57,7 +57,7 @@ def test_a_fetch_that_does_not_fit_writes_nothing_until_there_is_space(tmp_path,
     assert not store.oversized_ids
 
 
-def upload_snapshot(directory, *outcomes):
+def upload_snapshot(directory, *outcomes, on_progress=None):
     """Upload to members whose installation returns or raises an outcome, or hangs for None.
 
     The profile lists only the first three.
@@ -81,7 +81,8 @@ def upload_snapshot(directory, *outcomes):
     statuses = {key: create_status(name, "node-0", addresses) for name, key in addresses.items()}
     client.get_group_status = mock.AsyncMock(return_value=statuses)
     with mock.patch.object(operator, "Endpoint", create_endpoint):
-        return asyncio.run(asyncio.wait_for(OperatorClient.upload_snapshot(client, directory), 20))
+        upload = OperatorClient.upload_snapshot(client, directory, on_progress)
+        return asyncio.run(asyncio.wait_for(upload, 20))
 
 
 def test_an_upload_reaches_the_members_that_the_profile_lacks(tmp_path):
@@ -99,3 +100,9 @@ def test_an_upload_does_not_wait_for_a_replica_with_a_stalled_disk(tmp_path, mon
 def test_a_failed_upload_names_the_lack_of_space_before_a_replica_that_is_down(tmp_path):
     with pytest.raises(ConflictError):
         upload_snapshot(tmp_path, UnavailableError("down"), True, ConflictError("no space"))
+
+
+def test_an_upload_sends_the_rows_to_replicas_that_have_them(tmp_path):
+    (tmp_path / "rows.bin").write_bytes(bytes(100))
+    upload_snapshot(tmp_path, True, True, True, on_progress=(on_progress := mock.Mock()))
+    on_progress.assert_called_with(300, 300)

@@ -8,7 +8,8 @@ import pytest
 
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.engine.synthetic import create_synthetic_snapshots
-from riverbend.owner.snapshots import SnapshotStore
+from riverbend.owner.snapshots import SnapshotStore, verify_segment_hashes
+from riverbend.protocol.owner_calls import WriteSnapshotChunk
 from riverbend.system.errors import UnavailableError
 
 
@@ -82,3 +83,25 @@ def test_files_whose_sync_failed_are_not_installed_by_a_repeated_call(tmp_path, 
     ):
         asyncio.run(store.install_snapshot(snapshot_id))
     assert not asyncio.run(store.install_snapshot(snapshot_id))
+
+
+@pytest.mark.parametrize("is_intact", [True, False])
+def test_a_second_upload_is_written_and_hashed_and_then_discarded(tmp_path, is_intact):
+    create_synthetic_snapshots(ClusterSettings().schema, [(1000, 0, tmp_path)])
+    [path] = tmp_path.iterdir()
+    store, contents = create_store(tmp_path), {item: item.read_bytes() for item in path.iterdir()}
+
+    async def upload_again():
+        assert await store.install_snapshot(path.name)
+        for item, content in contents.items():
+            data = content if is_intact else bytes(len(content))
+            await store.write_chunk(WriteSnapshotChunk(path.name, item.name, 0, data))
+        assert store.list_staged_ids() == [path.name]
+        target = "riverbend.owner.snapshots.verify_segment_hashes"
+        with mock.patch(target, wraps=verify_segment_hashes) as verify_hashes:
+            assert await store.install_snapshot(path.name)
+        verify_hashes.assert_called_once()
+
+    asyncio.run(upload_again())
+    assert not store.list_staged_ids()
+    assert {item: item.read_bytes() for item in path.iterdir()} == contents

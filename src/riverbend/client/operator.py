@@ -164,8 +164,9 @@ class OperatorClient(BaseClient):
         snapshot_directory: str | os.PathLike[str],
         on_progress: Callable[[int, int], None] | None = None,
     ) -> str:
-        """Copy a snapshot to every reachable replica that lacks it, and return its id.
+        """Copy a snapshot to every reachable replica, and return its id.
 
+        A replica that has it receives it too, so that the duration does not show equal rows.
         on_progress receives the bytes sent so far and in all.
         """
         self._require_role("upload snapshots", "operator")
@@ -178,8 +179,8 @@ class OperatorClient(BaseClient):
 
         async def upload(endpoint: Endpoint) -> bool:
             nonlocal sent_bytes
-            if await self._install_snapshot(endpoint, directory.name):
-                return True
+            # This finds a paused replica sooner than a chunk's timeout would.
+            await self._install_snapshot(endpoint, directory.name)
             for path in paths:
                 with path.open("rb") as file:
                     while chunk := file.read(owner_calls.SNAPSHOT_CHUNK_BYTES):
@@ -241,8 +242,11 @@ class OperatorClient(BaseClient):
     ) -> None:
         """Raise InvalidRequestError if a snapshot with table_row_counts would need allow_shrink."""
         publication = await self.call_hospital(GetPublication(dataset))
-        if publication and publication.snapshot_id != snapshot_id:
+        if publication:
+            # Also for equal rows, so that both cases make the same calls.
             current_counts = await self.call_hospital(GetRowCounts(publication.snapshot_id))
+            if publication.snapshot_id == snapshot_id:
+                return
             if current_counts is None:
                 raise InvalidRequestError(
                     f"no reachable replica has the current rows of {dataset}, so this import may "

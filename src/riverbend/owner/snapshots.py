@@ -55,6 +55,15 @@ def _parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
     return manifest
 
 
+def _discard_copy(staging_path: Path, manifest: Manifest) -> None:
+    """Hash and sync a second upload of a snapshot, so that it takes as long as one of new rows."""
+    with contextlib.suppress(OSError, ValueError, SnapshotError):
+        verify_segment_hashes(staging_path, manifest)
+        for path in (*staging_path.iterdir(), staging_path):
+            sync_path(path)
+    shutil.rmtree(staging_path, ignore_errors=True)
+
+
 async def _read_chunks(
     snapshot_id: str, file_name: str, peer: Endpoint
 ) -> AsyncIterator[WriteSnapshotChunk]:
@@ -150,9 +159,11 @@ class SnapshotStore:
     async def install_snapshot(self, snapshot_id: str) -> bool:
         """Verify the installed or else the staged files, and tell whether the snapshot is here."""
         async with self._installation_lock:
-            if snapshot_id not in self._manifests and (
-                manifest := await asyncio.to_thread(self._install_files, snapshot_id)
-            ):
+            if snapshot_id in self._manifests:
+                path = self._directory / f"{_STAGING_PREFIX}{snapshot_id}"
+                if (path / MANIFEST_NAME).exists():
+                    await asyncio.to_thread(_discard_copy, path, self._manifests[snapshot_id])
+            elif manifest := await asyncio.to_thread(self._install_files, snapshot_id):
                 self._manifests[snapshot_id] = manifest
                 self.touch_snapshot(snapshot_id)
         return snapshot_id in self._manifests
@@ -260,16 +271,16 @@ class SnapshotStore:
                 file.seek(chunk.offset)
                 file.write(chunk.data)
 
-        if chunk.snapshot_id in self._manifests:
-            return
         self.touch_snapshot(chunk.snapshot_id)
         try:
             await asyncio.to_thread(write)
         except (ConflictError, OSError) as error:
             await self.remove_staged_files(chunk.snapshot_id)
-            if isinstance(error, OSError):
+            if isinstance(error, ConflictError):
+                raise
+            # A concurrent upload or fetch may have installed the staging directory.
+            if chunk.snapshot_id not in self._manifests:
                 raise UnavailableError(f"cannot store the snapshot: {error}") from None
-            raise
 
     async def remove_staged_files(self, snapshot_id: str) -> None:
         """Delete an unfinished upload or fetch."""
@@ -302,6 +313,8 @@ class SnapshotStore:
                 # No later copy would shorten the staged file.
                 if chunk.offset + len(chunk.data) > segment.size:
                     return False
+                if snapshot_id in self._manifests:
+                    return True
                 await self.write_chunk(chunk)
         await self.write_chunk(WriteSnapshotChunk(snapshot_id, MANIFEST_NAME, 0, content))
         return await self.install_snapshot(snapshot_id)

@@ -120,6 +120,7 @@ class ComputeDriver:
         # Set when a worker may lack a plan.
         self.needs_planning = asyncio.Event()
         self._is_planning = False
+        self._has_new_publication = asyncio.Event()
 
     def get_queue_age_seconds(self) -> float:
         """Return how long the oldest queued work has waited."""
@@ -174,10 +175,13 @@ class ComputeDriver:
                 shares[peer.endpoint.address] = status.memory_shares
                 resources = status.snapshot_ids, status.array_capacity
                 replicas[peer.endpoint.address] = ReplicaResources(status.worker_count, *resources)
-        if replicas != self._working_set.replicas:
+        if replicas != (previous := self._working_set.replicas):
             self._working_set.replicas = replicas
             self._place_segments()
-            self._preloader.has_changed.set()
+            # Only an upload of changed rows adds a snapshot, so it must start no background work.
+            if self._omit_unpublished_ids(replicas) != self._omit_unpublished_ids(previous):
+                self._preloader.has_changed.set()
+                self.needs_planning.set()
         snapshot_ids = {
             WorkerId(name, index): replicas[name].snapshot_ids
             for name in shares
@@ -189,8 +193,16 @@ class ComputeDriver:
         if snapshot_ids != self._schedule.workers:
             self._schedule.workers = snapshot_ids
             self.cancel_obsolete_work()
-            self.needs_planning.set()
             self._timer.schedule_soon()
+
+    def _omit_unpublished_ids(
+        self, replicas: dict[str, ReplicaResources]
+    ) -> dict[str, ReplicaResources]:
+        published_ids = {entry.snapshot_id for entry in self._state.governance.datasets.values()}
+        return {
+            name: item._replace(snapshot_ids=item.snapshot_ids & published_ids)
+            for name, item in replicas.items()
+        }
 
     def follow_state(self) -> None:
         """Cancel obsolete work, and plan for a newly published snapshot."""
@@ -202,6 +214,9 @@ class ComputeDriver:
             for cache_id in self._published_ids - cache_ids:
                 self._workers.arrays.discard_snapshot(cache_id)
             self._published_ids = cache_ids
+            # The known statuses list the snapshot only if its rows equal earlier ones.
+            self.update_workers()
+            self._has_new_publication.set()
             self.needs_planning.set()
 
     def is_snapshot_retained(self, snapshot_id: str) -> bool:
@@ -262,7 +277,16 @@ class ComputeDriver:
 
     async def plan_statistics(self) -> None:
         """Until cancelled, plan the newest requests and load their arrays, ahead of any run."""
-        await asyncio.gather(self._plan_requests(), self._preloader.preload_arrays())
+        await asyncio.gather(
+            self._refresh_peer_statuses(), self._plan_requests(), self._preloader.preload_arrays()
+        )
+
+    async def _refresh_peer_statuses(self) -> None:
+        """Ask at each publication, since the next periodic call would delay only changed rows."""
+        while True:
+            await self._has_new_publication.wait()
+            self._has_new_publication.clear()
+            await self._peers.refresh_statuses()
 
     async def _plan_requests(self) -> None:
         planned: dict[_StatisticKey, set[WorkerId]] = {}
