@@ -7,6 +7,9 @@ from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import GetRunStatus
 
+# The contributors of a run that has ended store its closure within this time.
+CLOSURE_TIMEOUT_SECONDS = 3
+
 
 def build_status_call(run_id):
     return GetRunStatus(run_id, omits_partials=True)

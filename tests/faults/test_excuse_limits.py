@@ -167,6 +167,13 @@ def list_open_run_after_its_contributor_synced(history, is_invalid):
     return "listings_are_current"
 
 
+def list_second_final_state(history, is_invalid):
+    """Only a run that the hub has lost before its end may get another closure."""
+    add_fault(history, 18.5 if is_invalid else 12, "restore_group", "hub", backup_at=8)
+    add_run_listing(history, 30, "complete")
+    return "listings_are_current"
+
+
 def send_claim_without_debit_after_sync(history, is_invalid):
     lose_votes_and_sync(history)
     add_copy("envelope", sent_at=40 if is_invalid else 18.6)(history)
@@ -235,6 +242,7 @@ def leave_debit_unresolved_after_sync(history, is_invalid):
         list_stale_request_after_sync,
         list_open_run_after_its_closure_was_listed,
         list_open_run_after_its_contributor_synced,
+        list_second_final_state,
         send_claim_without_debit_after_sync,
         release_partial_without_debit_after_sync,
         refuse_data_owner_after_new_listing,

@@ -13,7 +13,11 @@ from riverbend import ConflictError, PermissionDeniedError, UnavailableError, co
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.deploy.backup import create_backup, restore_backup
 from tests.deploy.waiting import wait_until
-from tests.faults.stored_closures import build_status_call, is_closure_stored
+from tests.faults.stored_closures import (
+    CLOSURE_TIMEOUT_SECONDS,
+    build_status_call,
+    is_closure_stored,
+)
 from tests.result_copies import connect_with_copies
 
 HUB_NODES = ("hub-1", "hub-2", "hub-3")
@@ -89,7 +93,7 @@ class Network:
                 return await client.call_hub(build_status_call(run_id))
 
         status = asyncio.run(get_status())
-        wait_until(lambda: is_closure_stored(self.cluster, status))
+        wait_until(lambda: is_closure_stored(self.cluster, status), CLOSURE_TIMEOUT_SECONDS)
 
     def get_spent(self):
         return [owner.get_budget(f"{name}/visits").spent for name, owner in self.owners.items()]

@@ -1,7 +1,6 @@
 """The hub loses every disk without a backup, and any group returns to any backup, under load."""
 
 import asyncio
-import functools
 
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults.injector import wait_until
@@ -13,17 +12,25 @@ from tests.faults.restore_soak import (
     run_restore_scenario,
 )
 from tests.faults.scenario import RUNS_PER_SECOND
-from tests.faults.stored_closures import build_status_call, is_closure_stored
+from tests.faults.stored_closures import (
+    CLOSURE_TIMEOUT_SECONDS,
+    build_status_call,
+    is_closure_stored,
+)
 
 ABSENT = "hospital-03"
 
 
 async def wait_for_closures(scenario, runs):
-    for run in runs:
-        client = scenario.recorder.get_client(run.researcher)
-        status = await client.call_hub(build_status_call(run.id))
-        is_stored = functools.partial(is_closure_stored, scenario.cluster, status)
-        await wait_until(is_stored, f"stored closure of run {run.id}")
+    get_client = scenario.recorder.get_client
+    calls = (get_client(run.researcher).call_hub(build_status_call(run.id)) for run in runs)
+    statuses = await asyncio.gather(*calls)
+
+    def are_stored():
+        statuses[:] = [item for item in statuses if not is_closure_stored(scenario.cluster, item)]
+        return not statuses
+
+    await wait_until(are_stored, "stored closure of each run", CLOSURE_TIMEOUT_SECONDS)
 
 
 async def test_the_hospitals_rebuild_an_erased_hub_and_an_absent_one_blocks_only_its_work(tmp_path):

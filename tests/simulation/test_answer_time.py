@@ -29,6 +29,11 @@ def free_worker(finish_attempt, scheduler, attempt, outcome, now):
     scheduler.schedule.idle_times[attempt.worker] = scheduler.schedule.wake_time = now
 
 
+def free_worker_without_wakeup(finish_attempt, scheduler, attempt, outcome, now):
+    finish_attempt(scheduler, attempt, outcome, now)
+    scheduler.schedule.idle_times[attempt.worker] = now
+
+
 def cancel_hedge(finish_attempt, scheduler, attempt, outcome, now):
     finish_attempt(scheduler, attempt, outcome, now)
     attempt.job.hedge_time = math.inf
@@ -76,6 +81,24 @@ def test_replay_exposes_a_deliberate_leak(leak):
     with inject_bug(injection), pytest.raises((AssertionError, ValueError, KeyError)):
         for case in COVERED_CASES:
             list_log_ratios(COVERED_CASES[case], strategy, trial_count=10)
+
+
+def measure_probe_start(scan_seconds):
+    """Return when the only worker starts its second job, if a run arrives during the first."""
+    hospital = HospitalModel()
+    for worker in hospital.workers[1:]:
+        del hospital.schedule.workers[worker]
+    hospital.submit_run(create_statistic(seconds=0.1), scan_seconds)
+    hospital.run_for(0.02)
+    hospital.submit_run(create_statistic(seconds=0.1), 0.001)
+    hospital.run_for(2)
+    return hospital.attempts[1].start_time
+
+
+def test_an_arrival_does_not_show_whether_a_padded_scan_has_ended():
+    assert measure_probe_start(0.01) == pytest.approx(measure_probe_start(0.06))
+    with inject_bug(Injection(Scheduler, "finish_attempt", free_worker_without_wakeup)):
+        assert measure_probe_start(0.01) == pytest.approx(0.02) != measure_probe_start(0.06)
 
 
 def measure_idle_time(seed, has_patient, worker_index):
