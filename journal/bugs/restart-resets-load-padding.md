@@ -15,4 +15,6 @@ s times too slow, a size class then has at most log(s / 0.6) / log(1.5) levels i
 **Cost.** A restart no longer shortens loads that a slow period has lengthened. The new year does, which it did not before. The files are not synced, so a power loss can
 forget the last seconds, and a new disk starts again.
 
-**Tests.** `test_load_padding_that_has_grown_survives_a_restart` and the two tests after it, in `tests/privacy/test_uncovered_channels.py`.
+Higher levels [now expire](slow-disk-delays-the-year.md), which changes these bounds.
+
+**Tests.** `test_load_padding_that_has_grown_survives_a_restart` and the tests after it, in `tests/privacy/test_uncovered_channels.py`.

@@ -114,7 +114,9 @@ class SnapshotApi:
                 copies.append(SnapshotCopy(self._name, key, "replaced", (), deletes_at))
             else:
                 copies.append(SnapshotCopy(self._name, key, "unpublished", (), deletes_at))
-        staged_ids = self._snapshots.list_staged_ids()
+        staged_ids = sorted(
+            {*self._snapshots.list_staged_ids()} - self._snapshots.list_snapshot_ids()
+        )
         return copies + [SnapshotCopy(self._name, key, "incomplete") for key in staged_ids]
 
     async def _get_publication(

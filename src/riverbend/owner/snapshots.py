@@ -56,12 +56,16 @@ def _parse_manifest(content: bytes, snapshot_id: str) -> Manifest:
 
 
 def _discard_copy(staging_path: Path, manifest: Manifest) -> None:
-    """Hash and sync a second upload of a snapshot, so that it takes as long as one of new rows."""
+    """Hash and sync a second upload of a snapshot, so that it takes as long as one of new rows.
+
+    Without its manifest it is an unfinished upload, whose later deletion delays no import.
+    """
     with contextlib.suppress(OSError, ValueError, SnapshotError):
         verify_segment_hashes(staging_path, manifest)
         for path in (*staging_path.iterdir(), staging_path):
             sync_path(path)
-    shutil.rmtree(staging_path, ignore_errors=True)
+    with contextlib.suppress(OSError):
+        (staging_path / MANIFEST_NAME).unlink()
 
 
 async def _read_chunks(

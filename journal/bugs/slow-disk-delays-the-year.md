@@ -1,0 +1,16 @@
+# One slow period of a disk delayed runs for the rest of the year
+
+An independent model tester of side channels found it, as a regression from [the stored load padding](restart-resets-load-padding.md).
+
+**How it showed.** For 100 s, each open of a segment took 2 s. Runs of 0.13 s then took 3.6 to 4.9 s, also after the disk had recovered and every node had restarted.
+
+**Cause.** Every level of the padding lasted until the year's end.
+
+**Fix.** Only the three lowest levels do, which is a factor of 3.4. A higher one lasts for 60 s, times 4 for each earlier late load at that level in the year.
+
+**Not adopted.** A fixed lifetime of a day would allow 365 late loads at each level. A highest level would allow any number above it.
+
+**Cost.** A worker can be late 11 times a year at each higher level, and not once. A disk that is often slow still lengthens loads, for 11 days after the eighth time.
+The operator can delete `padding/`.
+
+**Tests.** `test_load_padding_of_a_slow_period_expires` and `test_expiring_load_padding_bounds_the_late_loads_of_a_year`, in `tests/privacy/test_uncovered_channels.py`.
