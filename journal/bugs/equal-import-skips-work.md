@@ -15,6 +15,7 @@ a run that she then submitted at once was faster (AUC 0.89 to 0.98).
 its own workers and asks its peers for their status. An unpublished snapshot starts no background work.
 
 With these changes the first run gave an AUC of 0.52 (20 and 20 imports of 50,000 rows). Without the update at the publication it still gave 0.89.
+The time of the publication gave 0.45 (14 and 14 imports of a million rows, on a loaded machine whose noise could hide a small difference).
 
 **Cost.** An import of equal rows takes the time, the disk space and the contact with the hub that any other takes. So does the repetition of an interrupted import.
 

@@ -17,6 +17,9 @@ Changing all columns at once moved a scan by a median of 0.3 times the estimate 
 form and the number of segments keep their thresholds. Without both, the rows take 27% more memory, and the Burst's cluster of about 100 GB would hardly fit its machine. So neither was adopted. Some threshold for the number of
 segments has to remain.
 
+**Left to do.** A reviewer judged that the memory is no reason to keep the leak, so dropping the forms is still the fix to land. Earlier snapshots need their readers. The tests of those readers,
+in `tests/engine/test_storage_structures.py` and `tests/data/test_forged_snapshots.py`, then need a writer of their own, and the Burst has to be measured again.
+
 **Earlier snapshots.** Declining runs on them until they are imported again would close their further cases, and stop every upgraded hospital that no longer has its files. That was not built.
 
 **Engine errors.** The recovery bisects the patients and calls DuckDB. To hide it, every scan would need the margin of a plan in DuckDB, for an error for which no SQL is known.

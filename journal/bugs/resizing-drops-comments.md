@@ -9,3 +9,5 @@ An independent model tester of side channels found it.
 **Fix.** It writes a file only if its sizes change. Such a file still loses its comments.
 
 **Test.** `tests/deploy/test_local_cluster_sizes.py`.
+
+**Also seen once.** One Ctrl-C during the first start printed a traceback of asyncio, after which the command cleaned up correctly. It has no fix and no test.

@@ -6,7 +6,7 @@ import functools
 import math
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -196,7 +196,7 @@ class ComputeDriver:
             self._timer.schedule_soon()
 
     def _omit_unpublished_ids(
-        self, replicas: dict[str, ReplicaResources]
+        self, replicas: Mapping[str, ReplicaResources]
     ) -> dict[str, ReplicaResources]:
         published_ids = {entry.snapshot_id for entry in self._state.governance.datasets.values()}
         return {
